@@ -1,0 +1,67 @@
+package com.nightjar.skyway.replication;
+
+import java.nio.ByteBuffer;
+
+/**
+ * One member's deterministic replication state machine. Member i owns stream i. One thread makes
+ * all calls, and every output happens inside one of them.
+ *
+ * <p>A position is (Unix microseconds &lt;&lt; 10) | a tie-breaker. Positions in a stream need not
+ * rise with the index; they only stay above the watermarks already sent.
+ */
+public interface Replicator {
+  /** Replays one log record. All records are replayed in order before {@link #startRecovery}. */
+  void replayRecord(long sequence, ByteBuffer record);
+
+  /**
+   * Starts recovery after the replay.
+   *
+   * @param storedPosition the plan store durably covers every entry at or below this position
+   */
+  void startRecovery(long storedPosition);
+
+  /** Handles a frame from {@code peer}. The buffer is valid during the call only. */
+  void receiveFrame(int peer, ByteBuffer frame);
+
+  /** Reports that every log record up to {@code sequence} is durable. */
+  void handleLogSynced(long sequence);
+
+  /** Runs timers and sends one frame to each peer. Called once each flush interval. */
+  void flushOutput();
+
+  /** Returns the wall clock in Unix microseconds, steered by the median of the peers' clocks. */
+  long getClockMicros();
+
+  /** Returns whether this member leads its own stream and hears from a majority. */
+  boolean canAppend();
+
+  /**
+   * Returns the lowest position that {@link #appendEntry} accepts: above every watermark sent and
+   * every inherited horizon and entry.
+   */
+  long getLowestAppendPosition();
+
+  /** Appends to this member's own stream. Requires {@link #canAppend}. */
+  void appendEntry(long position, byte[] payload);
+
+  /**
+   * Reports that the plan store durably covers every entry at or below {@code storedPosition}, so
+   * that the log may drop them. It also completes {@link ReplicationListener#onSnapshotRequired}.
+   */
+  void releaseThrough(long storedPosition);
+
+  /** Asks a peer to take over this member's stream, before a shutdown. */
+  void startHandover();
+
+  /** Returns whether recovery has finished, so that this member votes. */
+  boolean isVoting();
+
+  /** Returns whether {@code peer} votes and was heard from recently, directly. */
+  boolean isPeerTimely(int peer);
+
+  /** Returns the smoothed round-trip time to {@code peer}, or 0 before the first sample. */
+  long getRoundTripMicros(int peer);
+
+  /** Returns an immutable report for operators. */
+  ReplicationStatus getStatus();
+}

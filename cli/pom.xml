@@ -1,0 +1,56 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>com.nightjar.skyway</groupId>
+    <artifactId>skyway-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>skyway-cli</artifactId>
+  <description>The skyway command.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-importer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-analysis</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-simulator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,73 @@
+package com.nightjar.skyway.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. A failed subcommand prints one line and exits with a non-zero code. */
+@Command(
+    name = "skyway",
+    description = "Approves drone flight plans on a cluster of regional replicas.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = SkywayCommand.VersionProvider.class)
+public final class SkywayCommand {
+  private SkywayCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the parser with every subcommand and the error handlers. */
+  public static CommandLine createCommandLine() {
+    CommandLine commandLine = new CommandLine(new SkywayCommand());
+    commandLine.addSubcommand(HelpCommand.class);
+    return commandLine
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(SkywayCommand::reportUsageError)
+        .setExecutionExceptionHandler(SkywayCommand::reportFailure);
+  }
+
+  private static int reportUsageError(ParameterException error, String[] arguments) {
+    CommandLine command = error.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    command.getErr().printf("%s: %s (see '%s --help')%n", name, error.getMessage(), name);
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception error, CommandLine command, ParseResult parseResult) {
+    String name = command.getCommandSpec().qualifiedName();
+    command.getErr().printf("%s: %s%n", name, describeError(error));
+    if (System.getenv("SKYWAY_DEBUG") != null) {
+      error.printStackTrace(command.getErr());
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private static String describeError(Throwable error) {
+    return switch (error) {
+      case NoSuchFileException missing -> "no such file or directory: " + missing.getFile();
+      case AccessDeniedException denied -> "permission denied: " + denied.getFile();
+      case UncheckedIOException wrapper when wrapper.getCause() instanceof NoSuchFileException ->
+          describeError(wrapper.getCause());
+      default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
+    };
+  }
+
+  /** Reads the version from the manifest of the JAR. */
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = SkywayCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"skyway " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

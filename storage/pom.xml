@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>com.nightjar.skyway</groupId>
+    <artifactId>skyway-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>skyway-storage</artifactId>
+  <description>Write-ahead log, plan store and data directory.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,10 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.model.EncodedPlan;
+
+/** The engine's handle for one log entry of a plan. A plan may have several attempts. */
+public interface Attempt {
+  long getPosition();
+
+  EncodedPlan getPlan();
+}

@@ -1,0 +1,25 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Verdict;
+
+/** Receives the engine's outputs. It does not call the engine's mutating methods. */
+public interface EngineListener {
+  /** Reports this shard's vote on a shared attempt, once. It considers this shard's zones only. */
+  void onVote(Attempt attempt, Verdict vote);
+
+  /** Reports that a shared attempt cannot be admitted, before its vote is known. */
+  void onDoomed(Attempt attempt);
+
+  /** Reports the final verdict of an attempt, in any order of positions. */
+  void onDecided(Attempt attempt, DecidedPlan plan);
+
+  /** Reports that the attempt is void, or that a lower attempt of its plan is already decided. */
+  void onDropped(Attempt attempt);
+
+  /**
+   * Reports a decided plan in position order, just before {@link Engine#getThrough} passes it. The
+   * listener adds it to the {@link PlanHistory} before returning.
+   */
+  void onApplied(DecidedPlan plan);
+}

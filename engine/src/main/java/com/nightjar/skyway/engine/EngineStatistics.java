@@ -1,0 +1,20 @@
+package com.nightjar.skyway.engine;
+
+import java.util.List;
+
+/**
+ * Counters since the start. Element i of a histogram counts the values from 2^(i-1) to 2^i - 1, and
+ * element 0 counts zeros.
+ *
+ * @param hyperedgeSizes the sizes of the cores of excluded plans, the plan included
+ * @param dependencyDepths the lengths of the chains of residue plans that waited for each other
+ */
+public record EngineStatistics(
+    long certifiedCount,
+    long doomedCount,
+    long residueCount,
+    long undecidedCount,
+    long livePlanCount,
+    long indexBytes,
+    List<Long> hyperedgeSizes,
+    List<Long> dependencyDepths) {}

@@ -1,0 +1,27 @@
+package com.nightjar.skyway.model;
+
+import java.util.List;
+
+/** The fields of {@code airspace.json}. {@link Airspace} validates and indexes them. */
+public record AirspaceConfig(
+    int cellResolution,
+    int layerCount,
+    double layerHeightMeters,
+    int slotSeconds,
+    long defaultCapacity,
+    int maxLinkedCorridors,
+    List<Capacity> capacities,
+    List<CorridorNetwork> corridorNetworks) {
+
+  public static final AirspaceConfig DEFAULT =
+      new AirspaceConfig(9, 4, 30, 60, 4, 24, List.of(), List.of());
+
+  /** The capacity of each layer of each of {@code cells}. */
+  public record Capacity(CellSet cells, long capacity) {}
+
+  /** Corridors that constraints may name together. */
+  public record CorridorNetwork(String name, List<Corridor> corridors) {}
+
+  /** Cells that may be reserved only while the corridor can be open. */
+  public record Corridor(String name, CellSet cells) {}
+}

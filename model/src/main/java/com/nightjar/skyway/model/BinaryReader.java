@@ -1,0 +1,134 @@
+package com.nightjar.skyway.model;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what {@link BinaryWriter} wrote. Invalid input raises {@link MalformedDataException}, and
+ * no length is trusted beyond the bytes that remain.
+ */
+public final class BinaryReader {
+  private final byte[] bytes;
+  private final int endOffset;
+  private int offset;
+
+  public BinaryReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public BinaryReader(byte[] bytes, int startOffset, int endOffset) {
+    Objects.checkFromToIndex(startOffset, endOffset, bytes.length);
+    this.bytes = bytes;
+    this.offset = startOffset;
+    this.endOffset = endOffset;
+  }
+
+  public long readVarint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE && offset < endOffset; shift += 7) {
+      byte next = bytes[offset++];
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedDataException("unterminated varint before offset " + offset);
+  }
+
+  public long readSignedVarint() {
+    long value = readVarint();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Reads a varint from 0 to {@code maxValue}. */
+  public int readInt(int maxValue) {
+    long value = readVarint();
+    if (value < 0 || value > maxValue) {
+      throw new MalformedDataException(
+          "value %d before offset %d is not in 0 to %d".formatted(value, offset, maxValue));
+    }
+    return (int) value;
+  }
+
+  public int readInt() {
+    return readInt(Integer.MAX_VALUE);
+  }
+
+  /** Reads the number of following elements, each of which takes at least one byte. */
+  public int readCount() {
+    int count = readInt();
+    requireBytes(count);
+    return count;
+  }
+
+  public boolean readBoolean() {
+    return readInt(1) == 1;
+  }
+
+  public <T> T readElement(List<T> values) {
+    return values.get(readInt(values.size() - 1));
+  }
+
+  public long readLong() {
+    requireBytes(Long.BYTES);
+    offset += Long.BYTES;
+    return ByteBuffer.wrap(bytes).getLong(offset - Long.BYTES);
+  }
+
+  public byte[] readBytes() {
+    int length = readCount();
+    offset += length;
+    return Arrays.copyOfRange(bytes, offset - length, offset);
+  }
+
+  public String readString() {
+    int length = readCount();
+    offset += length;
+    return new String(bytes, offset - length, length, StandardCharsets.UTF_8);
+  }
+
+  public int[] readInts() {
+    int[] values = new int[readCount()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = readInt();
+    }
+    return values;
+  }
+
+  public <T> List<T> readList(Function<BinaryReader, T> readElement) {
+    int count = readCount();
+    if (count == 0) {
+      return List.of();
+    }
+    List<T> values = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      values.add(readElement.apply(this));
+    }
+    return values;
+  }
+
+  public <T> @Nullable T readOptional(Function<BinaryReader, T> readValue) {
+    return readBoolean() ? readValue.apply(this) : null;
+  }
+
+  public boolean hasRemaining() {
+    return offset < endOffset;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  private void requireBytes(int byteCount) {
+    if (byteCount > endOffset - offset) {
+      throw new MalformedDataException(
+          "expected %d bytes at offset %d of %d".formatted(byteCount, offset, endOffset));
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package com.nightjar.skyway.model;
+
+/** Bytes that are not a valid encoding. */
+public final class MalformedDataException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public MalformedDataException(String message) {
+    super(message);
+  }
+}

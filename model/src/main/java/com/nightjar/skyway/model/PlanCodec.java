@@ -1,0 +1,224 @@
+package com.nightjar.skyway.model;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * The canonical encoding of a plan, from which its id derives. Ids are permanent, so the encoding
+ * of a plan that version 1 can express never changes.
+ *
+ * <p>Fields: version, latest end, replaces, operator, reference, units, noise, emergency, cell
+ * resolution, first cell, reservations, constraints. Times are relative to the latest end, and
+ * cells to the first cell. Each list is sorted and distinct.
+ */
+public final class PlanCodec {
+  private static final int VERSION = 1;
+  private static final int CAPACITY_CAP = 0;
+  private static final int NOISE_CAP = 1;
+  private static final int FREEZE = 2;
+  private static final int CORRIDOR_CONSTRAINT = 3;
+
+  /** The fields that precede the reservations. {@code latestEndSeconds} is 0 without a window. */
+  public record Header(
+      long latestEndSeconds, List<PlanId> replaces, String operator, String reference) {}
+
+  private final long baseSeconds;
+  private final int resolution;
+  private final long basePath;
+
+  private PlanCodec(long baseSeconds, int resolution, long basePath) {
+    this.baseSeconds = baseSeconds;
+    this.resolution = resolution;
+    this.basePath = basePath;
+  }
+
+  /** Encodes a plan that {@link PlanValidator#validatePlan} accepts. */
+  public static EncodedPlan encodePlan(Plan plan, Airspace airspace) {
+    Window window = plan.findEnclosingWindow();
+    List<Reservation> reservations = sortDistinct(plan.reservations(), Comparator.naturalOrder());
+    List<PlanId> replaces = sortDistinct(plan.replaces(), Comparator.naturalOrder());
+    int resolution = airspace.getCellResolution();
+    long firstCell = reservations.isEmpty() ? 0 : reservations.getFirst().cells().getCell(0);
+    PlanCodec codec =
+        new PlanCodec(
+            window == null ? 0 : window.getEndSeconds(),
+            resolution,
+            Cells.getPath(firstCell, resolution));
+    List<Constraint> constraints =
+        sortDistinct(
+            plan.constraints(), Comparator.comparing(codec::encodeConstraint, Arrays::compare));
+
+    BinaryWriter writer = new BinaryWriter(512);
+    writer.writeVarint(VERSION).writeVarint(codec.baseSeconds).writeList(replaces, PlanId::writeTo);
+    writer.writeString(plan.operator()).writeString(plan.reference());
+    writer.writeVarint(plan.units()).writeSignedVarint(plan.noiseDb());
+    writer.writeBoolean(plan.isEmergency()).writeVarint(resolution).writeVarint(codec.basePath);
+    writer.writeList(reservations, codec::writeReservation);
+    writer.writeList(constraints, codec::writeConstraint);
+    byte[] content = writer.toByteArray();
+
+    int homeZone;
+    if (!reservations.isEmpty()) {
+      homeZone = Zones.getCellZone(firstCell);
+    } else if (!constraints.isEmpty()) {
+      homeZone = Zones.getFirstZone(constraints.getFirst(), airspace);
+    } else {
+      homeZone = replaces.getFirst().getHomeZone();
+    }
+    ByteBuffer hash = computeHash(content);
+    long prefix = hashReference(plan.operator(), plan.reference()) | homeZone;
+    return new EncodedPlan(new PlanId(prefix, hash.getLong(), hash.getLong()), content);
+  }
+
+  /** Returns the {@link PlanId#REFERENCE_MASK} bits of every plan with these labels. */
+  public static long hashReference(String operator, String reference) {
+    byte[] labels = new BinaryWriter(64).writeString(operator).writeString(reference).toByteArray();
+    return computeHash(labels).getLong() & PlanId.REFERENCE_MASK;
+  }
+
+  /** Decodes only the leading fields. */
+  public static Header decodeHeader(byte[] content) {
+    return readHeader(new BinaryReader(content));
+  }
+
+  public static Plan decodePlan(byte[] content) {
+    BinaryReader reader = new BinaryReader(content);
+    Header header = readHeader(reader);
+    int units = reader.readInt();
+    int noiseDb = (int) reader.readSignedVarint();
+    boolean isEmergency = reader.readBoolean();
+    PlanCodec codec =
+        new PlanCodec(
+            header.latestEndSeconds(), reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
+    return new Plan(
+        header.operator(),
+        header.reference(),
+        units,
+        noiseDb,
+        isEmergency,
+        reader.readList(codec::readReservation),
+        reader.readList(codec::readConstraint),
+        header.replaces());
+  }
+
+  private static Header readHeader(BinaryReader reader) {
+    long version = reader.readVarint();
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "plan encoding version is %d, expected %d".formatted(version, VERSION));
+    }
+    return new Header(
+        reader.readVarint(),
+        reader.readList(PlanId::readFrom),
+        reader.readString(),
+        reader.readString());
+  }
+
+  private void writeReservation(Reservation reservation, BinaryWriter writer) {
+    reservation.cells().writeTo(writer, resolution, basePath);
+    writer.writeVarint(reservation.layerMask());
+    writeWindow(reservation.window(), writer);
+  }
+
+  private Reservation readReservation(BinaryReader reader) {
+    return new Reservation(readCells(reader), reader.readVarint(), readWindow(reader));
+  }
+
+  private byte[] encodeConstraint(Constraint constraint) {
+    BinaryWriter writer = new BinaryWriter(64);
+    writeConstraint(constraint, writer);
+    return writer.toByteArray();
+  }
+
+  private void writeConstraint(Constraint constraint, BinaryWriter writer) {
+    writeWindow(constraint.window(), writer);
+    switch (constraint) {
+      case Constraint.CapacityCap cap -> {
+        cap.cells().writeTo(writer.writeVarint(CAPACITY_CAP), resolution, basePath);
+        writer.writeVarint(cap.layerMask()).writeVarint(cap.limit());
+      }
+      case Constraint.NoiseCap cap -> {
+        cap.cells().writeTo(writer.writeVarint(NOISE_CAP), resolution, basePath);
+        writer.writeVarint(cap.limitDb());
+      }
+      case Constraint.Freeze freeze ->
+          freeze.cells().writeTo(writer.writeVarint(FREEZE), resolution, basePath);
+      case Constraint.CorridorConstraint corridor ->
+          writer
+              .writeVarint(CORRIDOR_CONSTRAINT)
+              .writeBoolean(corridor.isClosure())
+              .writeList(corridor.corridors(), (name, output) -> output.writeString(name))
+              .writeVarint(corridor.atLeast());
+    }
+  }
+
+  private Constraint readConstraint(BinaryReader reader) {
+    Window window = readWindow(reader);
+    return switch (reader.readInt(CORRIDOR_CONSTRAINT)) {
+      case CAPACITY_CAP ->
+          new Constraint.CapacityCap(
+              window, readCells(reader), reader.readVarint(), reader.readVarint());
+      case NOISE_CAP ->
+          new Constraint.NoiseCap(window, readCells(reader), reader.readInt(Noise.MAX_DECIBELS));
+      case FREEZE -> new Constraint.Freeze(window, readCells(reader));
+      default ->
+          new Constraint.CorridorConstraint(
+              window,
+              reader.readBoolean(),
+              reader.readList(BinaryReader::readString),
+              reader.readInt());
+    };
+  }
+
+  private CellSet readCells(BinaryReader reader) {
+    return CellSet.readFrom(reader, resolution, basePath);
+  }
+
+  private void writeWindow(Window window, BinaryWriter writer) {
+    writeTime(window.startNanos(), writer);
+    writeTime(window.endNanos(), writer);
+  }
+
+  private Window readWindow(BinaryReader reader) {
+    return new Window(readTime(reader), readTime(reader));
+  }
+
+  /** Writes the seconds before the base, with a low bit that says whether nanoseconds follow. */
+  private void writeTime(long unixNanos, BinaryWriter writer) {
+    long secondsBeforeBase = baseSeconds - Math.floorDiv(unixNanos, Window.NANOS_PER_SECOND);
+    long fractionNanos = Math.floorMod(unixNanos, Window.NANOS_PER_SECOND);
+    writer.writeVarint(secondsBeforeBase << 1 | Long.signum(fractionNanos));
+    if (fractionNanos != 0) {
+      writer.writeVarint(fractionNanos);
+    }
+  }
+
+  private long readTime(BinaryReader reader) {
+    long value = reader.readVarint();
+    long fractionNanos = (value & 1) == 0 ? 0 : reader.readVarint();
+    return (baseSeconds - (value >>> 1)) * Window.NANOS_PER_SECOND + fractionNanos;
+  }
+
+  private static <T> List<T> sortDistinct(List<T> values, Comparator<T> comparator) {
+    if (values.size() < 2) {
+      return values;
+    }
+    TreeSet<T> sorted = new TreeSet<>(comparator);
+    sorted.addAll(values);
+    return new ArrayList<>(sorted);
+  }
+
+  private static ByteBuffer computeHash(byte[] bytes) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException("every Java platform provides SHA-256", exception);
+    }
+  }
+}

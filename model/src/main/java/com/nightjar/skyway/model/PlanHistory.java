@@ -1,0 +1,13 @@
+package com.nightjar.skyway.model;
+
+import org.jspecify.annotations.Nullable;
+
+/** The decided plans that have been applied in position order. Lookups are synchronous. */
+public interface PlanHistory {
+  @Nullable DecidedPlan findPlanById(PlanId id);
+
+  /** Finds a plan without the index of ids, which is faster. */
+  @Nullable DecidedPlan findPlanAtPosition(long position);
+
+  @Nullable Replacement findReplacement(PlanId target);
+}

@@ -1,0 +1,55 @@
+package com.nightjar.skyway.model;
+
+import java.util.HexFormat;
+
+/**
+ * A plan's content-derived identifier.
+ *
+ * @param prefix a 38-bit hash of the operator and reference, then the 26-bit home zone. Ids with
+ *     one operator and reference are therefore adjacent in unsigned order
+ * @param hashHigh the first 64 bits of the SHA-256 of the canonical encoding
+ * @param hashLow the next 64 bits
+ */
+public record PlanId(long prefix, long hashHigh, long hashLow) implements Comparable<PlanId> {
+  /** The bits of {@link #prefix} that hash the operator and reference. */
+  public static final long REFERENCE_MASK = -1L << Zones.ZONE_BITS;
+
+  private static final int TEXT_LENGTH = 48;
+
+  public static PlanId parseId(String text) {
+    if (text.length() != TEXT_LENGTH || !text.chars().allMatch(HexFormat::isHexDigit)) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "no plan has id \"%.64s\": an id is 48 hexadecimal digits".formatted(text));
+    }
+    return new PlanId(
+        HexFormat.fromHexDigitsToLong(text, 0, 16),
+        HexFormat.fromHexDigitsToLong(text, 16, 32),
+        HexFormat.fromHexDigitsToLong(text, 32, 48));
+  }
+
+  public static PlanId readFrom(BinaryReader reader) {
+    return new PlanId(reader.readLong(), reader.readLong(), reader.readLong());
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer.writeLong(prefix).writeLong(hashHigh).writeLong(hashLow);
+  }
+
+  public int getHomeZone() {
+    return (int) (prefix & ~REFERENCE_MASK);
+  }
+
+  @Override
+  public int compareTo(PlanId other) {
+    int order = Long.compareUnsigned(prefix, other.prefix);
+    order = order != 0 ? order : Long.compareUnsigned(hashHigh, other.hashHigh);
+    return order != 0 ? order : Long.compareUnsigned(hashLow, other.hashLow);
+  }
+
+  @Override
+  public String toString() {
+    HexFormat format = HexFormat.of();
+    return format.toHexDigits(prefix) + format.toHexDigits(hashHigh) + format.toHexDigits(hashLow);
+  }
+}

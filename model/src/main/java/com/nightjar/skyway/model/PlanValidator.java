@@ -1,0 +1,230 @@
+package com.nightjar.skyway.model;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks plans against the airspace and the limits. Failures raise {@link RequestException}. */
+public final class PlanValidator {
+  public static final int MAX_REQUEST_BYTES = 1 << 20;
+  public static final int MAX_LABEL_LENGTH = 128;
+  public static final int MAX_UNITS = 1000;
+  public static final int MAX_TRIPLE_COUNT = 10_000;
+  public static final int MAX_CONSTRAINT_COUNT = 64;
+  public static final int MAX_CONSTRAINT_CELL_COUNT = 10_000;
+  public static final int MAX_REPLACES_COUNT = 256;
+  public static final int MAX_QUERY_CELL_COUNT = 10_000;
+  public static final int MAX_QUERY_ENTRY_COUNT = 1_000_000;
+  public static final long MAX_PAST_SECONDS = 3600;
+  public static final long MAX_FUTURE_SECONDS = 30 * 86_400;
+
+  private static final long NANOS_PER_MICRO = 1000;
+
+  private PlanValidator() {}
+
+  /** Checks everything that does not depend on the time. */
+  public static void validatePlan(Plan plan, Airspace airspace) {
+    validateLabel("operator", plan.operator());
+    validateLabel("reference", plan.reference());
+    requireRange("units", plan.units(), 1, MAX_UNITS);
+    if (plan.noiseDb() != Noise.SILENT) {
+      requireRange("noise_db", plan.noiseDb(), 0, Noise.MAX_DECIBELS);
+    }
+    if (plan.reservations().isEmpty() && plan.constraints().isEmpty() && plan.replaces().isEmpty()) {
+      throw RequestException.createInvalid(
+          "reservations, constraints and replaces are all empty, expected at least one element");
+    }
+    requireLimit("replaces", plan.replaces().size(), MAX_REPLACES_COUNT);
+    requireLimit("constraints", plan.constraints().size(), MAX_CONSTRAINT_COUNT);
+    for (Reservation reservation : plan.reservations()) {
+      validateCells("reservations.cells", reservation.cells(), airspace);
+      validateLayers("reservations.layers", reservation.layerMask(), airspace);
+      validateWindowOrder(reservation.window());
+    }
+    validateTripleCount(plan.reservations(), airspace);
+    long cellCount = 0;
+    for (Constraint constraint : plan.constraints()) {
+      validateConstraint(constraint, airspace);
+      if (constraint instanceof Constraint.CellConstraint cellConstraint) {
+        cellCount += cellConstraint.cells().size();
+      }
+    }
+    requireLimit("cells in constraints", cellCount, MAX_CONSTRAINT_CELL_COUNT);
+  }
+
+  /** Returns the Unix microsecond after which {@code window} is too old for a new plan or read. */
+  public static long getExpiryMicros(Window window) {
+    return Math.floorDiv(window.startNanos(), NANOS_PER_MICRO) + MAX_PAST_SECONDS * 1_000_000;
+  }
+
+  /** Checks that {@code window} starts at most 1 hour before {@code nowMicros}. */
+  public static void validateWindowStart(Window window, long nowMicros) {
+    if (nowMicros > getExpiryMicros(window)) {
+      throw RequestException.createInvalid(
+          "start is %s, more than the limit of 1 hour ago", formatTime(window.startNanos()));
+    }
+  }
+
+  /** Checks that {@code window} ends at most 30 days after {@code nowMicros}. */
+  public static void validateWindowEnd(Window window, long nowMicros) {
+    if (window.endNanos() / NANOS_PER_MICRO - nowMicros > MAX_FUTURE_SECONDS * 1_000_000) {
+      throw RequestException.createInvalid(
+          "end is %s, more than the limit of 30 days ahead", formatTime(window.endNanos()));
+    }
+  }
+
+  /** Checks the cells and window of a read, apart from the window's age. */
+  public static void validateArea(CellSet cells, Window window, Airspace airspace) {
+    requireLimit("cells", cells.size(), MAX_QUERY_CELL_COUNT);
+    validateCells("cells", cells, airspace);
+    validateWindowOrder(window);
+  }
+
+  public static void requireRange(String fieldName, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw RequestException.createInvalid(
+          "%s is %d, expected %d to %d", fieldName, value, minimum, maximum);
+    }
+  }
+
+  public static void requireLimit(String countedName, long count, long limit) {
+    if (count > limit) {
+      throw RequestException.createLimitExceeded(
+          "the request has %d %s, more than the limit of %d", count, countedName, limit);
+    }
+  }
+
+  static void validateCell(String fieldName, long cell, int resolution) {
+    if (!Cells.H3.isValidCell(cell)) {
+      throw RequestException.createInvalid(
+          "%s has \"%s\", which is not an H3 cell", fieldName, Cells.formatCell(cell));
+    }
+    if (Cells.getResolution(cell) != resolution) {
+      throw RequestException.createInvalid(
+          "%s has \"%s\" of resolution %d, expected cell_resolution %d",
+          fieldName, Cells.formatCell(cell), Cells.getResolution(cell), resolution);
+    }
+  }
+
+  private static void validateLabel(String fieldName, String label) {
+    int length = label.codePointCount(0, label.length());
+    if (length < 1 || length > MAX_LABEL_LENGTH) {
+      throw RequestException.createInvalid(
+          "%s has %d characters, expected 1 to %d", fieldName, length, MAX_LABEL_LENGTH);
+    }
+    // UTF-8 encodes every unpaired surrogate as '?', which would give different labels one id.
+    if (label.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw RequestException.createInvalid("%s has an unpaired UTF-16 surrogate", fieldName);
+    }
+  }
+
+  private static void validateCells(String fieldName, CellSet cells, Airspace airspace) {
+    if (cells.size() == 0) {
+      throw RequestException.createInvalid("%s is empty, expected at least one cell", fieldName);
+    }
+    for (int index = 0; index < cells.size(); index++) {
+      validateCell(fieldName, cells.getCell(index), airspace.getCellResolution());
+    }
+  }
+
+  private static void validateLayers(String fieldName, long layerMask, Airspace airspace) {
+    if (layerMask == 0) {
+      throw RequestException.createInvalid("%s is empty, expected at least one layer", fieldName);
+    }
+    int highestLayer = Long.SIZE - 1 - Long.numberOfLeadingZeros(layerMask);
+    requireRange(fieldName, highestLayer, 0, airspace.getConfig().layerCount() - 1L);
+  }
+
+  private static void validateWindowOrder(Window window) {
+    if (window.endNanos() <= window.startNanos()) {
+      throw RequestException.createInvalid(
+          "end is %s, expected a time after start %s",
+          formatTime(window.endNanos()), formatTime(window.startNanos()));
+    }
+  }
+
+  private static void validateConstraint(Constraint constraint, Airspace airspace) {
+    validateWindowOrder(constraint.window());
+    if (constraint instanceof Constraint.CellConstraint cellConstraint) {
+      validateCells("constraints.cells", cellConstraint.cells(), airspace);
+    }
+    switch (constraint) {
+      case Constraint.CapacityCap cap -> {
+        validateLayers("constraints.layers", cap.layerMask(), airspace);
+        requireRange("constraints.limit", cap.limit(), 0, Long.MAX_VALUE);
+      }
+      case Constraint.NoiseCap cap ->
+          requireRange("constraints.limit_db", cap.limitDb(), 0, Noise.MAX_DECIBELS);
+      case Constraint.CorridorConstraint corridor -> validateCorridors(corridor, airspace);
+      case Constraint.Freeze _ -> {}
+    }
+  }
+
+  private static void validateCorridors(Constraint.CorridorConstraint constraint, Airspace airspace) {
+    List<String> names = constraint.corridors();
+    if (names.isEmpty()) {
+      throw RequestException.createInvalid(
+          "constraints.corridors is empty, expected at least one corridor");
+    }
+    int networkIndex = airspace.getCorridor(names.getFirst()).networkIndex();
+    for (int index = 1; index < names.size(); index++) {
+      String name = names.get(index);
+      if (airspace.getCorridor(name).networkIndex() != networkIndex) {
+        throw RequestException.createInvalid(
+            "constraints.corridors has \"%s\" and \"%s\", expected corridors of one network",
+            names.getFirst(), name);
+      }
+      if (name.equals(names.get(index - 1))) {
+        throw RequestException.createInvalid("constraints.corridors has \"%s\" twice", name);
+      }
+    }
+    requireRange("constraints.at_least", constraint.atLeast(), 1, names.size());
+  }
+
+  /** Counts overlapping reservations once. The plain sum settles all but the largest plans. */
+  private static void validateTripleCount(List<Reservation> reservations, Airspace airspace) {
+    double sum = 0;
+    for (Reservation reservation : reservations) {
+      Window window = reservation.window();
+      sum +=
+          (double) (airspace.getEndSlot(window) - airspace.getStartSlot(window))
+              * reservation.cells().size()
+              * Long.bitCount(reservation.layerMask());
+    }
+    if (sum > MAX_TRIPLE_COUNT && isTripleLimitExceeded(reservations, airspace)) {
+      throw RequestException.createLimitExceeded(
+          "reservations cover more than the limit of %d (cell, layer, slot) triples",
+          MAX_TRIPLE_COUNT);
+    }
+  }
+
+  /** Sweeps the reservations by start, keeping the covered end slot of each cell and layer. */
+  private static boolean isTripleLimitExceeded(List<Reservation> reservations, Airspace airspace) {
+    Map<Long, long[]> coveredEndsByCell = new HashMap<>();
+    long tripleCount = 0;
+    for (Reservation reservation : reservations.stream().sorted().toList()) {
+      long startSlot = airspace.getStartSlot(reservation.window());
+      long endSlot = airspace.getEndSlot(reservation.window());
+      for (int index = 0; index < reservation.cells().size(); index++) {
+        long[] coveredEnds =
+            coveredEndsByCell.computeIfAbsent(
+                reservation.cells().getCell(index),
+                _ -> new long[airspace.getConfig().layerCount()]);
+        for (long mask = reservation.layerMask(); mask != 0; mask &= mask - 1) {
+          int layer = Long.numberOfTrailingZeros(mask);
+          tripleCount += Math.max(0, endSlot - Math.max(startSlot, coveredEnds[layer]));
+          coveredEnds[layer] = Math.max(coveredEnds[layer], endSlot);
+        }
+        if (tripleCount > MAX_TRIPLE_COUNT) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static Instant formatTime(long unixNanos) {
+    return Instant.EPOCH.plusNanos(unixNanos);
+  }
+}

@@ -1,0 +1,88 @@
+package com.nightjar.skyway.model;
+
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Counts and a digest of a set of decided plans. The digest is a sum of hashes, one for each verdict
+ * and one for each active plan, so it depends neither on the order nor on the number of shards.
+ */
+public record StateSummary(
+    long admittedCount, long excludedCount, long quarantinedCount, long digestHigh, long digestLow) {
+  public static final StateSummary EMPTY = new StateSummary(0, 0, 0, 0, 0);
+
+  private static final long HIGH_SEED = 0x9e3779b97f4a7c15L;
+  private static final long LOW_SEED = 0xd1b54a32d192ed03L;
+
+  public static StateSummary readFrom(BinaryReader reader) {
+    return new StateSummary(
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readLong(),
+        reader.readLong());
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer.writeVarint(admittedCount).writeVarint(excludedCount).writeVarint(quarantinedCount);
+    writer.writeLong(digestHigh).writeLong(digestLow);
+  }
+
+  /** Adds a plan that replaces {@code targets}. Only the shard of its home zone does so. */
+  public StateSummary addPlan(DecidedPlan plan, List<PlanId> targets) {
+    Status status = plan.verdict().status();
+    return new StateSummary(
+        admittedCount + (status == Status.ADMITTED ? 1 : 0),
+        excludedCount + (status == Status.EXCLUDED ? 1 : 0),
+        quarantinedCount + (status == Status.QUARANTINED ? 1 : 0),
+        digestHigh + hashPlan(HIGH_SEED, plan, targets),
+        digestLow + hashPlan(LOW_SEED, plan, targets));
+  }
+
+  /** Returns the summary of the union of two disjoint sets. */
+  public StateSummary addSummary(StateSummary other) {
+    return new StateSummary(
+        admittedCount + other.admittedCount,
+        excludedCount + other.excludedCount,
+        quarantinedCount + other.quarantinedCount,
+        digestHigh + other.digestHigh,
+        digestLow + other.digestLow);
+  }
+
+  public String formatDigest() {
+    return HexFormat.of().toHexDigits(digestHigh) + HexFormat.of().toHexDigits(digestLow);
+  }
+
+  private static long hashPlan(long seed, DecidedPlan plan, List<PlanId> targets) {
+    Verdict verdict = plan.verdict();
+    long activeHash = hashId(seed, plan.getId());
+    long hash = mixValue(mixValue(activeHash, plan.position()), verdict.status().ordinal());
+    Conflict conflict = verdict.conflict();
+    if (conflict != null) {
+      BinaryWriter writer = new BinaryWriter(256);
+      conflict.writeTo(writer);
+      for (byte value : writer.toByteArray()) {
+        hash = mixValue(hash, value);
+      }
+    }
+    if (verdict.status() == Status.ADMITTED) {
+      hash += activeHash;
+      for (PlanId target : targets) {
+        hash -= hashId(seed, target);
+      }
+    }
+    return hash;
+  }
+
+  private static long hashId(long seed, PlanId id) {
+    return mixValue(mixValue(mixValue(seed, id.prefix()), id.hashHigh()), id.hashLow());
+  }
+
+  /** The SplitMix64 finalizer. It is fixed here because digests are stored. */
+  private static long mixValue(long hash, long value) {
+    long mixed = hash + HIGH_SEED + value;
+    mixed = (mixed ^ (mixed >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

@@ -1,0 +1,20 @@
+package com.nightjar.skyway.replica;
+
+import com.nightjar.skyway.engine.EngineStatistics;
+import com.nightjar.skyway.replication.ReplicationStatus;
+import java.util.Map;
+
+/**
+ * An immutable report on one node.
+ *
+ * @param detail why the node does not serve, or empty
+ * @param counters monotonic counters by metric name, such as {@code refused_plans}
+ */
+public record NodeStatus(
+    boolean isServing,
+    String detail,
+    long through,
+    int waitingRequestCount,
+    ReplicationStatus replication,
+    EngineStatistics engine,
+    Map<String, Long> counters) {}

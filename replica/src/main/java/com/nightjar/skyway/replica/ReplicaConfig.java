@@ -1,0 +1,38 @@
+package com.nightjar.skyway.replica;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+
+/**
+ * The settings of one node.
+ *
+ * @param startNonce a random value for each start
+ */
+public record ReplicaConfig(
+    Topology topology,
+    Airspace airspace,
+    ShardMap shardMap,
+    int nodeIndex,
+    long startNonce,
+    long flushIntervalMicros,
+    ZonePolicy zonePolicy,
+    boolean isRecoveryForced) {
+
+  public int getShard() {
+    return topology.getShard(nodeIndex);
+  }
+
+  public int getRegion() {
+    return topology.getRegion(nodeIndex);
+  }
+
+  public int getRegionCount() {
+    return topology.regions().size();
+  }
+
+  /** Returns the index of this shard's node in {@code region}. */
+  public int getPeerNode(int region) {
+    return topology.getNodeIndex(getShard(), region);
+  }
+}

@@ -1,0 +1,47 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanHistory;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.StateSummary;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's decided plans in position order: its history, checkpoint and snapshot. One thread
+ * makes all calls, apart from {@link #getDurableThrough}. A plan is readable as soon as it is
+ * appended, and becomes durable in the background. A crash keeps exactly the plans at or below some
+ * position given to {@link #advanceThrough}.
+ *
+ * <p>A <em>home</em> plan is one whose home zone is in this shard.
+ */
+public interface PlanStore extends PlanHistory {
+  /** Appends a plan above all earlier ones. If it is admitted, it replaces its targets. */
+  void appendPlan(DecidedPlan plan);
+
+  /** Reports that every plan at or below {@code position} has been appended. */
+  void advanceThrough(long position);
+
+  /** Starts making everything through the last {@link #advanceThrough} durable. */
+  void requestCheckpoint();
+
+  /** Returns the position through which a crash loses nothing. Any thread may call it. */
+  long getDurableThrough();
+
+  /** Visits the plans in (after, through] in position order, until {@code visitor} returns false. */
+  void scanPlans(long after, long through, Predicate<DecidedPlan> visitor);
+
+  /**
+   * Visits in position order at least the plans whose latest window ends at or after {@code
+   * minEndSeconds}, each with its replacement. The time taken follows their number.
+   */
+  void scanLivePlans(long minEndSeconds, BiConsumer<DecidedPlan, @Nullable Replacement> visitor);
+
+  /** Returns the plans with these labels, in position order. */
+  List<DecidedPlan> findPlansByReference(String operator, String reference);
+
+  /** Returns the summary of the home plans at or below {@code position}. */
+  StateSummary getSummary(long position);
+}

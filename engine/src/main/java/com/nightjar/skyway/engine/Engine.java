@@ -23,8 +23,8 @@ public interface Engine {
   long READ_RETENTION_MICROS = 5_000_000;
 
   /**
-   * Adds an entry that may commit, above {@link #getThrough}. Two attempts have one position only if
-   * one of them will be void.
+   * Adds an entry that may commit, above {@link #getThrough}. Two attempts have one position only
+   * if one of them will be void.
    *
    * @param zones the result of {@link Zones#listPlanZones}
    * @param isShared whether other shards vote too, so that only {@link #resolveAttempt} decides it
@@ -45,8 +45,8 @@ public interface Engine {
   void advanceWatermark(int stream, long position);
 
   /**
-   * Reports that no further attempt of {@code stream} at or below {@code position} touches a zone of
-   * this shard outside {@code activeCoarseZones}, which is sorted. Promises accumulate.
+   * Reports that no further attempt of {@code stream} at or below {@code position} touches a zone
+   * of this shard outside {@code activeCoarseZones}, which is sorted. Promises accumulate.
    */
   void addQuietPromise(int stream, long position, int[] activeCoarseZones);
 
@@ -57,8 +57,8 @@ public interface Engine {
   long getThrough();
 
   /**
-   * Indexes a stored plan at startup, in position order, before any attempt. Its own {@code replaces}
-   * have no effect and the listener is not called. {@link #skipThrough} ends the load.
+   * Indexes a stored plan at startup, in position order, before any attempt. Its own {@code
+   * replaces} have no effect and the listener is not called. {@link #skipThrough} ends the load.
    */
   void loadPlan(DecidedPlan plan, @Nullable Replacement replacement);
 
@@ -69,8 +69,8 @@ public interface Engine {
   void restorePlan(DecidedPlan plan);
 
   /**
-   * Reports that no other plan exists at or below {@code position}, which becomes {@code through} if
-   * it is higher. Undecided attempts at or below it are dropped.
+   * Reports that no other plan exists at or below {@code position}, which becomes {@code through}
+   * if it is higher. Undecided attempts at or below it are dropped.
    */
   void skipThrough(long position);
 
@@ -92,9 +92,9 @@ public interface Engine {
   @Nullable PlanState readPlan(PlanId id, long position);
 
   /**
-   * Reads this shard's part of {@code cells} at {@code position}. Returns null until their zones are
-   * closed there and the attempts at or below it that affect the area are decided. Raises {@link
-   * RequestException} above {@link PlanValidator#MAX_QUERY_ENTRY_COUNT} entries.
+   * Reads this shard's part of {@code cells} at {@code position}. Returns null until their zones
+   * are closed there and the attempts at or below it that affect the area are decided. Raises
+   * {@link RequestException} above {@link PlanValidator#MAX_QUERY_ENTRY_COUNT} entries.
    */
   @Nullable List<OccupancyEntry> readOccupancy(CellSet cells, Window window, long position);
 
@@ -103,7 +103,8 @@ public interface Engine {
    * {@code position} and reserve or constrain this shard's part of the area. Requires {@code
    * position <= getThrough()}.
    */
-  List<DecidedPlan> listActivePlans(CellSet cells, Window window, long position, long after, int limit);
+  List<DecidedPlan> listActivePlans(
+      CellSet cells, Window window, long position, long after, int limit);
 
   /**
    * Returns this shard's vote on {@code plan} as if it directly followed {@code position}, without

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -132,7 +131,8 @@ public final class Airspace {
 
   private void indexCorridorCell(long cell, CorridorIndex corridor) {
     PlanValidator.validateCell("corridors.cells", cell, config.cellResolution());
-    List<CorridorIndex> corridors = corridorsByCell.computeIfAbsent(cell, (long _) -> new ArrayList<>(1));
+    List<CorridorIndex> corridors =
+        corridorsByCell.computeIfAbsent(cell, (long _) -> new ArrayList<>(1));
     if (!corridors.isEmpty() && corridors.getFirst().networkIndex() != corridor.networkIndex()) {
       throw RequestException.createInvalid(
           "cell %s lies in networks \"%s\" and \"%s\", expected one network",

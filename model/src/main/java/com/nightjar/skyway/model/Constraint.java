@@ -2,7 +2,9 @@ package com.nightjar.skyway.model;
 
 import java.util.List;
 
-/** A condition that holds in each slot of a window while its plan is active. Defaults are explicit. */
+/**
+ * A condition that holds in each slot of a window while its plan is active. Defaults are explicit.
+ */
 public sealed interface Constraint {
   Window window();
 
@@ -21,7 +23,9 @@ public sealed interface Constraint {
   /** No later plan may reserve the cells, unless it is an emergency. */
   record Freeze(Window window, CellSet cells) implements CellConstraint {}
 
-  /** At least {@code atLeast} of the corridors are closed, or open if {@code isClosure} is false. */
+  /**
+   * At least {@code atLeast} of the corridors are closed, or open if {@code isClosure} is false.
+   */
   record CorridorConstraint(Window window, boolean isClosure, List<String> corridors, int atLeast)
       implements Constraint {
     /** Sorts the corridor names. */

@@ -3,7 +3,8 @@ package com.nightjar.skyway.model;
 import org.jspecify.annotations.Nullable;
 
 /** A plan's id and canonical encoding. Nobody modifies {@code content}. */
-@SuppressWarnings("ArrayRecordComponent") // The content is shared without copies; the id is equality.
+@SuppressWarnings(
+    "ArrayRecordComponent") // The content is shared without copies; the id is equality.
 public record EncodedPlan(PlanId id, byte[] content) {
   public static EncodedPlan readFrom(BinaryReader reader) {
     return new EncodedPlan(PlanId.readFrom(reader), reader.readBytes());

@@ -31,7 +31,9 @@ public final class PlanValidator {
     if (plan.noiseDb() != Noise.SILENT) {
       requireRange("noise_db", plan.noiseDb(), 0, Noise.MAX_DECIBELS);
     }
-    if (plan.reservations().isEmpty() && plan.constraints().isEmpty() && plan.replaces().isEmpty()) {
+    if (plan.reservations().isEmpty()
+        && plan.constraints().isEmpty()
+        && plan.replaces().isEmpty()) {
       throw RequestException.createInvalid(
           "reservations, constraints and replaces are all empty, expected at least one element");
     }
@@ -161,7 +163,8 @@ public final class PlanValidator {
     }
   }
 
-  private static void validateCorridors(Constraint.CorridorConstraint constraint, Airspace airspace) {
+  private static void validateCorridors(
+      Constraint.CorridorConstraint constraint, Airspace airspace) {
     List<String> names = constraint.corridors();
     if (names.isEmpty()) {
       throw RequestException.createInvalid(

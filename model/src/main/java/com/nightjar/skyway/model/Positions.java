@@ -33,7 +33,8 @@ public final class Positions {
         || !text.chars().allMatch(HexFormat::isHexDigit)
         || text.charAt(0) > '7') {
       throw RequestException.createInvalid(
-          "%s is \"%.64s\", expected 16 hexadecimal digits that the service issued", fieldName, text);
+          "%s is \"%.64s\", expected 16 hexadecimal digits that the service issued",
+          fieldName, text);
     }
     return HexFormat.fromHexDigitsToLong(text);
   }

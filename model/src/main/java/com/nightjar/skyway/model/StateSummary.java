@@ -4,11 +4,16 @@ import java.util.HexFormat;
 import java.util.List;
 
 /**
- * Counts and a digest of a set of decided plans. The digest is a sum of hashes, one for each verdict
- * and one for each active plan, so it depends neither on the order nor on the number of shards.
+ * Counts and a digest of a set of decided plans. The digest is a sum of hashes, one for each
+ * verdict and one for each active plan, so it depends neither on the order nor on the number of
+ * shards.
  */
 public record StateSummary(
-    long admittedCount, long excludedCount, long quarantinedCount, long digestHigh, long digestLow) {
+    long admittedCount,
+    long excludedCount,
+    long quarantinedCount,
+    long digestHigh,
+    long digestLow) {
   public static final StateSummary EMPTY = new StateSummary(0, 0, 0, 0, 0);
 
   private static final long HIGH_SEED = 0x9e3779b97f4a7c15L;

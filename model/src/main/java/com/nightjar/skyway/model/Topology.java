@@ -20,9 +20,17 @@ public record Topology(List<Region> regions, List<Node> nodes) {
 
   /** A node's addresses. {@code grpcPort} is 0 if the node serves no gRPC. */
   public record Node(
-      String name, String region, int shard, String host, int peerPort, int apiPort, int grpcPort) {}
+      String name,
+      String region,
+      int shard,
+      String host,
+      int peerPort,
+      int apiPort,
+      int grpcPort) {}
 
-  /** Sorts the nodes, and raises {@link RequestException} unless each shard has one in each region. */
+  /**
+   * Sorts the nodes, and raises {@link RequestException} unless each shard has one in each region.
+   */
   public Topology {
     PlanValidator.requireRange("the number of regions", regions.size(), 1, MAX_REGION_COUNT);
     PlanValidator.requireRange("the number of nodes", nodes.size(), 1, Positions.MAX_NODE_COUNT);
@@ -32,16 +40,16 @@ public record Topology(List<Region> regions, List<Node> nodes) {
     requireDistinct(
         "address",
         nodes.stream()
-            .flatMap(
-                node ->
-                    IntStream.of(node.peerPort(), node.apiPort(), node.grpcPort())
-                        .filter(port -> port != 0)
-                        .mapToObj(port -> node.host() + ":" + port))
+            .flatMap(node ->
+                IntStream.of(node.peerPort(), node.apiPort(), node.grpcPort())
+                    .filter(port -> port != 0)
+                    .mapToObj(port -> node.host() + ":" + port))
             .toList());
     for (Node node : nodes) {
       if (!regionNames.contains(node.region())) {
         throw RequestException.createInvalid(
-            "node %s has region \"%s\", expected one of %s", node.name(), node.region(), regionNames);
+            "node %s has region \"%s\", expected one of %s",
+            node.name(), node.region(), regionNames);
       }
       PlanValidator.requireRange("peer_port of " + node.name(), node.peerPort(), 1, 65_535);
       PlanValidator.requireRange("api_port of " + node.name(), node.apiPort(), 1, 65_535);

@@ -4,7 +4,9 @@ package com.nightjar.skyway.replica;
 public interface ReplicaService {
   void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler);
 
-  /** Reads at a position at or above {@code session}, which is {@link Positions#ORIGIN} if absent. */
+  /**
+   * Reads at a position at or above {@code session}, which is {@link Positions#ORIGIN} if absent.
+   */
   <T> void runQuery(Query<T> query, long session, ResponseHandler<ReadResult<T>> handler);
 
   /** Returns a report that is at most about 100 ms old. */

@@ -2,8 +2,8 @@ package com.nightjar.skyway.replication;
 
 /**
  * Receives the entries and watermarks of all streams, this member's own included. Each entry is
- * seen once, and later either committed or discarded. Entries at or below the released position
- * may be omitted.
+ * seen once, and later either committed or discarded. Entries at or below the released position may
+ * be omitted.
  *
  * @param <H> the listener's handle for an entry
  */

@@ -30,7 +30,9 @@ public interface PlanStore extends PlanHistory {
   /** Returns the position through which a crash loses nothing. Any thread may call it. */
   long getDurableThrough();
 
-  /** Visits the plans in (after, through] in position order, until {@code visitor} returns false. */
+  /**
+   * Visits the plans in (after, through] in position order, until {@code visitor} returns false.
+   */
   void scanPlans(long after, long through, Predicate<DecidedPlan> visitor);
 
   /**

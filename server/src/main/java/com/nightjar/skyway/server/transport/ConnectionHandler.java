@@ -1,0 +1,97 @@
+package com.nightjar.skyway.server.transport;
+
+import com.nightjar.skyway.server.transport.Frames.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Performs the handshake of one connection, then passes its frames to the peer's link. */
+final class ConnectionHandler extends ByteToMessageDecoder {
+  static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+
+  private final LaneEndpoint endpoint;
+  private final @Nullable Handshake request;
+  private @Nullable PeerLink link;
+  private long peerStartNonce;
+  private boolean hasFailed;
+
+  /** {@code request} is the handshake to send first, or null for an accepted connection. */
+  ConnectionHandler(LaneEndpoint endpoint, @Nullable Handshake request) {
+    this.endpoint = endpoint;
+    this.request = request;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    if (request != null) {
+      sendHandshake(context.channel(), request);
+    }
+    var _ =
+        context
+            .executor()
+            .schedule(
+                () -> {
+                  if (link == null) {
+                    var _ = context.close();
+                  }
+                },
+                HANDSHAKE_TIMEOUT_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws IOException {
+    if (hasFailed) {
+      input.skipBytes(input.readableBytes());
+    } else if (link == null) {
+      if (Frames.hasFrame(input, Handshake.BYTES)) {
+        completeHandshake(context.channel(), Frames.decodeFrame(input));
+      }
+    } else if (Frames.hasFrame(input, Frames.MAX_PAYLOAD_BYTES)) {
+      link.receiveFrame(peerStartNonce, Frames.decodeFrame(input));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    if (!hasFailed) {
+      hasFailed = true;
+      endpoint.getContext().reportConnectionError(context.channel(), error);
+    }
+    var _ = context.close();
+  }
+
+  private void completeHandshake(Channel channel, Frame frame) throws IOException {
+    if (frame.type() != MessageType.HANDSHAKE) {
+      throw new ProtocolException("the first frame has type " + frame.type());
+    }
+    TransportConfig config = endpoint.getContext().getConfig();
+    Handshake received = Handshake.decode(frame.payload());
+    received.validate(config);
+    SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
+    if (tlsHandler != null) {
+      PeerTls.verifyPeerName(tlsHandler, config.peers().get(received.sourceNode()).name());
+    }
+    if (request == null) {
+      sendHandshake(channel, Handshake.create(config, received.sourceNode(), received.pathIndex()));
+    } else if (received.sourceNode() != request.targetNode()) {
+      throw new ProtocolException(
+          "node " + received.sourceNode() + " answered, expected " + request.targetNode());
+    }
+    peerStartNonce = received.startNonce();
+    link = endpoint.getLink(received.sourceNode());
+    link.getPath(received.pathIndex()).attachChannel(channel, request != null);
+  }
+
+  private static void sendHandshake(Channel channel, Handshake handshake) {
+    var _ = channel.writeAndFlush(Frames.encodeFrame(MessageType.HANDSHAKE, 0, handshake.encode()));
+  }
+}

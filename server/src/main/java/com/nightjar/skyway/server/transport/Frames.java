@@ -1,0 +1,80 @@
+package com.nightjar.skyway.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The frame format, big-endian. The connection's {@link Preamble} carries its version.
+ *
+ * <pre>
+ * int32 payload length | int32 CRC32C of the rest | int8 type | int64 sequence | payload
+ * </pre>
+ */
+final class Frames {
+  static final int HEADER_BYTES = 17;
+  static final int MAX_PAYLOAD_BYTES = 64 << 20;
+
+  private static final int CHECKSUM_OFFSET = 4;
+  private static final int TYPE_OFFSET = 8;
+  private static final int SEQUENCE_OFFSET = 9;
+  private static final MessageType[] TYPES = MessageType.values();
+
+  private Frames() {}
+
+  /** A decoded frame, whose payload is a view of the input. */
+  record Frame(MessageType type, long sequence, ByteBuffer payload) {}
+
+  /** Copies the remaining bytes of {@code payload} into a frame, leaving its position unchanged. */
+  static ByteBuf encodeFrame(MessageType type, long sequence, ByteBuffer payload) {
+    int length = payload.remaining();
+    if (length > MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "a payload of " + length + " bytes exceeds the limit of " + MAX_PAYLOAD_BYTES);
+    }
+    ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + length);
+    frame.writeInt(length).writeInt(0).writeByte(type.ordinal()).writeLong(sequence);
+    frame.writeBytes(payload.duplicate());
+    return frame.setInt(CHECKSUM_OFFSET, computeChecksum(frame, 0, length));
+  }
+
+  /** Returns whether {@code input} starts with a whole frame, and refuses an oversized one. */
+  static boolean hasFrame(ByteBuf input, int maxPayloadBytes) {
+    if (input.readableBytes() < HEADER_BYTES) {
+      return false;
+    }
+    int length = input.getInt(input.readerIndex());
+    if (length < 0 || length > maxPayloadBytes) {
+      throw new CorruptedFrameException(
+          "frame length " + length + " is not between 0 and " + maxPayloadBytes);
+    }
+    return input.readableBytes() >= HEADER_BYTES + length;
+  }
+
+  /** Consumes one frame. Requires {@link #hasFrame}. */
+  static Frame decodeFrame(ByteBuf input) {
+    int start = input.readerIndex();
+    int length = input.getInt(start);
+    if (input.getInt(start + CHECKSUM_OFFSET) != computeChecksum(input, start, length)) {
+      throw new CorruptedFrameException("wrong checksum in a frame of " + length + " bytes");
+    }
+    int typeCode = input.getUnsignedByte(start + TYPE_OFFSET);
+    if (typeCode >= TYPES.length) {
+      throw new CorruptedFrameException("unknown message type " + typeCode);
+    }
+    input.skipBytes(HEADER_BYTES + length);
+    return new Frame(
+        TYPES[typeCode],
+        input.getLong(start + SEQUENCE_OFFSET),
+        input.nioBuffer(start + HEADER_BYTES, length));
+  }
+
+  private static int computeChecksum(ByteBuf buffer, int frameStart, int payloadLength) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(
+        buffer.nioBuffer(frameStart + TYPE_OFFSET, HEADER_BYTES - TYPE_OFFSET + payloadLength));
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,143 @@
+package com.nightjar.skyway.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/** One lane's links to all peers. Only {@link #sendMessage} may be called from another thread. */
+public final class LaneEndpoint {
+  /**
+   * The kernel closes a connection whose data stays unacknowledged this long. A new connection then
+   * replaces it, so the end of a partition never waits for a long retransmission backoff.
+   */
+  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 1_500;
+
+  private final TransportContext context;
+  private final Lane lane;
+  private final EventLoop eventLoop;
+  private final MessageHandler handler;
+  private final @Nullable PeerLink[] links;
+  private final List<Channel> unflushedChannels = new ArrayList<>();
+  private final Runnable flushTask = this::flushChannels;
+  private final AtomicLongArray lastSequences;
+  private final AtomicLong handoffBytes = new AtomicLong();
+
+  LaneEndpoint(TransportContext context, Lane lane, EventLoop eventLoop, MessageHandler handler) {
+    this.context = context;
+    this.lane = lane;
+    this.eventLoop = eventLoop;
+    this.handler = handler;
+    this.links = new PeerLink[context.getConfig().peers().size()];
+    this.lastSequences = new AtomicLongArray(links.length);
+  }
+
+  /**
+   * Copies and sends a message, connecting first if necessary. Messages sent in one iteration of
+   * the event loop share a system call. A message is dropped if the send queue is full or the peer
+   * is unreachable.
+   */
+  public void sendMessage(int targetNode, MessageType type, ByteBuffer payload) {
+    // Only the live lane has parallel connections, and so duplicates to filter.
+    long sequence =
+        lane == Lane.LIVE ? lastSequences.incrementAndGet(targetNode) : PeerLink.UNSEQUENCED;
+    ByteBuf frame = Frames.encodeFrame(type, sequence, payload);
+    // The next live replication frame supersedes this one, so it does not wait for a connection.
+    boolean mayWait = lane != Lane.LIVE || type != MessageType.REPLICATION;
+    if (eventLoop.inEventLoop()) {
+      getLink(targetNode).sendFrame(frame, mayWait);
+    } else if (handoffBytes.get() > lane.getMaxQueuedBytes()) {
+      dropFrame(frame);
+    } else {
+      handoffBytes.addAndGet(frame.readableBytes());
+      eventLoop.execute(() -> {
+        handoffBytes.addAndGet(-frame.readableBytes());
+        getLink(targetNode).sendFrame(frame, mayWait);
+      });
+    }
+  }
+
+  TransportContext getContext() {
+    return context;
+  }
+
+  Lane getLane() {
+    return lane;
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  MessageHandler getHandler() {
+    return handler;
+  }
+
+  PeerLink getLink(int peerNode) {
+    PeerLink link = links[peerNode];
+    if (link == null) {
+      link = new PeerLink(this, peerNode);
+      links[peerNode] = link;
+    }
+    return link;
+  }
+
+  /** Configures an open socket. {@code request} is null if the peer connected. */
+  void initializeChannel(Channel channel, @Nullable Handshake request) {
+    ChannelConfig options = channel.config();
+    options.setOption(ChannelOption.TCP_NODELAY, true);
+    options.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+    options.setWriteBufferWaterMark(
+        new WriteBufferWaterMark(lane.getMaxQueuedBytes() / 2, lane.getMaxQueuedBytes()));
+    if (request != null) {
+      var _ = channel.writeAndFlush(new Preamble(lane, context.isSecure()).encode());
+    }
+    PeerTls tls = context.getConfig().tls();
+    if (tls != null) {
+      channel.pipeline().addLast(tls.createHandler(request != null, context.getBlockingExecutor()));
+    }
+    channel.pipeline().addLast(new ConnectionHandler(this, request));
+  }
+
+  /** Returns receive buffers large enough that one read usually empties the socket. */
+  static AdaptiveRecvByteBufAllocator createReceiveAllocator() {
+    return new AdaptiveRecvByteBufAllocator(32 << 10, 64 << 10, 1 << 20);
+  }
+
+  /** Queues {@code frame} on {@code channel}, or drops it if the send queue is full. */
+  void writeFrame(Channel channel, ByteBuf frame) {
+    if (!channel.isWritable()) {
+      dropFrame(frame);
+      return;
+    }
+    context.getCounter(TransportCounter.SENT_BYTES).add(frame.readableBytes());
+    var _ = channel.write(frame, channel.voidPromise());
+    if (unflushedChannels.isEmpty()) {
+      eventLoop.execute(flushTask);
+    }
+    unflushedChannels.add(channel);
+  }
+
+  void dropFrame(ByteBuf frame) {
+    context.getCounter(TransportCounter.DROPPED_MESSAGES).increment();
+    frame.release();
+  }
+
+  /** Flushing a channel again, with nothing queued, makes no system call. */
+  private void flushChannels() {
+    for (int index = 0; index < unflushedChannels.size(); index++) {
+      unflushedChannels.get(index).flush();
+    }
+    unflushedChannels.clear();
+  }
+}

@@ -1,0 +1,89 @@
+package com.nightjar.skyway.server.transport;
+
+import com.nightjar.skyway.server.transport.Frames.Frame;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One lane's traffic with one peer.
+ *
+ * <p>A lost packet stalls a TCP connection for at least a round trip. While the live lane sees
+ * losses, it therefore sends each frame over {@link #PATH_COUNT} connections, and the receiver
+ * delivers the first copy. See journal/peer-transport.md.
+ */
+final class PeerLink {
+  static final int PATH_COUNT = 3;
+
+  /** The sequence number of a frame that is never duplicated. */
+  static final long UNSEQUENCED = 0;
+
+  private final LaneEndpoint endpoint;
+  private final int peerNode;
+  private final long sendDelayMicros;
+  private final PeerPath[] paths = new PeerPath[PATH_COUNT];
+  private final LossDetector lossDetector = new LossDetector();
+  private final DuplicateFilter duplicateFilter = new DuplicateFilter();
+  private long delayedBytes;
+
+  PeerLink(LaneEndpoint endpoint, int peerNode) {
+    this.endpoint = endpoint;
+    this.peerNode = peerNode;
+    this.sendDelayMicros =
+        endpoint.getContext().getConfig().peers().get(peerNode).sendDelayMicros();
+    for (int pathIndex = 0; pathIndex < PATH_COUNT; pathIndex++) {
+      paths[pathIndex] = new PeerPath(endpoint, peerNode, pathIndex);
+    }
+  }
+
+  PeerPath getPath(int pathIndex) {
+    return paths[pathIndex];
+  }
+
+  /** Sends and releases {@code frame}. If {@code mayWait}, it waits for a pending connection. */
+  void sendFrame(ByteBuf frame, boolean mayWait) {
+    if (sendDelayMicros == 0) {
+      transmitFrame(frame, mayWait);
+    } else if (delayedBytes > endpoint.getLane().getMaxQueuedBytes()) {
+      endpoint.dropFrame(frame);
+    } else {
+      delayedBytes += frame.readableBytes();
+      Runnable transmission =
+          () -> {
+            delayedBytes -= frame.readableBytes();
+            transmitFrame(frame, mayWait);
+          };
+      var _ =
+          endpoint.getEventLoop().schedule(transmission, sendDelayMicros, TimeUnit.MICROSECONDS);
+    }
+  }
+
+  /** Delivers {@code frame} unless another connection has delivered it. */
+  void receiveFrame(long startNonce, Frame frame) {
+    endpoint
+        .getContext()
+        .getCounter(TransportCounter.RECEIVED_BYTES)
+        .add(Frames.HEADER_BYTES + frame.payload().remaining());
+    if (frame.sequence() == UNSEQUENCED
+        || duplicateFilter.markFirstCopy(startNonce, frame.sequence())) {
+      endpoint.getHandler().handleMessage(peerNode, frame.type(), frame.payload());
+    }
+  }
+
+  private void transmitFrame(ByteBuf frame, boolean mayWait) {
+    if (endpoint.getLane() == Lane.LIVE && isLosingPackets()) {
+      for (int pathIndex = 1; pathIndex < PATH_COUNT; pathIndex++) {
+        paths[pathIndex].sendFrame(frame.retainedDuplicate(), false);
+      }
+      endpoint.getContext().getCounter(TransportCounter.REDUNDANT_MESSAGES).add(PATH_COUNT - 1);
+    }
+    paths[0].sendFrame(frame, mayWait);
+  }
+
+  private boolean isLosingPackets() {
+    long nowNanos = System.nanoTime();
+    if (lossDetector.isSampleDue(nowNanos)) {
+      lossDetector.addSample(nowNanos, paths[0].readRetransmissionCount());
+    }
+    return paths[0].isConnected() && lossDetector.isLossy(nowNanos);
+  }
+}

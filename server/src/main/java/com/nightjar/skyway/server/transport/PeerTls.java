@@ -1,0 +1,59 @@
+package com.nightjar.skyway.server.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import javax.naming.ldap.Rdn;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.security.auth.x500.X500Principal;
+
+/** Mutual TLS 1.3 that trusts only the cluster's CA. A certificate's subject names its node. */
+public final class PeerTls {
+  private static final String PROTOCOL = "TLSv1.3";
+
+  private final SslContext clientContext;
+  private final SslContext serverContext;
+
+  /** Loads PEM files. */
+  public PeerTls(Path caCertificate, Path nodeCertificate, Path nodeKey) throws SSLException {
+    // Peers are identified by node name, which verifyPeerName checks, and not by host name.
+    clientContext =
+        SslContextBuilder.forClient()
+            .keyManager(nodeCertificate.toFile(), nodeKey.toFile())
+            .trustManager(caCertificate.toFile())
+            .endpointIdentificationAlgorithm(null)
+            .protocols(PROTOCOL)
+            .build();
+    serverContext =
+        SslContextBuilder.forServer(nodeCertificate.toFile(), nodeKey.toFile())
+            .trustManager(caCertificate.toFile())
+            .clientAuth(ClientAuth.REQUIRE)
+            .protocols(PROTOCOL)
+            .build();
+  }
+
+  /** Returns the certificate subject that identifies {@code nodeName}. */
+  public static X500Principal createSubject(String nodeName) {
+    return new X500Principal("CN=" + Rdn.escapeValue(nodeName));
+  }
+
+  /** Creates a handler whose public-key operations run on {@code handshakeExecutor}. */
+  SslHandler createHandler(boolean isClient, Executor handshakeExecutor) {
+    return (isClient ? clientContext : serverContext)
+        .newHandler(ByteBufAllocator.DEFAULT, handshakeExecutor);
+  }
+
+  static void verifyPeerName(SslHandler handler, String nodeName)
+      throws SSLPeerUnverifiedException {
+    var subject = handler.engine().getSession().getPeerPrincipal();
+    if (!subject.equals(createSubject(nodeName))) {
+      throw new SSLPeerUnverifiedException(
+          "the peer claims to be " + nodeName + " but its certificate is for " + subject);
+    }
+  }
+}

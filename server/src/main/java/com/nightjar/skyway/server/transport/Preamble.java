@@ -1,0 +1,40 @@
+package com.nightjar.skyway.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.CorruptedFrameException;
+
+/**
+ * The first bytes that the connecting node sends. They precede TLS, so that the listener can move
+ * the connection to its lane's thread before it has any state.
+ */
+record Preamble(Lane lane, boolean isSecure) {
+  static final int BYTES = 8;
+
+  private static final int MAGIC = 0x534b5957; // "SKYW"
+  private static final int WIRE_VERSION = 1;
+
+  ByteBuf encode() {
+    return Unpooled.buffer(BYTES)
+        .writeInt(MAGIC)
+        .writeShort(WIRE_VERSION)
+        .writeByte(lane.ordinal())
+        .writeBoolean(isSecure);
+  }
+
+  static Preamble decode(ByteBuf input) {
+    if (input.readInt() != MAGIC) {
+      throw new CorruptedFrameException("the client is not a Skyway node");
+    }
+    int version = input.readUnsignedShort();
+    if (version != WIRE_VERSION) {
+      throw new CorruptedFrameException(
+          "the peer has wire version " + version + ", expected " + WIRE_VERSION);
+    }
+    int laneCode = input.readUnsignedByte();
+    if (laneCode >= Lane.values().length) {
+      throw new CorruptedFrameException("unknown lane " + laneCode);
+    }
+    return new Preamble(Lane.values()[laneCode], input.readBoolean());
+  }
+}

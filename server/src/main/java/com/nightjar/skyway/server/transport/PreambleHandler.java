@@ -1,0 +1,89 @@
+package com.nightjar.skyway.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.concurrent.Future;
+import java.net.ProtocolException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the preamble of an accepted connection and moves it to the thread of its lane. */
+final class PreambleHandler extends ChannelInboundHandlerAdapter {
+  private static final int MAX_EARLY_BYTES = 16 << 10;
+
+  private final TransportContext transport;
+  private final Function<Lane, LaneEndpoint> endpoints;
+  private final ByteBuf received = Unpooled.wrappedBuffer(new byte[MAX_EARLY_BYTES]).clear();
+  private @Nullable Future<?> timeout;
+  private boolean isMoving;
+
+  PreambleHandler(TransportContext transport, Function<Lane, LaneEndpoint> endpoints) {
+    this.transport = transport;
+    this.endpoints = endpoints;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    timeout =
+        context
+            .executor()
+            .schedule(
+                () -> context.close(),
+                ConnectionHandler.HANDSHAKE_TIMEOUT_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws ProtocolException {
+    ByteBuf bytes = (ByteBuf) message;
+    try {
+      received.writeBytes(bytes);
+    } finally {
+      bytes.release();
+    }
+    if (isMoving || received.readableBytes() < Preamble.BYTES) {
+      return;
+    }
+    Preamble preamble = Preamble.decode(received);
+    if (preamble.isSecure() != transport.isSecure()) {
+      throw new ProtocolException(
+          "TLS is " + (preamble.isSecure() ? "on" : "off") + " at the peer, unlike at this node");
+    }
+    isMoving = true;
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+    moveChannel(context.channel(), endpoints.apply(preamble.lane()));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    transport.reportConnectionError(context.channel(), error);
+    var _ = context.close();
+  }
+
+  private void moveChannel(Channel channel, LaneEndpoint endpoint) {
+    channel.config().setAutoRead(false);
+    channel
+        .deregister()
+        .addListener(_ -> {
+          channel.pipeline().remove(this);
+          endpoint
+              .getEventLoop()
+              .register(channel)
+              .addListener(_ -> resumeReading(channel, endpoint));
+        });
+  }
+
+  private void resumeReading(Channel channel, LaneEndpoint endpoint) {
+    if (channel.isActive()) {
+      endpoint.initializeChannel(channel, null);
+      channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
+      channel.config().setAutoRead(true);
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package com.nightjar.skyway.server.transport;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of one node's transport.
+ *
+ * @param configurationHash a hash of the settings that must be equal on all nodes
+ * @param startNonce a value that differs for each start of this node
+ * @param peers every node of the cluster, this one included, by node index
+ * @param tls null in an insecure cluster
+ */
+public record TransportConfig(
+    UUID clusterId,
+    long configurationHash,
+    int nodeIndex,
+    long startNonce,
+    List<PeerAddress> peers,
+    @Nullable PeerTls tls) {}

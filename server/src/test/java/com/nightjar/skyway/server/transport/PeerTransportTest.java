@@ -1,0 +1,215 @@
+package com.nightjar.skyway.server.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.server.cluster.CertificateAuthority;
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.transport.TestNode.Message;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(60)
+final class PeerTransportTest {
+  private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+  @TempDir Path directory;
+  private final List<PeerAddress> peers = new ArrayList<>();
+  private final List<TestNode> nodes = new ArrayList<>();
+
+  @BeforeEach
+  void allocatePorts() throws IOException {
+    try (var first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      peers.add(new PeerAddress("node-0", "127.0.0.1", first.getLocalPort(), 0));
+      peers.add(new PeerAddress("node-1", "127.0.0.1", second.getLocalPort(), 0));
+    }
+  }
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(TestNode::close);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Lane.class)
+  void deliversInOrderOnTheLaneThreadAndRepliesOverOneConnection(Lane lane) throws Exception {
+    TestNode sender = startNode(0, null);
+    TestNode receiver = startNode(1, null);
+    for (int index = 0; index < 1_000; index++) {
+      sender.sendText(lane, 1, "message " + index);
+    }
+    for (int index = 0; index < 1_000; index++) {
+      assertThat(receiver.takeMessage())
+          .isEqualTo(new Message(lane, 0, MessageType.SEQUENCER, "message " + index, true));
+    }
+    receiver.sendText(lane, 0, "reply");
+    assertThat(sender.takeMessage().text()).isEqualTo("reply");
+    assertThat(receiver.transport.getCount(TransportCounter.OPENED_CONNECTIONS)).isEqualTo(1);
+  }
+
+  @Test
+  void losesNothingWhenBothSidesConnectAtOnce() throws Exception {
+    TestNode first = startNode(0, null);
+    TestNode second = startNode(1, null);
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      expected.add("message " + index);
+      first.sendText(Lane.LIVE, 1, expected.getLast());
+      second.sendText(Lane.LIVE, 0, expected.getLast());
+    }
+    for (TestNode node : nodes) {
+      List<String> received = new ArrayList<>();
+      while (received.size() < expected.size()) {
+        received.add(node.takeMessage().text());
+      }
+      assertThat(received).containsExactlyInAnyOrderElementsOf(expected);
+    }
+  }
+
+  @Test
+  void deliversLargeMessageOverMutualTls() throws Exception {
+    SecurityFiles files = createCertificates("cluster");
+    TestNode sender = startNode(0, loadTls(files, files, "node-0"));
+    TestNode receiver = startNode(1, loadTls(files, files, "node-1"));
+    String text = "x".repeat(8 << 20);
+    sender.sendText(Lane.BULK, 1, text);
+    assertThat(receiver.takeMessage().text().equals(text)).isTrue();
+  }
+
+  @Test
+  void reconnectsToRestartedPeerAndAcceptsItsNewSequenceNumbers() throws Exception {
+    TestNode survivor = startNode(0, null);
+    TestNode stopped = startNode(1, null);
+    stopped.sendText(Lane.LIVE, 0, "before");
+    assertThat(survivor.takeMessage().text()).isEqualTo("before");
+    stopped.close();
+    TestNode restarted = startNode(1, null);
+    do {
+      survivor.sendText(Lane.LIVE, 1, "probe");
+    } while (restarted.messages.poll(20, TimeUnit.MILLISECONDS) == null);
+    restarted.sendText(Lane.LIVE, 0, "after");
+    assertThat(survivor.takeMessage().text()).isEqualTo("after");
+  }
+
+  @Test
+  void dropsMessagesOnceTheSendQueueIsFull() throws Exception {
+    TestNode sender = startNode(0, null);
+    TestNode receiver = startNode(1, null);
+    sender.sendText(Lane.LIVE, 1, "connect");
+    receiver.takeMessage();
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    receiver.endpoints.get(Lane.LIVE).getEventLoop().execute(resumption::join);
+    String text = "x".repeat(1 << 20);
+    for (int index = 0; index < 200; index++) {
+      sender.sendText(Lane.LIVE, 1, text);
+    }
+    waitForCount(sender, TransportCounter.DROPPED_MESSAGES);
+    resumption.complete(null);
+    assertThat(sender.transport.getCount(TransportCounter.SENT_BYTES)).isLessThan(200L << 20);
+  }
+
+  @Test
+  void rejectsNodeWithAnotherClusterId() throws Exception {
+    assertRejected(
+        startNode(new TransportConfig(new UUID(9, 9), 0, 0, 1, peers, null)), startNode(1, null));
+  }
+
+  @Test
+  void rejectsNodeWithAnotherConfiguration() throws Exception {
+    assertRejected(
+        startNode(new TransportConfig(CLUSTER_ID, 7, 0, 1, peers, null)), startNode(1, null));
+  }
+
+  @Test
+  void rejectsCertificateOfAnotherAuthority() throws Exception {
+    SecurityFiles files = createCertificates("cluster");
+    SecurityFiles foreignFiles = createCertificates("foreign");
+    assertRejected(
+        startNode(0, loadTls(files, foreignFiles, "node-0")),
+        startNode(1, loadTls(files, files, "node-1")));
+  }
+
+  @Test
+  void rejectsCertificateOfAnotherNode() throws Exception {
+    SecurityFiles files = createCertificates("cluster");
+    assertRejected(
+        startNode(0, loadTls(files, files, "node-1")),
+        startNode(1, loadTls(files, files, "node-1")));
+  }
+
+  @Test
+  void rejectsPlaintextPeerInSecureCluster() throws Exception {
+    SecurityFiles files = createCertificates("cluster");
+    assertRejected(startNode(0, null), startNode(1, loadTls(files, files, "node-1")));
+  }
+
+  @Test
+  void closesConnectionOfAnotherProtocol() throws Exception {
+    startNode(0, null);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), peers.getFirst().port())) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void namesThePortThatIsInUse() throws Exception {
+    startNode(0, null);
+    assertThatThrownBy(() -> startNode(0, null))
+        .hasMessageContaining("127.0.0.1:" + peers.getFirst().port());
+  }
+
+  private static void assertRejected(TestNode sender, TestNode receiver) throws Exception {
+    sender.sendText(Lane.LIVE, 1, "refused");
+    waitForCount(receiver, TransportCounter.REJECTED_CONNECTIONS);
+    waitForCount(sender, TransportCounter.DROPPED_MESSAGES);
+    assertThat(receiver.messages).isEmpty();
+  }
+
+  private static void waitForCount(TestNode node, TransportCounter counter) throws Exception {
+    while (node.transport.getCount(counter) == 0) {
+      Thread.sleep(10);
+    }
+  }
+
+  private SecurityFiles createCertificates(String directoryName) throws Exception {
+    SecurityFiles files = new SecurityFiles(directory.resolve(directoryName));
+    CertificateAuthority.create(files, CLUSTER_ID);
+    for (PeerAddress peer : peers) {
+      CertificateAuthority.load(files).issueNodeCertificate(peer.name(), peer.host());
+    }
+    return files;
+  }
+
+  private static PeerTls loadTls(SecurityFiles trusted, SecurityFiles own, String nodeName)
+      throws IOException {
+    return new PeerTls(
+        trusted.getCaCertificate(), own.getNodeCertificate(nodeName), own.getNodeKey(nodeName));
+  }
+
+  private TestNode startNode(int nodeIndex, PeerTls tls) throws IOException {
+    return startNode(new TransportConfig(CLUSTER_ID, 0, nodeIndex, nodes.size() + 1, peers, tls));
+  }
+
+  private TestNode startNode(TransportConfig config) throws IOException {
+    nodes.add(new TestNode(config));
+    return nodes.getLast();
+  }
+}

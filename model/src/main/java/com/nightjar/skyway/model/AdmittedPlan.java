@@ -1,0 +1,25 @@
+package com.nightjar.skyway.model;
+
+import java.util.Comparator;
+
+/** What {@link SerialRule} keeps of an admitted plan. {@code index} rises with the position. */
+final class AdmittedPlan {
+  static final long NOT_REPLACED = Long.MAX_VALUE;
+  static final Comparator<AdmittedPlan> POSITION_ORDER =
+      Comparator.comparingInt(plan -> plan.index);
+
+  final int index;
+  final PlanId id;
+  final long position;
+  final long units;
+  final long energy;
+  long replacementPosition = NOT_REPLACED;
+
+  AdmittedPlan(int index, PlanId id, long position, Plan plan) {
+    this.index = index;
+    this.id = id;
+    this.position = position;
+    this.units = plan.units();
+    this.energy = Noise.getEnergy(plan.noiseDb());
+  }
+}

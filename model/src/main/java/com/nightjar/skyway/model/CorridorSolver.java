@@ -1,0 +1,134 @@
+package com.nightjar.skyway.model;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Evaluates the corridor rule for one network in one slot. Results are functions of the arguments
+ * alone: no assignment, solver history or time affects them. An instance is not thread-safe.
+ */
+public final class CorridorSolver {
+  /** The state of the worst component. Later constants take precedence. */
+  public enum Result {
+    /** Every component is within the limit and satisfiable. */
+    SATISFIABLE,
+    /** No component fails, but one has more corridors than the limit. */
+    OVER_LIMIT,
+    /** A component within the limit has no satisfying assignment. */
+    UNSATISFIABLE
+  }
+
+  private final int maxLinkedCorridors;
+  private final CardinalitySolver cardinalitySolver = new CardinalitySolver();
+
+  public CorridorSolver(int maxLinkedCorridors) {
+    this.maxLinkedCorridors = maxLinkedCorridors;
+  }
+
+  /** Returns the components that the choice clauses link. Unlinked corridors are omitted. */
+  public static List<BitSet> listComponents(List<CorridorClause> clauses) {
+    List<BitSet> components = new ArrayList<>();
+    for (CorridorClause clause : clauses) {
+      if (clause.isChoice()) {
+        BitSet merged = (BitSet) clause.corridors().clone();
+        for (int index = components.size() - 1; index >= 0; index--) {
+          if (components.get(index).intersects(merged)) {
+            merged.or(components.remove(index));
+          }
+        }
+        components.add(merged);
+      }
+    }
+    return components;
+  }
+
+  /**
+   * Evaluates the components that contain a corridor of {@code scope}.
+   *
+   * @param reserved the corridors that must be open
+   * @param scope usually the corridors of the plan under evaluation: active plans alone leave every
+   *     component satisfiable and within the limit
+   */
+  public Result solve(List<CorridorClause> clauses, BitSet reserved, BitSet scope) {
+    BitSet open = (BitSet) reserved.clone();
+    BitSet closed = new BitSet();
+    for (CorridorClause clause : clauses) {
+      if (!clause.isChoice()) {
+        (clause.isClosure() ? closed : open).or(clause.corridors());
+      }
+    }
+    BitSet contradicted = (BitSet) open.clone();
+    contradicted.and(closed);
+    Result result = Result.SATISFIABLE;
+    for (BitSet component : listComponents(clauses)) {
+      if (component.intersects(scope)) {
+        if (component.cardinality() > maxLinkedCorridors) {
+          result = Result.OVER_LIMIT;
+        } else if (component.intersects(contradicted)
+            || !cardinalitySolver.isSatisfiable(listChoices(clauses, component), open, closed)) {
+          return Result.UNSATISFIABLE;
+        }
+      }
+      contradicted.andNot(component);
+    }
+    return contradicted.intersects(scope) ? Result.UNSATISFIABLE : result;
+  }
+
+  /** Evaluates the components that {@code own} touches, together with {@code others}. */
+  public Result solveDemands(CorridorDemand own, List<CorridorDemand> others) {
+    List<CorridorClause> clauses = new ArrayList<>(own.clauses());
+    BitSet reserved = (BitSet) own.reserved().clone();
+    for (CorridorDemand other : others) {
+      clauses.addAll(other.clauses());
+      reserved.or(other.reserved());
+    }
+    return solve(clauses, reserved, own.listCorridors());
+  }
+
+  /**
+   * Returns the canonical core, as rising indexes of {@code others}.
+   *
+   * <p>A deletion pass removes, in list order, each member without which the result is still
+   * unsatisfiable. A removal can split a component that was over the limit and so make an earlier
+   * member redundant; passes therefore repeat until one removes nothing.
+   *
+   * @param others the active plans' demands in position order, unsatisfiable with {@code own}
+   */
+  public int[] findCore(CorridorDemand own, List<CorridorDemand> others) {
+    BitSet core = new BitSet();
+    core.set(0, others.size());
+    int[] reserverCounts = new int[Airspace.MAX_NETWORK_CORRIDOR_COUNT];
+    own.reserved().stream().forEach(corridor -> reserverCounts[corridor]++);
+    others.forEach(other -> other.reserved().stream().forEach(index -> reserverCounts[index]++));
+    int previousSize;
+    do {
+      previousSize = core.cardinality();
+      for (int index = core.nextSetBit(0); index >= 0; index = core.nextSetBit(index + 1)) {
+        CorridorDemand member = others.get(index);
+        core.clear(index);
+        boolean isFormulaUnchanged =
+            member.clauses().isEmpty()
+                && member.reserved().stream().allMatch(corridor -> reserverCounts[corridor] > 1);
+        if (isFormulaUnchanged
+            || solveDemands(own, core.stream().mapToObj(others::get).toList())
+                == Result.UNSATISFIABLE) {
+          member.reserved().stream().forEach(corridor -> reserverCounts[corridor]--);
+        } else {
+          core.set(index);
+        }
+      }
+    } while (core.cardinality() < previousSize);
+    return core.stream().toArray();
+  }
+
+  private static List<CorridorClause> listChoices(List<CorridorClause> clauses, BitSet component) {
+    List<CorridorClause> choices = new ArrayList<>();
+    for (CorridorClause clause : clauses) {
+      if (clause.corridors().intersects(component) && clause.isChoice()) {
+        choices.add(clause);
+      }
+    }
+    return choices;
+  }
+}

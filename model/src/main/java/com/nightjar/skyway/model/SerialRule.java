@@ -1,0 +1,197 @@
+package com.nightjar.skyway.model;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The serial rule: the plain reference that defines every verdict, and the oracle of tests and
+ * verification. It takes distinct plans in position order and evicts nothing. It is not
+ * thread-safe.
+ *
+ * <p>The active plans always satisfy every rule with every component within the limit, and a
+ * removal preserves that. So only the locations that a plan touches are evaluated.
+ */
+public final class SerialRule {
+  private final Airspace airspace;
+  private final List<AdmittedPlan> plans = new ArrayList<>();
+  private final Map<PlanId, AdmittedPlan> planById = new HashMap<>();
+  private final SerialCellRules cellRules;
+  private final SerialCorridorRule corridorRule;
+  private long lastPosition = Long.MIN_VALUE;
+
+  public SerialRule(Airspace airspace) {
+    this.airspace = airspace;
+    cellRules = new SerialCellRules(airspace, plans);
+    corridorRule = new SerialCorridorRule(airspace);
+  }
+
+  /** Decides the next plan, and applies it if it is admitted. */
+  public Verdict applyPlan(EncodedPlan plan, long position) {
+    return applyPlan(plan.id(), plan.decodePlan(), position);
+  }
+
+  /** Decides the next plan, and applies it if it is admitted. */
+  public Verdict applyPlan(PlanId id, Plan plan, long position) {
+    if (position <= lastPosition) {
+      throw new IllegalArgumentException(
+          "position is %d, expected more than %d".formatted(position, lastPosition));
+    }
+    if (planById.containsKey(id)) {
+      throw new IllegalArgumentException("plan %s is already admitted".formatted(id));
+    }
+    Footprint footprint = new Footprint(plan, airspace);
+    Verdict verdict = checkFootprint(footprint, lastPosition);
+    lastPosition = position;
+    if (verdict.status() == Status.ADMITTED) {
+      for (PlanId target : plan.replaces()) {
+        Objects.requireNonNull(planById.get(target)).replacementPosition = position;
+      }
+      AdmittedPlan admitted = new AdmittedPlan(plans.size(), id, position, plan);
+      plans.add(admitted);
+      planById.put(id, admitted);
+      cellRules.addPlan(admitted, footprint);
+      corridorRule.addPlan(admitted, footprint);
+    }
+    return verdict;
+  }
+
+  /** Returns the verdict that {@code plan} would get next, with the canonical conflict. */
+  public Verdict checkPlan(Plan plan) {
+    return checkPlan(plan, lastPosition);
+  }
+
+  /**
+   * Returns the verdict that {@code plan} would get next if the plans above {@code frontier} had
+   * released no reservation or constraint.
+   */
+  public Verdict checkPlan(Plan plan, long frontier) {
+    return checkFootprint(new Footprint(plan, airspace), frontier);
+  }
+
+  /**
+   * Returns the highest load in units, its own included, of a triple that {@code plan} reserves,
+   * under the assumption of {@link #checkPlan(Plan, long)}.
+   */
+  public long getPeakUnits(Plan plan, long frontier) {
+    Predicate<AdmittedPlan> isCounted = selectPlans(plan, frontier);
+    long peakUnits = 0;
+    for (var entry : new Footprint(plan, airspace).getLayerMasks().entrySet()) {
+      for (long mask = entry.getValue(); mask != 0; mask &= mask - 1) {
+        int layer = Long.numberOfTrailingZeros(mask);
+        Conflict location =
+            Conflict.createCapacity(entry.getKey().slot(), entry.getKey().cell(), layer, List.of());
+        peakUnits = Math.max(peakUnits, plan.units() + cellRules.getLoad(location, isCounted));
+      }
+    }
+    return peakUnits;
+  }
+
+  public boolean isActive(PlanId id) {
+    AdmittedPlan plan = planById.get(id);
+    return plan != null && plan.replacementPosition == AdmittedPlan.NOT_REPLACED;
+  }
+
+  /**
+   * Checks a conflict reported for the next plan, which need not be the canonical one. Returns why
+   * it is invalid or not minimal, or null if it is both valid and minimal.
+   */
+  public @Nullable String findConflictDefect(Plan plan, Conflict conflict) {
+    if (conflict.rule() == Rule.TARGET_INACTIVE) {
+      PlanId target = conflict.target();
+      if (target == null || !plan.replaces().contains(target) || isActive(target)) {
+        return "target %s is not an inactive plan in replaces".formatted(target);
+      }
+      return conflict.core().isEmpty() ? null : "the core of target_inactive is not empty";
+    }
+    Set<PlanId> core = new HashSet<>();
+    for (PlanId member : conflict.core()) {
+      if (!isActive(member) || plan.replaces().contains(member) || !core.add(member)) {
+        return "core member %s is inactive, replaced by the plan or repeated".formatted(member);
+      }
+    }
+    Footprint footprint = new Footprint(plan, airspace);
+    if (!isViolated(footprint, conflict, other -> core.contains(other.id))) {
+      return "rule %s holds for the plan and its core".formatted(conflict.rule().getApiName());
+    }
+    for (PlanId member : conflict.core()) {
+      if (isViolated(
+          footprint, conflict, other -> core.contains(other.id) && !other.id.equals(member))) {
+        return "the core is not minimal: the rule also fails without %s".formatted(member);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the current occupancy, sorted by cell, slot and layer. */
+  public List<OccupancyEntry> readOccupancy(CellSet cells, Window window) {
+    return readOccupancy(cells, window, lastPosition);
+  }
+
+  /** Returns the occupancy after the plans at or below {@code position}. */
+  public List<OccupancyEntry> readOccupancy(CellSet cells, Window window, long position) {
+    Predicate<AdmittedPlan> isCounted =
+        plan ->
+            plan.position <= position
+                && (position < plan.replacementPosition
+                    || plan.replacementPosition == AdmittedPlan.NOT_REPLACED);
+    List<OccupancyEntry> entries = new ArrayList<>();
+    for (long cell : cells.stream().toArray()) {
+      SortedSet<Long> slots = new TreeSet<>();
+      cellRules.visitReservedSlots(
+          cell, airspace.getStartSlot(window), airspace.getEndSlot(window), slots::add);
+      for (long slot : slots) {
+        for (int layer = 0; layer < airspace.getConfig().layerCount(); layer++) {
+          Conflict location = Conflict.createCapacity(slot, cell, layer, List.of());
+          long units = cellRules.getLoad(location, isCounted);
+          if (units > 0) {
+            long capacity = cellRules.getLimit(location, isCounted);
+            entries.add(new OccupancyEntry(cell, layer, slot, units, capacity));
+          }
+        }
+      }
+    }
+    return entries;
+  }
+
+  private Verdict checkFootprint(Footprint footprint, long frontier) {
+    Plan plan = footprint.getPlan();
+    Optional<PlanId> inactiveTarget =
+        plan.replaces().stream().filter(id -> !isActive(id)).min(Comparator.naturalOrder());
+    if (inactiveTarget.isPresent()) {
+      return Verdict.createExcluded(Conflict.createTargetInactive(inactiveTarget.get()));
+    }
+    Predicate<AdmittedPlan> isCounted = selectPlans(plan, frontier);
+    Conflict conflict = cellRules.findConflict(footprint, isCounted);
+    return conflict != null
+        ? Verdict.createExcluded(conflict)
+        : corridorRule.checkPlan(footprint, isCounted);
+  }
+
+  private boolean isViolated(
+      Footprint footprint, Conflict conflict, Predicate<AdmittedPlan> isCounted) {
+    if (conflict.rule() != Rule.CORRIDOR) {
+      return cellRules.isViolated(footprint, conflict, isCounted);
+    }
+    var location = new Footprint.NetworkSlot(conflict.slot(), conflict.networkIndex());
+    return corridorRule.solve(footprint, location, isCounted)
+        == CorridorSolver.Result.UNSATISFIABLE;
+  }
+
+  /** Selects the plans replaced neither by {@code plan} nor at or below {@code frontier}. */
+  private static Predicate<AdmittedPlan> selectPlans(Plan plan, long frontier) {
+    Set<PlanId> targets = Set.copyOf(plan.replaces());
+    return other ->
+        other.replacementPosition > frontier && (targets.isEmpty() || !targets.contains(other.id));
+  }
+}

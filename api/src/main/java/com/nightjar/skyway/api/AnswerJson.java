@@ -1,0 +1,112 @@
+package com.nightjar.skyway.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+
+/**
+ * Converts answers, and any other records, to and from JSON: names in snake case, enums in lower
+ * case, null components left out. Unknown fields are skipped, so that old clients read new servers.
+ */
+public final class AnswerJson {
+  public static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(
+                  JsonInclude.Include.NON_NULL, JsonInclude.Include.NON_NULL))
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+          .addModule(createModule())
+          .build();
+
+  @FunctionalInterface
+  private interface TypeWriter<T> {
+    void writeValue(JsonGenerator generator, T value) throws IOException;
+  }
+
+  private AnswerJson() {}
+
+  /** Returns {@code answer} as one line of UTF-8. */
+  public static byte[] formatAnswer(Object answer) {
+    try {
+      return MAPPER.writeValueAsBytes(answer);
+    } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  public static <T> T parseAnswer(byte[] json, Class<T> type) throws IOException {
+    return MAPPER.readValue(json, type);
+  }
+
+  private static SimpleModule createModule() {
+    SimpleModule module = new SimpleModule();
+    // A plan in an answer states its layers, so its reader needs only the highest possible count.
+    AirspaceGrid widestGrid = new AirspaceGrid(0, Airspace.MAX_LAYER_COUNT, 0, 0);
+    addType(
+        module,
+        Plan.class,
+        PlanWriter.DEFAULT::writePlan,
+        new PlanReader(widestGrid, TimeFormat.RFC_3339)::readPlan);
+    addType(
+        module, PlanId.class, AnswerJson::writeText, input -> PlanId.parseId(input.readString()));
+    addType(
+        module,
+        Instant.class,
+        AnswerJson::writeText,
+        input -> Instant.EPOCH.plusNanos(input.readTimeNanos()));
+    addType(module, Topology.class, TopologyJson::writeTopology, TopologyJson::readTopology);
+    addType(module, ShardMap.class, ShardMapJson::writeShardMap, ShardMapJson::readShardMap);
+    return module;
+  }
+
+  private static void writeText(JsonGenerator generator, Object value) throws IOException {
+    generator.writeString(value.toString());
+  }
+
+  private static <T> void addType(
+      SimpleModule module, Class<T> type, TypeWriter<T> writer, JsonInput.ValueReader<T> reader) {
+    module.addSerializer(
+        type,
+        new JsonSerializer<T>() {
+          @Override
+          public void serialize(T value, JsonGenerator generator, SerializerProvider provider)
+              throws IOException {
+            writer.writeValue(generator, value);
+          }
+        });
+    module.addDeserializer(
+        type,
+        new JsonDeserializer<T>() {
+          @Override
+          public T deserialize(JsonParser parser, DeserializationContext context)
+              throws IOException {
+            return reader.readValue(new JsonInput(parser));
+          }
+        });
+  }
+}

@@ -1,0 +1,24 @@
+package com.nightjar.skyway.api;
+
+import com.nightjar.skyway.model.PlanId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event of the feed. Each position has at most one event, so {@code position} resumes the feed.
+ *
+ * @param plan the plan decided at {@code position}, or null in a progress event
+ * @param replaced the caller's plans that {@code plan} withdrew, or null in a progress event
+ */
+public record FeedEvent(
+    Type type, String position, @Nullable ListedPlan plan, @Nullable List<PlanId> replaced) {
+  /** The kinds of events. */
+  public enum Type {
+    /** A plan that the caller may read was decided. */
+    VERDICT,
+    /** A plan of the authority, shown by id only, replaced plans of the caller. */
+    REPLACEMENT,
+    /** Every event at or below the position has been sent. */
+    PROGRESS
+  }
+}

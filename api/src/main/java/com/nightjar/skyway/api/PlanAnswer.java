@@ -1,0 +1,19 @@
+package com.nightjar.skyway.api;
+
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a read of one plan. {@code position} and {@code plan} are null while it is pending.
+ */
+public record PlanAnswer(
+    PlanId id,
+    PlanStatus status,
+    @Nullable String position,
+    String session,
+    @Nullable ConflictAnswer conflict,
+    @Nullable Plan plan,
+    @Nullable EvidenceAnswer evidence,
+    @Nullable PlanId replacedBy,
+    AppliedSet appliedSet) {}

@@ -1,0 +1,191 @@
+package com.nightjar.skyway.api;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Reads plans from JSON. It checks form and ranges; {@link PlanValidator} checks the rest. It is
+ * immutable and thread-safe.
+ */
+public final class PlanReader {
+  private static final List<String> PLAN_FIELDS =
+      List.of(
+          "operator",
+          "reference",
+          "reservations",
+          "units",
+          "noise_db",
+          "replaces",
+          "constraints",
+          "emergency",
+          "airspace");
+  private static final List<String> REQUIRED_PLAN_FIELDS = List.of("operator", "reference");
+  private static final List<String> RESERVATION_FIELDS = List.of("cells", "layers", "start", "end");
+  private static final List<String> CONSTRAINT_FIELDS =
+      List.of(
+          "type", "start", "end", "cells", "layers", "limit", "limit_db", "corridors", "at_least");
+  private static final List<String> COMMON_CONSTRAINT_FIELDS = List.of("type", "start", "end");
+
+  private final AirspaceGrid grid;
+  private final TimeFormat timeFormat;
+
+  /** Creates a reader of the API's format. */
+  public PlanReader(AirspaceConfig airspace) {
+    this(airspace, TimeFormat.RFC_3339);
+  }
+
+  public PlanReader(AirspaceConfig airspace, TimeFormat timeFormat) {
+    this(AirspaceGrid.of(airspace), timeFormat);
+  }
+
+  PlanReader(AirspaceGrid grid, TimeFormat timeFormat) {
+    this.grid = grid;
+    this.timeFormat = timeFormat;
+  }
+
+  /** Parses a document that is one plan. */
+  public Plan parsePlan(byte[] json) {
+    return JsonInput.parseDocument(json, this::readPlan);
+  }
+
+  /** Reads the plan at the current token. */
+  public Plan readPlan(JsonInput input) throws IOException {
+    String operator = "";
+    String reference = "";
+    int units = 1;
+    int noiseDb = Noise.SILENT;
+    boolean isEmergency = false;
+    List<Reservation> reservations = List.of();
+    List<Constraint> constraints = List.of();
+    List<String> replaces = List.of();
+    JsonInput.Fields fields = input.startObject(PLAN_FIELDS);
+    while (fields.advanceField()) {
+      switch (fields.getName()) {
+        case "operator" -> operator = input.readString();
+        case "reference" -> reference = input.readString();
+        case "units" -> units = input.readInt(1, PlanValidator.MAX_UNITS);
+        case "noise_db" -> noiseDb = input.readInt(0, Noise.MAX_DECIBELS);
+        case "emergency" -> isEmergency = input.readBoolean();
+        case "reservations" -> reservations = input.readList(this::readReservation);
+        case "constraints" ->
+            constraints = input.readList(this::readConstraint, PlanValidator.MAX_CONSTRAINT_COUNT);
+        case "replaces" ->
+            replaces = input.readList(JsonInput::readString, PlanValidator.MAX_REPLACES_COUNT);
+        case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
+        default -> throw fields.createUnhandled();
+      }
+    }
+    fields.requireFields(REQUIRED_PLAN_FIELDS);
+    return new Plan(
+        operator,
+        reference,
+        units,
+        noiseDb,
+        isEmergency,
+        reservations,
+        constraints,
+        parseTargets(replaces));
+  }
+
+  /** Parses the ids in {@code replaces}. Ids are opaque, so a malformed one is an unknown one. */
+  public static List<PlanId> parseTargets(List<String> texts) {
+    if (texts.isEmpty()) {
+      return List.of();
+    }
+    List<PlanId> targets = new ArrayList<>(texts.size());
+    for (String text : texts) {
+      try {
+        targets.add(PlanId.parseId(text));
+      } catch (RequestException exception) {
+        throw new RequestException(
+            exception.getCode(),
+            "replaces[%d]: %s".formatted(targets.size(), exception.getMessage()));
+      }
+    }
+    return targets;
+  }
+
+  private Reservation readReservation(JsonInput input) throws IOException {
+    CellSet cells = null;
+    long layerMask = 0;
+    long startNanos = 0;
+    long endNanos = 0;
+    JsonInput.Fields fields = input.startObject(RESERVATION_FIELDS);
+    while (fields.advanceField()) {
+      switch (fields.getName()) {
+        case "cells" -> cells = input.readCells();
+        case "layers" -> layerMask = readLayers(input);
+        case "start" -> startNanos = timeFormat.readNanos(input);
+        case "end" -> endNanos = timeFormat.readNanos(input);
+        default -> throw fields.createUnhandled();
+      }
+    }
+    fields.requireFields(RESERVATION_FIELDS);
+    return new Reservation(
+        Objects.requireNonNull(cells), layerMask, new Window(startNanos, endNanos));
+  }
+
+  private Constraint readConstraint(JsonInput input) throws IOException {
+    ConstraintType type = null;
+    long startNanos = 0;
+    long endNanos = 0;
+    CellSet cells = CellSet.of();
+    long layerMask = -1L >>> (Long.SIZE - grid.layerCount());
+    long limit = 0;
+    int limitDb = 0;
+    List<String> corridors = List.of();
+    int atLeast = 0;
+    JsonInput.Fields fields = input.startObject(CONSTRAINT_FIELDS);
+    while (fields.advanceField()) {
+      switch (fields.getName()) {
+        case "type" -> type = ConstraintType.readType(input);
+        case "start" -> startNanos = timeFormat.readNanos(input);
+        case "end" -> endNanos = timeFormat.readNanos(input);
+        case "cells" -> cells = input.readCells();
+        case "layers" -> layerMask = readLayers(input);
+        case "limit" -> limit = input.readLong(0, Long.MAX_VALUE);
+        case "limit_db" -> limitDb = input.readInt(0, Noise.MAX_DECIBELS);
+        case "corridors" ->
+            corridors = input.readList(JsonInput::readString, Airspace.MAX_NETWORK_CORRIDOR_COUNT);
+        case "at_least" -> atLeast = input.readInt(1, Airspace.MAX_NETWORK_CORRIDOR_COUNT);
+        default -> throw fields.createUnhandled();
+      }
+    }
+    fields.requireFields(COMMON_CONSTRAINT_FIELDS);
+    Objects.requireNonNull(type).checkFields(fields);
+    Window window = new Window(startNanos, endNanos);
+    return switch (type) {
+      case CAPACITY_CAP -> new Constraint.CapacityCap(window, cells, layerMask, limit);
+      case NOISE_CAP -> new Constraint.NoiseCap(window, cells, limitDb);
+      case FREEZE -> new Constraint.Freeze(window, cells);
+      case CORRIDOR_CLOSURE, CORRIDOR_ACCESS ->
+          new Constraint.CorridorConstraint(
+              window,
+              type == ConstraintType.CORRIDOR_CLOSURE,
+              corridors,
+              fields.hasField("at_least") ? atLeast : corridors.size());
+    };
+  }
+
+  private long readLayers(JsonInput input) throws IOException {
+    input.startArray();
+    long layerMask = 0;
+    while (input.advanceElement()) {
+      layerMask |= 1L << input.readInt(0, grid.layerCount() - 1);
+    }
+    return layerMask;
+  }
+}

@@ -1,0 +1,111 @@
+package com.nightjar.skyway.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Reservation;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes plans as JSON, leaving out fields that have their default. It is thread-safe.
+ *
+ * @param grid the value of the field {@code airspace}, or null to leave it out
+ */
+public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
+  /** The API's format, without the field {@code airspace}. */
+  public static final PlanWriter DEFAULT = new PlanWriter(TimeFormat.RFC_3339, null);
+
+  /** Returns the plan as one line of UTF-8. */
+  public byte[] formatPlan(Plan plan) {
+    return JsonOutput.formatDocument(generator -> writePlan(generator, plan));
+  }
+
+  public void writePlan(JsonGenerator generator, Plan plan) throws IOException {
+    generator.writeStartObject();
+    generator.writeStringField("operator", plan.operator());
+    generator.writeStringField("reference", plan.reference());
+    if (plan.units() != 1) {
+      generator.writeNumberField("units", plan.units());
+    }
+    if (plan.noiseDb() != Noise.SILENT) {
+      generator.writeNumberField("noise_db", plan.noiseDb());
+    }
+    if (plan.isEmergency()) {
+      generator.writeBooleanField("emergency", true);
+    }
+    if (grid != null) {
+      generator.writeObjectFieldStart("airspace");
+      grid.writeFields(generator);
+      generator.writeEndObject();
+    }
+    if (!plan.reservations().isEmpty()) {
+      generator.writeArrayFieldStart("reservations");
+      for (Reservation reservation : plan.reservations()) {
+        writeReservation(generator, reservation);
+      }
+      generator.writeEndArray();
+    }
+    if (!plan.constraints().isEmpty()) {
+      generator.writeArrayFieldStart("constraints");
+      for (Constraint constraint : plan.constraints()) {
+        writeConstraint(generator, constraint);
+      }
+      generator.writeEndArray();
+    }
+    if (!plan.replaces().isEmpty()) {
+      writeStringsField(generator, "replaces", plan.replaces());
+    }
+    generator.writeEndObject();
+  }
+
+  private void writeReservation(JsonGenerator generator, Reservation reservation)
+      throws IOException {
+    generator.writeStartObject();
+    JsonOutput.writeCellsField(generator, reservation.cells());
+    writeLayersField(generator, reservation.layerMask());
+    timeFormat.writeWindowFields(generator, reservation.window());
+    generator.writeEndObject();
+  }
+
+  private void writeConstraint(JsonGenerator generator, Constraint constraint) throws IOException {
+    generator.writeStartObject();
+    generator.writeStringField("type", ConstraintType.of(constraint).getApiName());
+    if (constraint instanceof Constraint.CellConstraint cellConstraint) {
+      JsonOutput.writeCellsField(generator, cellConstraint.cells());
+    }
+    switch (constraint) {
+      case Constraint.CapacityCap cap -> {
+        writeLayersField(generator, cap.layerMask());
+        generator.writeNumberField("limit", cap.limit());
+      }
+      case Constraint.NoiseCap cap -> generator.writeNumberField("limit_db", cap.limitDb());
+      case Constraint.CorridorConstraint corridor -> {
+        writeStringsField(generator, "corridors", corridor.corridors());
+        generator.writeNumberField("at_least", corridor.atLeast());
+      }
+      case Constraint.Freeze _ -> {}
+    }
+    timeFormat.writeWindowFields(generator, constraint.window());
+    generator.writeEndObject();
+  }
+
+  private static void writeLayersField(JsonGenerator generator, long layerMask) throws IOException {
+    generator.writeArrayFieldStart("layers");
+    for (long mask = layerMask; mask != 0; mask &= mask - 1) {
+      generator.writeNumber(Long.numberOfTrailingZeros(mask));
+    }
+    generator.writeEndArray();
+  }
+
+  private static void writeStringsField(JsonGenerator generator, String name, List<?> values)
+      throws IOException {
+    generator.writeArrayFieldStart(name);
+    for (Object value : values) {
+      generator.writeString(value.toString());
+    }
+    generator.writeEndArray();
+  }
+}

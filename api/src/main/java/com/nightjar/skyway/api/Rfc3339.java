@@ -1,0 +1,110 @@
+package com.nightjar.skyway.api;
+
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+
+/**
+ * Parses RFC 3339 times from a character array. A plan has tens of times, and {@code
+ * DateTimeFormatter} would take longer for them than the rest of the request.
+ */
+public final class Rfc3339 {
+  static final long INVALID = -1;
+
+  /** The result for a valid time that non-negative Unix nanoseconds cannot represent. */
+  static final long OUT_OF_RANGE = -2;
+
+  static final String DESCRIPTION = "an RFC 3339 time, such as \"2027-01-06T18:00:00Z\"";
+
+  /** A time in the year 2255. */
+  static final long MAX_UNIX_SECONDS = 9_000_000_000L;
+
+  private static final int DATE_TIME_LENGTH = "2027-01-06T18:00:00".length();
+  private static final int OFFSET_LENGTH = "+00:00".length();
+
+  private Rfc3339() {}
+
+  /** Returns the Unix nanoseconds of {@code text}. {@code fieldName} is for the error message. */
+  public static long parseTime(String fieldName, String text) {
+    long unixNanos = parseNanos(text.toCharArray(), 0, text.length());
+    if (unixNanos < 0) {
+      throw RequestException.createInvalid(
+          "%s is \"%.64s\", expected %s", fieldName, text, DESCRIPTION);
+    }
+    return unixNanos;
+  }
+
+  public static String formatTime(long unixNanos) {
+    return Instant.EPOCH.plusNanos(unixNanos).toString();
+  }
+
+  /** Returns Unix nanoseconds, {@link #INVALID} or {@link #OUT_OF_RANGE}. */
+  static long parseNanos(char[] text, int start, int length) {
+    if (length <= DATE_TIME_LENGTH
+        || text[start + 4] != '-'
+        || text[start + 7] != '-'
+        || (text[start + 10] != 'T' && text[start + 10] != 't')
+        || text[start + 13] != ':'
+        || text[start + 16] != ':') {
+      return INVALID;
+    }
+    int century = parseTwoDigits(text, start, 99);
+    int year = parseTwoDigits(text, start + 2, 99);
+    int month = parseTwoDigits(text, start + 5, 12);
+    int day = parseTwoDigits(text, start + 8, 31);
+    int hour = parseTwoDigits(text, start + 11, 23);
+    int minute = parseTwoDigits(text, start + 14, 59);
+    int second = parseTwoDigits(text, start + 17, 59);
+    if ((century | year | month | day | hour | minute | second) < 0) {
+      return INVALID;
+    }
+
+    int end = start + length;
+    int index = start + DATE_TIME_LENGTH;
+    long fractionNanos = 0;
+    if (text[index] == '.') {
+      int firstDigitIndex = ++index;
+      for (long scale = 100_000_000; index < end && isDigit(text[index]); scale /= 10) {
+        fractionNanos += scale * (text[index++] - '0');
+      }
+      if (index == firstDigitIndex) {
+        return INVALID;
+      }
+    }
+
+    int offsetSeconds = 0;
+    if (end - index == OFFSET_LENGTH && (text[index] == '+' || text[index] == '-')) {
+      int offsetHour = parseTwoDigits(text, index + 1, 23);
+      int offsetMinute = parseTwoDigits(text, index + 4, 59);
+      if ((offsetHour | offsetMinute) < 0 || text[index + 3] != ':') {
+        return INVALID;
+      }
+      offsetSeconds = (text[index] == '-' ? -60 : 60) * (offsetHour * 60 + offsetMinute);
+    } else if (end - index != 1 || (text[index] != 'Z' && text[index] != 'z')) {
+      return INVALID;
+    }
+
+    long epochDay;
+    try {
+      epochDay = LocalDate.of(century * 100 + year, month, day).toEpochDay();
+    } catch (DateTimeException _) {
+      return INVALID;
+    }
+    long unixSeconds = epochDay * 86_400 + hour * 3600L + minute * 60L + second - offsetSeconds;
+    return unixSeconds < 0 || unixSeconds > MAX_UNIX_SECONDS
+        ? OUT_OF_RANGE
+        : unixSeconds * Window.NANOS_PER_SECOND + fractionNanos;
+  }
+
+  /** Returns a value from 0 to {@code maximum}, or -1. */
+  private static int parseTwoDigits(char[] text, int index, int maximum) {
+    int value = (text[index] - '0') * 10 + text[index + 1] - '0';
+    return isDigit(text[index]) && isDigit(text[index + 1]) && value <= maximum ? value : -1;
+  }
+
+  private static boolean isDigit(char character) {
+    return character >= '0' && character <= '9';
+  }
+}

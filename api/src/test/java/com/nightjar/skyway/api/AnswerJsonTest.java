@@ -1,0 +1,65 @@
+package com.nightjar.skyway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AnswerJsonTest {
+  private static final Airspace AIRSPACE = new Airspace(AirspaceConfig.DEFAULT);
+  private static final PlanId ID = new PlanId(1, 2, 3);
+
+  @Test
+  void writesZeroLayerAndEmptyCoreButNoAbsentField() {
+    Verdict verdict =
+        Verdict.createExcluded(
+            Conflict.createCapacity(30_000_000, 0x8926cb91287ffffL, 0, List.of()));
+    SubmitAnswer answer =
+        new SubmitAnswer(ID, PlanStatus.EXCLUDED, "01", "02", ConflictAnswer.of(verdict, AIRSPACE));
+
+    assertThat(new String(AnswerJson.formatAnswer(answer), StandardCharsets.UTF_8))
+        .isEqualTo(
+            """
+            {"id":"%s","status":"excluded","position":"01","session":"02","conflict":\
+            {"rule":"capacity","cell":"8926cb91287ffff","layer":0,\
+            "slot_start":"2027-01-15T08:00:00Z","core":[]}}\
+            """
+                .formatted(ID));
+  }
+
+  @Test
+  void restoresDecidedPlanFromListing() throws IOException {
+    Reservation reservation =
+        new Reservation(
+            CellSet.of(0x8926cb91287ffffL), 5, Window.ofSeconds(1_800_000_000, 1_800_000_090));
+    Plan plan = new Plan("acme", "a", 2, 60, true, List.of(reservation), List.of(), List.of(ID));
+    DecidedPlan decided =
+        new DecidedPlan(
+            PlanCodec.encodePlan(plan, AIRSPACE),
+            77,
+            Verdict.createExcluded(Conflict.createTargetInactive(ID)),
+            new Evidence(Evidence.Path.RESIDUE, 70, 0));
+    ListingAnswer listing =
+        new ListingAnswer(List.of(ListedPlan.of(decided, AIRSPACE, true)), null, AppliedSet.of(80));
+
+    ListingAnswer parsed =
+        AnswerJson.parseAnswer(AnswerJson.formatAnswer(listing), ListingAnswer.class);
+
+    assertThat(parsed).isEqualTo(listing);
+    assertThat(parsed.plans().getFirst().toDecidedPlan(AIRSPACE)).isEqualTo(decided);
+  }
+}

@@ -1,0 +1,128 @@
+package com.nightjar.skyway.importer;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Converts volumes to reservations or to closures. */
+final class AreaCover {
+  /** Keeps the last window within the cluster's limit although the clocks differ. */
+  private static final Duration CLOCK_MARGIN = Duration.ofMinutes(5);
+
+  private static final Duration HORIZON =
+      Duration.ofSeconds(PlanValidator.MAX_FUTURE_SECONDS).minus(CLOCK_MARGIN);
+
+  private final ImportContext context;
+  private final CellCover cellCover;
+  private final LayerConverter layers;
+
+  AreaCover(ImportContext context, CellCover cellCover, LayerConverter layers) {
+    this.context = context;
+    this.cellCover = cellCover;
+    this.layers = layers;
+  }
+
+  /** With both --start and --end, each volume takes that window. --start alone shifts them all. */
+  ReservationSet coverFlight(Feature.Area area) {
+    ImportOptions options = context.options();
+    Duration shift = Duration.ZERO;
+    if (options.start() != null && options.end() == null) {
+      Instant firstStart =
+          area.volumes().stream()
+              .flatMap(volume -> volume.periods().stream())
+              .map(Period::start)
+              .filter(Objects::nonNull)
+              .min(Comparator.naturalOrder())
+              .orElse(options.start());
+      shift = Duration.between(firstStart, options.start());
+    }
+    ReservationSet reservations = new ReservationSet(context.getSlotSeconds());
+    for (Volume volume : area.volumes()) {
+      long layerMask = layers.convertVolumeHeights(volume, AreaRole.RESERVATION);
+      CellSet cells = cellCover.coverShape(volume.shape());
+      for (Period period : volume.periods()) {
+        boolean isReplaced = options.start() != null && options.end() != null;
+        Instant start =
+            period.start() == null || isReplaced ? options.start() : period.start().plus(shift);
+        Instant end =
+            period.end() == null || options.end() != null
+                ? options.end()
+                : period.end().plus(shift);
+        if (start == null || end == null) {
+          throw RequestException.createInvalid(
+              "a volume has no %1$s time; pass --%1$s", start == null ? "start" : "end");
+        }
+        if (!end.isAfter(start)) {
+          throw RequestException.createInvalid(
+              "--end is %s, expected a time after the volume's start %s", end, start);
+        }
+        reservations.addVolume(
+            cells, layerMask, Windows.convertToSeconds(start), Windows.convertToSeconds(end));
+      }
+    }
+    return reservations;
+  }
+
+  /** Returns the constraints that close the area from --start, or now, to --end or the horizon. */
+  List<Constraint.CellConstraint> coverClosure(Feature.Area area) {
+    Instant now = context.now();
+    Instant start = Objects.requireNonNullElse(context.options().start(), roundDownToSlot(now));
+    boolean isStartAcceptable =
+        start.isAfter(now.minusSeconds(PlanValidator.MAX_PAST_SECONDS))
+            && start.isBefore(now.plus(HORIZON));
+    Windows.convertToSeconds(start);
+    Instant horizon = roundDownToSlot((isStartAcceptable ? now : start).plus(HORIZON));
+    Instant requestedEnd = Objects.requireNonNullElse(context.options().end(), Instant.MAX);
+    Instant end = Period.getEarlier(requestedEnd, horizon);
+    List<Constraint.CellConstraint> constraints = new ArrayList<>();
+    for (Volume volume : area.volumes()) {
+      if (requestedEnd.isAfter(horizon)
+          && volume.periods().stream()
+              .anyMatch(period -> period.end() == null || period.end().isAfter(horizon))) {
+        context.addWarning(
+            "\"%s\" outlasts the 30-day horizon: it is closed only until %s, so import it again before then"
+                .formatted(area.name(), horizon));
+      }
+      List<Window> windows =
+          Windows.mergeWindows(
+              volume.periods().stream()
+                  .flatMap(period -> period.listWindows(start, end).stream())
+                  .toList());
+      if (windows.isEmpty()) {
+        context.addWarning(
+            "\"%s\" is skipped: it is not in force from %s to %s"
+                .formatted(area.name(), start, end));
+        continue;
+      }
+      long layerMask = layers.convertVolumeHeights(volume, AreaRole.CLOSURE);
+      if (layerMask == 0) {
+        context.addWarning(
+            "a volume of \"%s\" is skipped: it is above the airspace's ceiling"
+                .formatted(area.name()));
+        continue;
+      }
+      CellSet cells = cellCover.coverShape(volume.shape());
+      for (Window window : windows) {
+        // A freeze cannot be blocked by admitted flights, but it has no layers.
+        constraints.add(
+            layerMask == context.airspace().getAllLayersMask()
+                ? new Constraint.Freeze(window, cells)
+                : new Constraint.CapacityCap(window, cells, layerMask, 0));
+      }
+    }
+    return constraints;
+  }
+
+  private Instant roundDownToSlot(Instant time) {
+    return Instant.ofEpochSecond(
+        time.getEpochSecond() - Math.floorMod(time.getEpochSecond(), context.getSlotSeconds()));
+  }
+}

@@ -1,0 +1,117 @@
+package com.nightjar.skyway.importer;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.RequestException;
+import com.uber.h3core.AreaUnit;
+import com.uber.h3core.LengthUnit;
+import com.uber.h3core.util.LatLng;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.prep.PreparedGeometry;
+import org.locationtech.jts.geom.prep.PreparedGeometryFactory;
+import org.locationtech.jts.geom.util.AffineTransformation;
+import org.locationtech.jts.operation.distance.IndexedFacetDistance;
+
+/**
+ * Finds every cell that a shape may touch, by a breadth-first search from one of its points.
+ *
+ * <p>Distances are measured in a projection that never overstates them, so an error can only add a
+ * cell. One instance has one budget of cells, which bounds the time that a file can take.
+ */
+final class CellCover {
+  static final int MAX_CELL_COUNT = 500_000;
+
+  /** The shortest degree of latitude on the WGS84 ellipsoid. */
+  private static final double MIN_METERS_PER_DEGREE = 110_570;
+
+  /** Covers rounding, and includes both cells when a shape lies on their common edge. */
+  private static final double TOLERANCE_METERS = 0.5;
+
+  private static final double MAX_PROJECTED_LATITUDE = 89;
+
+  private final int resolution;
+  private final double edgeMeters;
+  private long remainingCellCount = MAX_CELL_COUNT;
+
+  CellCover(int resolution) {
+    this.resolution = resolution;
+    edgeMeters = Cells.H3.getHexagonEdgeLengthAvg(resolution, LengthUnit.m);
+  }
+
+  double getEdgeMeters() {
+    return edgeMeters;
+  }
+
+  CellSet coverShape(Shape shape) {
+    Envelope bounds = shape.geometry().getEnvelopeInternal();
+    double highestLatitude = Math.max(Math.abs(bounds.getMinY()), Math.abs(bounds.getMaxY()));
+    double latitudeRadians =
+        Math.toRadians(
+            Math.min(
+                MAX_PROJECTED_LATITUDE,
+                highestLatitude + shape.marginMeters() / MIN_METERS_PER_DEGREE));
+    AffineTransformation projection =
+        AffineTransformation.scaleInstance(
+            MIN_METERS_PER_DEGREE * Math.cos(latitudeRadians), MIN_METERS_PER_DEGREE);
+    Geometry projected = projection.transform(shape.geometry());
+    double areaSquareMeters =
+        projected.getArea() + Math.PI * shape.marginMeters() * shape.marginMeters();
+    requireBudget((long) (areaSquareMeters / Cells.H3.getHexagonAreaAvg(resolution, AreaUnit.m2)));
+
+    PreparedGeometry interior = PreparedGeometryFactory.prepare(projected);
+    IndexedFacetDistance outline = new IndexedFacetDistance(projected);
+    Coordinate origin = shape.geometry().getCoordinate();
+    long originCell =
+        Cells.H3.latLngToCell(origin.y, Shape.unwrapLongitude(origin.x, 0), resolution);
+    // The cells that touch a connected shape are connected, so the search finds all of them.
+    List<Long> cover = new ArrayList<>(List.of(originCell));
+    Set<Long> visitedCells = new HashSet<>(cover);
+    for (int index = 0; index < cover.size(); index++) {
+      requireBudget(cover.size());
+      for (long neighbor : Cells.H3.gridDisk(cover.get(index), 1)) {
+        if (visitedCells.add(neighbor)) {
+          Shape cell = createCellShape(neighbor, origin.x);
+          Geometry projectedCell = projection.transform(cell.geometry());
+          if (interior.intersects(projectedCell)
+              || outline.isWithinDistance(
+                  projectedCell, shape.marginMeters() + cell.marginMeters() + TOLERANCE_METERS)) {
+            cover.add(neighbor);
+          }
+        }
+      }
+    }
+    remainingCellCount -= cover.size();
+    return CellSet.of(cover.stream().mapToLong(Long::longValue).toArray());
+  }
+
+  /** Raises {@link RequestException} unless {@code cellCount} more cells are within the limit. */
+  void requireBudget(long cellCount) {
+    if (cellCount > remainingCellCount) {
+      throw RequestException.createLimitExceeded(
+          "the shapes cover more than the limit of %d cells of resolution %d; check the coordinates, or split the input",
+          MAX_CELL_COUNT, resolution);
+    }
+  }
+
+  private static Shape createCellShape(long cell, double referenceLongitude) {
+    List<LatLng> boundary = Cells.H3.cellToBoundary(cell);
+    Coordinate[] ring = new Coordinate[boundary.size() + 1];
+    double marginMeters = 0;
+    double previousLongitude = referenceLongitude;
+    for (int index = 0; index < boundary.size(); index++) {
+      previousLongitude = Shape.unwrapLongitude(boundary.get(index).lng, previousLongitude);
+      ring[index] = new Coordinate(previousLongitude, boundary.get(index).lat);
+    }
+    ring[boundary.size()] = ring[0].copy();
+    for (int index = 1; index < ring.length; index++) {
+      marginMeters = Math.max(marginMeters, Shape.getCurvatureMeters(ring[index - 1], ring[index]));
+    }
+    return new Shape(Shape.FACTORY.createPolygon(ring), marginMeters);
+  }
+}

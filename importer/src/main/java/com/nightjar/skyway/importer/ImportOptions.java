@@ -1,0 +1,38 @@
+package com.nightjar.skyway.importer;
+
+import com.nightjar.skyway.model.RequestException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that a file may lack. Null means that the user gave none.
+ *
+ * @param altitudeMeters the height above ground of routes that have no heights
+ * @param groundElevationMeters the height of the ground, in the reference of the file's heights
+ * @param polygonRole the meaning of GeoJSON and KML polygons
+ */
+public record ImportOptions(
+    @Nullable Instant start,
+    @Nullable Instant end,
+    @Nullable Double altitudeMeters,
+    @Nullable Double speedMetersPerSecond,
+    @Nullable Double groundElevationMeters,
+    @Nullable AreaRole polygonRole) {
+  /** Raises {@link RequestException} for a value out of range. */
+  public ImportOptions {
+    if (start != null && end != null && !end.isAfter(start)) {
+      throw RequestException.createInvalid(
+          "--end is %s, expected a time after --start %s", end, start);
+    }
+    requireRange("--altitude-m", altitudeMeters, 0, 100_000);
+    requireRange("--speed-mps", speedMetersPerSecond, Waypoint.MIN_SPEED, Waypoint.MAX_SPEED);
+    requireRange("--ground-elevation-m", groundElevationMeters, -1000, 10_000);
+  }
+
+  static void requireRange(String name, @Nullable Double value, double minimum, double maximum) {
+    if (value != null && !(value >= minimum && value <= maximum)) {
+      throw RequestException.createInvalid(
+          "%s is %s, expected %s to %s", name, value, minimum, maximum);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package com.nightjar.skyway.importer;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts one file to plans or cells. Invalid input raises {@link RequestException} with a message
+ * that names the field or the missing option. An instance is for one thread and one file.
+ */
+public final class Importer {
+  private static final int MAX_PLAN_COUNT = 10_000;
+
+  private final ImportContext context;
+  private final CellCover cellCover;
+  private final LayerConverter layers;
+
+  /** {@code now} is the time from which the 30-day horizon is measured. */
+  public Importer(Airspace airspace, ImportOptions options, Instant now) {
+    context = new ImportContext(airspace, options, now, new LinkedHashSet<>());
+    cellCover = new CellCover(airspace.getCellResolution());
+    layers = new LayerConverter(context);
+  }
+
+  /**
+   * Returns the valid plans for the flights and zones of a file.
+   *
+   * @param reference the plans' label, or null for the names in the file
+   */
+  public List<Plan> importPlans(InputStream input, String operator, @Nullable String reference)
+      throws IOException {
+    List<Feature> features = FeatureReader.readFeatures(input, context);
+    List<Plan> plans = new ArrayList<>();
+    Map<String, Integer> countByName = new HashMap<>();
+    for (Feature feature : features) {
+      String name = Objects.requireNonNullElse(reference, feature.name());
+      // Two flights with the same label and triples would be one plan, and count once.
+      int count = countByName.merge(name, 1, Integer::sum);
+      try {
+        plans.addAll(
+            convertFeature(feature, operator, count == 1 ? name : "#" + count + " " + name));
+      } catch (RequestException error) {
+        throw new RequestException(
+            error.getCode(), "\"%.128s\": %s".formatted(feature.name(), error.getMessage()));
+      }
+      if (plans.size() > MAX_PLAN_COUNT) {
+        throw RequestException.createLimitExceeded(
+            "the file needs more than the limit of %d plans; split it", MAX_PLAN_COUNT);
+      }
+    }
+    if (plans.isEmpty()) {
+      throw RequestException.createInvalid(
+          "the file has no flight and no zone in force, so there is no plan");
+    }
+    plans.forEach(this::validatePlan);
+    return plans;
+  }
+
+  /** Returns the cells of all polygons and circles of a file, whatever their heights and times. */
+  public CellSet coverAreas(InputStream input) throws IOException {
+    long[] cells =
+        FeatureReader.readFeatures(input, context).stream()
+            .flatMap(feature ->
+                feature instanceof Feature.Area area ? area.volumes().stream() : Stream.empty())
+            .flatMapToLong(volume -> cellCover.coverShape(volume.shape()).stream())
+            .toArray();
+    if (cells.length == 0) {
+      throw RequestException.createInvalid("the file has no polygon or circle");
+    }
+    return CellSet.of(cells);
+  }
+
+  /** Returns the cells that a circle touches. */
+  public static CellSet coverCircle(
+      double latitude, double longitude, double radiusMeters, Airspace airspace) {
+    return new CellCover(airspace.getCellResolution())
+        .coverShape(
+            Shape.createCircle(
+                Shape.createLocation("the centre", latitude, longitude), radiusMeters));
+  }
+
+  /**
+   * Returns what was assumed, skipped or cut, for the user to read. It is valid after a failure
+   * too.
+   */
+  public List<String> listWarnings() {
+    return List.copyOf(context.warnings());
+  }
+
+  private List<Plan> convertFeature(Feature feature, String operator, String name) {
+    AreaCover areaCover = new AreaCover(context, cellCover, layers);
+    return switch (feature) {
+      case Feature.Route route ->
+          createFlightPlans(
+              operator, name, new RouteCover(context, cellCover, layers).coverRoute(route));
+      case Feature.Area area when area.role() == AreaRole.RESERVATION ->
+          createFlightPlans(operator, name, areaCover.coverFlight(area));
+      case Feature.Area area ->
+          PlanSplitter.createConstraintPlans(operator, name, areaCover.coverClosure(area));
+    };
+  }
+
+  private List<Plan> createFlightPlans(String operator, String name, ReservationSet reservations) {
+    List<List<Reservation>> parts = reservations.splitReservations();
+    if (parts.size() > 1) {
+      context.addWarning(
+          "\"%s\" exceeds the %d triples of one plan and is split into %d plans; fly only if all are admitted"
+              .formatted(name, PlanValidator.MAX_TRIPLE_COUNT, parts.size()));
+    }
+    return IntStream.range(0, parts.size())
+        .mapToObj(index ->
+            new Plan(
+                operator,
+                PlanSplitter.createReference(name, index, parts.size()),
+                1,
+                Noise.SILENT,
+                false,
+                parts.get(index),
+                List.of(),
+                List.of()))
+        .toList();
+  }
+
+  /** A window out of range is only a warning, because the plan may be submitted at another time. */
+  private void validatePlan(Plan plan) {
+    PlanValidator.validatePlan(plan, context.airspace());
+    Window window = Objects.requireNonNull(plan.findEnclosingWindow());
+    long nowMicros = TimeUnit.MILLISECONDS.toMicros(context.now().toEpochMilli());
+    try {
+      PlanValidator.validateWindowStart(window, nowMicros);
+      PlanValidator.validateWindowEnd(window, nowMicros);
+    } catch (RequestException error) {
+      context.addWarning(
+          "a cluster would refuse \"%s\" now: %s; check --start and --end"
+              .formatted(plan.reference(), error.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package com.nightjar.skyway.importer;
+
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.RequestException;
+import org.jspecify.annotations.Nullable;
+
+/** Converts heights to layers. Layer n spans n to n + 1 layer heights above the ground. */
+final class LayerConverter {
+  /** The allowance for terrain and survey error before a height counts as underground. */
+  private static final double MAX_DEPTH_METERS = 10;
+
+  private final ImportContext context;
+  private final AirspaceConfig config;
+  private Height.@Nullable Reference groundReference;
+
+  LayerConverter(ImportContext context) {
+    this.context = context;
+    config = context.airspace().getConfig();
+  }
+
+  double getCeilingMeters() {
+    return config.layerCount() * config.layerHeightMeters();
+  }
+
+  /** Returns a waypoint's height above ground, and refuses one outside the airspace. */
+  double convertWaypointHeight(@Nullable Height height) {
+    Double altitudeMeters = context.options().altitudeMeters();
+    double meters;
+    if (height != null) {
+      meters = convertToGround(height);
+      requireAboveGround(meters);
+      if (altitudeMeters != null && height.meters() != 0) {
+        context.addWarning("--altitude-m does not apply to routes that have their own heights");
+      }
+    } else if (altitudeMeters != null) {
+      meters = altitudeMeters;
+    } else {
+      throw RequestException.createInvalid(
+          "the route has no heights; pass --altitude-m, its height above the ground");
+    }
+    requireBelowCeiling(meters);
+    return Math.max(0, meters);
+  }
+
+  /** Returns the layers of a volume. A closure above the ceiling has none. */
+  long convertVolumeHeights(Volume volume, AreaRole role) {
+    double lowerMeters =
+        volume.lower() == null ? Double.NEGATIVE_INFINITY : convertToGround(volume.lower());
+    double upperMeters =
+        volume.upper() == null ? Double.POSITIVE_INFINITY : convertToGround(volume.upper());
+    if (upperMeters < lowerMeters) {
+      throw RequestException.createInvalid(
+          "the upper limit is %.1f m above the ground, expected at least the lower limit of %.1f m",
+          upperMeters, lowerMeters);
+    }
+    requireAboveGround(upperMeters);
+    if (role == AreaRole.CLOSURE) {
+      // A closure up to 60 m leaves open the layer that starts at 60 m.
+      return lowerMeters >= getCeilingMeters()
+          ? 0
+          : getLayerMask(lowerMeters, Math.max(lowerMeters, Math.nextDown(upperMeters)));
+    }
+    requireBelowCeiling(lowerMeters);
+    if (volume.upper() != null && upperMeters > getCeilingMeters()) {
+      context.addWarning(
+          "a volume extends above the airspace's ceiling of %.0f m; only the part below it is reserved"
+              .formatted(getCeilingMeters()));
+    }
+    return getLayerMask(lowerMeters, upperMeters);
+  }
+
+  /** Returns the layers from one height above ground to another, both included. */
+  long getLayerMask(double lowerMeters, double upperMeters) {
+    return (-1L << getLayer(lowerMeters)) & (-1L >>> (Long.SIZE - 1 - getLayer(upperMeters)));
+  }
+
+  private int getLayer(double meters) {
+    return Math.clamp(
+        (long) Math.floor(meters / config.layerHeightMeters()), 0, config.layerCount() - 1);
+  }
+
+  private double convertToGround(Height height) {
+    Height.Reference reference = height.reference();
+    if (reference == Height.Reference.GROUND) {
+      return height.meters();
+    }
+    Double groundMeters = context.options().groundElevationMeters();
+    if (groundMeters == null) {
+      throw RequestException.createInvalid(
+          "a height is %.1f m above %s; pass --ground-elevation-m, the height of the ground above %s",
+          height.meters(), reference.getDescription(), reference.getDescription());
+    }
+    if (groundReference != null && groundReference != reference) {
+      throw RequestException.createInvalid(
+          "the file has heights above both %s and %s, which one --ground-elevation-m cannot convert; split the file",
+          groundReference.getDescription(), reference.getDescription());
+    }
+    groundReference = reference;
+    context.addWarning(
+        "the ground is taken as level, %s m above %s"
+            .formatted(groundMeters, reference.getDescription()));
+    return height.meters() - groundMeters;
+  }
+
+  private void requireBelowCeiling(double meters) {
+    if (meters > getCeilingMeters()) {
+      throw RequestException.createInvalid(
+          "a height is %.1f m above the ground, expected at most the airspace's ceiling of %.0f m; check --altitude-m and --ground-elevation-m",
+          meters, getCeilingMeters());
+    }
+  }
+
+  private static void requireAboveGround(double meters) {
+    if (meters < -MAX_DEPTH_METERS) {
+      throw RequestException.createInvalid(
+          "a height is %.1f m below the ground; check --ground-elevation-m", -meters);
+    }
+  }
+}

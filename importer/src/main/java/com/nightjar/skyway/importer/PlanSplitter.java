@@ -1,0 +1,86 @@
+package com.nightjar.skyway.importer;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Splits content that is too large for one plan or one read. */
+public final class PlanSplitter {
+  private static final int MAX_PART_COUNT = 1000;
+
+  private PlanSplitter() {}
+
+  /** Returns {@code cells} in sets of at most {@code maxCellCount}, in index order. */
+  public static List<CellSet> splitCells(CellSet cells, int maxCellCount) {
+    return IntStream.range(0, Math.ceilDiv(cells.size(), maxCellCount))
+        .mapToObj(part ->
+            CellSet.of(
+                IntStream.range(
+                        part * maxCellCount, Math.min(cells.size(), (part + 1) * maxCellCount))
+                    .mapToLong(cells::getCell)
+                    .toArray()))
+        .toList();
+  }
+
+  /** Returns plans that together hold {@code constraints}, each within the limits of a plan. */
+  public static List<Plan> createConstraintPlans(
+      String operator, String reference, List<Constraint.CellConstraint> constraints) {
+    List<List<Constraint>> parts = new ArrayList<>();
+    int cellCount = 0;
+    for (Constraint.CellConstraint constraint : constraints) {
+      for (CellSet cells :
+          splitCells(constraint.cells(), PlanValidator.MAX_CONSTRAINT_CELL_COUNT)) {
+        if (parts.isEmpty()
+            || parts.getLast().size() == PlanValidator.MAX_CONSTRAINT_COUNT
+            || cellCount + cells.size() > PlanValidator.MAX_CONSTRAINT_CELL_COUNT) {
+          parts.add(new ArrayList<>());
+          cellCount = 0;
+        }
+        parts.getLast().add(replaceCells(constraint, cells));
+        cellCount += cells.size();
+      }
+      if (parts.size() > MAX_PART_COUNT) {
+        throw RequestException.createLimitExceeded(
+            "the closure needs more than the limit of %d plans; shorten it with --end",
+            MAX_PART_COUNT);
+      }
+    }
+    return IntStream.range(0, parts.size())
+        .mapToObj(index ->
+            new Plan(
+                operator,
+                createReference(reference, index, parts.size()),
+                1,
+                Noise.SILENT,
+                false,
+                List.of(),
+                parts.get(index),
+                List.of()))
+        .toList();
+  }
+
+  /** Returns {@code name}, numbered if there are several parts and cut to the length limit. */
+  static String createReference(String name, int partIndex, int partCount) {
+    String suffix = partCount == 1 ? "" : " (%d/%d)".formatted(partIndex + 1, partCount);
+    int length =
+        Math.min(
+            name.codePointCount(0, name.length()),
+            PlanValidator.MAX_LABEL_LENGTH - suffix.length());
+    return name.substring(0, name.offsetByCodePoints(0, length)) + suffix;
+  }
+
+  private static Constraint replaceCells(Constraint.CellConstraint constraint, CellSet cells) {
+    return switch (constraint) {
+      case Constraint.Freeze freeze -> new Constraint.Freeze(freeze.window(), cells);
+      case Constraint.NoiseCap cap -> new Constraint.NoiseCap(cap.window(), cells, cap.limitDb());
+      case Constraint.CapacityCap cap ->
+          new Constraint.CapacityCap(cap.window(), cells, cap.layerMask(), cap.limit());
+    };
+  }
+}

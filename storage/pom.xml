@@ -19,8 +19,9 @@
       <artifactId>skyway-model</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.agrona</groupId>
-      <artifactId>agrona</artifactId>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <classifier>linux64</classifier>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

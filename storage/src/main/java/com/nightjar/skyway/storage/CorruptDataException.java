@@ -1,0 +1,12 @@
+package com.nightjar.skyway.storage;
+
+import java.nio.file.Path;
+
+/** Stored data that is damaged or missing in a way that no crash explains. */
+public final class CorruptDataException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public CorruptDataException(Path path, String problem) {
+    super(path + " is corrupt: " + problem);
+  }
+}

@@ -1,0 +1,150 @@
+package com.nightjar.skyway.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Properties;
+import org.slf4j.LoggerFactory;
+
+/** A node's data directory, locked against other processes and checked against its identity. */
+public final class DataDirectory implements Closeable {
+  /** Rises with each change to any file in the directory that older versions cannot read. */
+  static final int FORMAT_VERSION = 1;
+
+  private static final String IDENTITY_FILE_NAME = "identity.properties";
+
+  private final Path root;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path root, FileChannel lockChannel) {
+    this.root = root;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Opens {@code root}, and initializes it if no node has used it. */
+  public static DataDirectory open(Path root, NodeIdentity identity) throws IOException {
+    DurableFiles.createDirectory(root);
+    DataDirectory directory =
+        new DataDirectory(
+            root,
+            FileChannel.open(
+                root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+    try {
+      directory.acquireLock();
+      if (isInitialized(root)) {
+        directory.checkIdentity(identity);
+      } else {
+        directory.writeIdentity(identity);
+      }
+      return directory;
+    } catch (IOException | RuntimeException exception) {
+      directory.close();
+      throw exception;
+    }
+  }
+
+  /** Returns whether {@code root} belongs to some node. */
+  public static boolean isInitialized(Path root) {
+    return Files.exists(root.resolve(IDENTITY_FILE_NAME));
+  }
+
+  public Path getLogDirectory() {
+    return getStateDirectory().resolve("log");
+  }
+
+  public Path getStoreDirectory() {
+    return getStateDirectory().resolve("store");
+  }
+
+  /**
+   * Moves the closed log and store, in one atomic step, into a new subdirectory and returns it. The
+   * node then starts as with an empty disk.
+   */
+  public Path moveDataAside() throws IOException {
+    for (int number = 1; ; number++) {
+      Path target = root.resolve("corrupt-" + number);
+      if (!Files.exists(target)) {
+        DurableFiles.renameFile(getStateDirectory(), target);
+        return target;
+      }
+    }
+  }
+
+  /** Releases the lock. */
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  private Path getStateDirectory() {
+    return root.resolve("state");
+  }
+
+  private void acquireLock() throws IOException {
+    try {
+      if (lockChannel.tryLock() == null) {
+        throw createRefusal("is in use by another process; stop that node first");
+      }
+    } catch (OverlappingFileLockException _) {
+      throw createRefusal("is in use by this process");
+    }
+  }
+
+  private void writeIdentity(NodeIdentity identity) throws IOException {
+    if (Files.exists(getStateDirectory())) {
+      Path target = moveDataAside();
+      LoggerFactory.getLogger(DataDirectory.class)
+          .warn("{} has data but no {}; moved the data to {}", root, IDENTITY_FILE_NAME, target);
+    }
+    Properties properties = new Properties();
+    properties.setProperty("format_version", Integer.toString(FORMAT_VERSION));
+    properties.setProperty("cluster_id", identity.clusterId().toString());
+    properties.setProperty("node_name", identity.nodeName());
+    properties.setProperty("shard_map", identity.formatShardMap());
+    StringWriter text = new StringWriter();
+    properties.store(text, "The owner of this Skyway data directory. Do not edit.");
+    DurableFiles.replaceFile(
+        root.resolve(IDENTITY_FILE_NAME), text.toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private void checkIdentity(NodeIdentity identity) throws IOException {
+    byte[] content = Files.readAllBytes(root.resolve(IDENTITY_FILE_NAME));
+    Properties properties = new Properties();
+    properties.load(new StringReader(new String(content, StandardCharsets.UTF_8)));
+    String version = properties.getProperty("format_version", "");
+    if (!version.matches("[1-9][0-9]{0,8}")) {
+      throw createRefusal(
+          "has no valid format_version in %s; delete that file to start with an empty state"
+              .formatted(IDENTITY_FILE_NAME));
+    }
+    if (Integer.parseInt(version) > FORMAT_VERSION) {
+      throw createRefusal(
+          "has format version %s, newer than version %d of this program; upgrade Skyway"
+              .formatted(version, FORMAT_VERSION));
+    }
+    checkProperty(properties, "cluster_id", identity.clusterId().toString(), "cluster");
+    checkProperty(properties, "node_name", identity.nodeName(), "node");
+    checkProperty(properties, "shard_map", identity.formatShardMap(), "shard map");
+  }
+
+  private void checkProperty(Properties properties, String key, String expected, String owner)
+      throws IOException {
+    String actual = properties.getProperty(key);
+    if (!expected.equals(actual)) {
+      throw createRefusal(
+          "belongs to another %s: its %s is \"%s\", expected \"%s\""
+              .formatted(owner, key, actual, expected));
+    }
+  }
+
+  private IOException createRefusal(String problem) {
+    return new IOException("data directory " + root + " " + problem);
+  }
+}

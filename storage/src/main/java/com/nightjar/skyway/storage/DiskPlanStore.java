@@ -1,0 +1,344 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.StateSummary;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable {@link PlanStore}. Plans since the last checkpoint are in memory. The store thread
+ * appends them to the block files, syncs those, and then commits the checkpoint by one atomic flush
+ * of the index. See docs/storage.md and journal/plan-store.md.
+ *
+ * <p>A read of damaged data raises {@link CorruptDataException}, and so does every later open.
+ */
+public final class DiskPlanStore implements PlanStore, Closeable {
+  private static final String CORRUPTION_FILE_NAME = "corruption.txt";
+
+  /** A batch of this size starts a checkpoint without {@link #requestCheckpoint}. */
+  private static final long MAX_BATCH_BYTES = 64 << 20;
+
+  /** An estimate of the heap that a plan in a batch takes besides its content. */
+  private static final long PLAN_OVERHEAD_BYTES = 256;
+
+  private record PendingCheckpoint(PlanBatch batch, Future<Checkpoint> result) {}
+
+  private final Path directory;
+  private final ShardMap shardMap;
+  private final int shard;
+  private final PlanIndex index;
+  private final BlockWriter blockWriter;
+  private final BlockReader blocks;
+  private final BackgroundWorker worker;
+
+  /** The checkpoint whose plans are still read from memory. */
+  private @Nullable PendingCheckpoint pending;
+
+  private PlanBatch openBatch;
+  private StateSummary blockSummary;
+  private long through;
+  private long requestedThrough;
+  private volatile long durableThrough;
+
+  private DiskPlanStore(
+      Path directory,
+      ShardMap shardMap,
+      int shard,
+      PlanIndex index,
+      Consumer<IOException> failureHandler)
+      throws IOException {
+    Checkpoint checkpoint = index.readCheckpoint();
+    this.directory = directory;
+    this.shardMap = shardMap;
+    this.shard = shard;
+    this.index = index;
+    this.blockWriter = new BlockWriter(directory, checkpoint);
+    this.blocks = new BlockReader(directory);
+    this.worker = new BackgroundWorker("store", failureHandler);
+    this.openBatch = new PlanBatch(shardMap, shard, checkpoint.through(), checkpoint.summary());
+    this.blockSummary = checkpoint.summary();
+    this.through = checkpoint.through();
+    this.requestedThrough = through;
+    this.durableThrough = through;
+    blocks.setBlockCount(checkpoint.blockCount());
+  }
+
+  /**
+   * Opens or creates a store at its last complete checkpoint.
+   *
+   * @param failureHandler receives the first failed write on the store thread. The durable position
+   *     never advances after it
+   */
+  public static DiskPlanStore open(
+      Path directory, ShardMap shardMap, int shard, Consumer<IOException> failureHandler)
+      throws IOException {
+    Path corruptionFile = directory.resolve(CORRUPTION_FILE_NAME);
+    if (Files.exists(corruptionFile)) {
+      throw new CorruptDataException(directory, "an earlier read failed, see " + corruptionFile);
+    }
+    Path indexDirectory = directory.resolve("index");
+    Path dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
+    if (Files.exists(dataFile) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
+      throw new CorruptDataException(directory, "it has plans but no index");
+    }
+    PlanIndex index = new PlanIndex(indexDirectory);
+    try {
+      return new DiskPlanStore(directory, shardMap, shard, index, failureHandler);
+    } catch (IOException | RuntimeException exception) {
+      index.close();
+      throw exception;
+    }
+  }
+
+  @Override
+  public void appendPlan(DecidedPlan plan) {
+    openBatch.appendPlan(plan);
+  }
+
+  /** Waits only if the disk is so slow that a full batch has accumulated behind a checkpoint. */
+  @Override
+  public void advanceThrough(long position) {
+    through = Math.max(through, position);
+    openBatch.excludeThrough(through);
+    long batchBytes =
+        openBatch.getContentByteCount() + PLAN_OVERHEAD_BYTES * openBatch.getEntries().size();
+    boolean isBatchFull = batchBytes >= MAX_BATCH_BYTES;
+    completeCheckpoint(isBatchFull);
+    if (isBatchFull) {
+      requestedThrough = through;
+    }
+    startRequestedCheckpoint();
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    requestedThrough = through;
+    completeCheckpoint(false);
+    startRequestedCheckpoint();
+  }
+
+  @Override
+  public long getDurableThrough() {
+    return durableThrough;
+  }
+
+  @Override
+  public @Nullable DecidedPlan findPlanById(PlanId id) {
+    DecidedPlan plan = findInBatches(batch -> batch.findPlanById(id));
+    if (plan != null) {
+      return plan;
+    }
+    long position = readChecked(() -> index.findPosition(id));
+    return position == PlanIndex.NO_POSITION ? null : findPlanAtPosition(position);
+  }
+
+  @Override
+  public @Nullable DecidedPlan findPlanAtPosition(long position) {
+    DecidedPlan plan = findInBatches(batch -> batch.findPlanAtPosition(position));
+    return plan != null ? plan : readChecked(() -> findPlanInBlocks(position));
+  }
+
+  @Override
+  public @Nullable Replacement findReplacement(PlanId target) {
+    Replacement replacement = findRecentReplacement(target);
+    if (findInBatches(batch -> batch.findPlanById(target)) != null) {
+      return replacement;
+    }
+    long position = readChecked(() -> index.findPosition(target));
+    if (position == PlanIndex.NO_POSITION) {
+      return null;
+    }
+    return replacement != null ? replacement : readChecked(() -> index.findReplacement(position));
+  }
+
+  @Override
+  public void scanPlans(long after, long through, Predicate<DecidedPlan> visitor) {
+    if (after >= through || !readChecked(() -> scanBlocks(after, through, visitor))) {
+      return;
+    }
+    for (PlanBatch batch : listBatches()) {
+      if (!batch.scanPlans(after, through, visitor)) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void scanLivePlans(
+      long minEndSeconds, BiConsumer<DecidedPlan, @Nullable Replacement> visitor) {
+    BiConsumer<DecidedPlan, @Nullable Replacement> mergingVisitor =
+        (plan, replacement) ->
+            visitor.accept(
+                plan, replacement != null ? replacement : findRecentReplacement(plan.getId()));
+    try {
+      new LivePlanScanner(blocks, index, minEndSeconds).scanPlans(mergingVisitor);
+    } catch (CorruptDataException exception) {
+      throw recordCorruption(exception);
+    }
+    for (PlanBatch batch : listBatches()) {
+      batch.scanLivePlans(minEndSeconds, plan -> mergingVisitor.accept(plan, null));
+    }
+  }
+
+  @Override
+  public List<DecidedPlan> findPlansByReference(String operator, String reference) {
+    PlanLabel label = new PlanLabel(operator, reference);
+    Map<Long, DecidedPlan> planByPosition = new TreeMap<>();
+    for (long position : readChecked(() -> index.listPositions(label.computeHash()))) {
+      planByPosition.put(position, Objects.requireNonNull(findPlanAtPosition(position)));
+    }
+    for (PlanBatch batch : listBatches()) {
+      batch.listCandidates(label).forEach(plan -> planByPosition.put(plan.position(), plan));
+    }
+    return planByPosition.values().stream().filter(label::matchesPlan).toList();
+  }
+
+  @Override
+  public StateSummary getSummary(long position) {
+    for (PlanBatch batch : listBatches().reversed()) {
+      if (batch.hasPlanThrough(position)) {
+        return batch.getSummary(position);
+      }
+    }
+    return readChecked(() -> readBlockSummary(position));
+  }
+
+  /** Makes everything through the last {@link #advanceThrough} durable, and raises any failure. */
+  @Override
+  public void close() throws IOException {
+    try (index;
+        blocks;
+        blockWriter;
+        worker) {
+      completeCheckpoint(true);
+      requestCheckpoint();
+      completeCheckpoint(true);
+    } catch (UncheckedIOException exception) {
+      throw exception.getCause();
+    }
+  }
+
+  private List<PlanBatch> listBatches() {
+    return pending == null ? List.of(openBatch) : List.of(pending.batch(), openBatch);
+  }
+
+  private <T> @Nullable T findInBatches(Function<PlanBatch, @Nullable T> lookup) {
+    T result = lookup.apply(openBatch);
+    return result != null || pending == null ? result : lookup.apply(pending.batch());
+  }
+
+  private @Nullable Replacement findRecentReplacement(PlanId target) {
+    return findInBatches(batch -> batch.getReplacements().get(target));
+  }
+
+  /** Starts a requested checkpoint, unless one is running; a later call then starts it. */
+  private void startRequestedCheckpoint() {
+    if (pending != null || requestedThrough <= durableThrough) {
+      return;
+    }
+    PlanBatch batch = openBatch;
+    long batchThrough = through;
+    openBatch = batch.splitAfter(batchThrough);
+    pending =
+        new PendingCheckpoint(batch, worker.submitTask(() -> writeCheckpoint(batch, batchThrough)));
+  }
+
+  /** Runs on the store thread. */
+  private Checkpoint writeCheckpoint(PlanBatch batch, long batchThrough) throws IOException {
+    Checkpoint checkpoint = blockWriter.writeBatch(batch, batchThrough);
+    try {
+      index.writeCheckpoint(batch, checkpoint);
+    } catch (CorruptDataException exception) {
+      throw recordCorruption(exception);
+    }
+    durableThrough = batchThrough;
+    return checkpoint;
+  }
+
+  /** Drops the batch of a written checkpoint from memory. A failed one stays readable. */
+  private void completeCheckpoint(boolean shouldWait) {
+    if (pending == null || (!shouldWait && pending.result().state() != Future.State.SUCCESS)) {
+      return;
+    }
+    try {
+      Checkpoint checkpoint = BackgroundWorker.awaitResult(pending.result());
+      blocks.setBlockCount(checkpoint.blockCount());
+      blockSummary = checkpoint.summary();
+      pending = null;
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot write a checkpoint in " + directory, exception);
+    }
+  }
+
+  private @Nullable DecidedPlan findPlanInBlocks(long position) {
+    long blockIndex = blocks.findBlockIndex(position);
+    if (blockIndex == blocks.getBlockCount()) {
+      return null;
+    }
+    List<DecidedPlan> plans = blocks.readBlock(blockIndex).listPlans(position - 1, position);
+    return plans.isEmpty() ? null : plans.getFirst();
+  }
+
+  private boolean scanBlocks(long after, long through, Predicate<DecidedPlan> visitor) {
+    for (long blockIndex = blocks.findBlockIndex(after + 1);
+        blockIndex < blocks.getBlockCount();
+        blockIndex++) {
+      BlockDescriptor descriptor = blocks.readDescriptor(blockIndex);
+      if (!blocks.readBlock(descriptor).scanPlans(after, through, visitor)
+          || descriptor.lastPosition() >= through) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private StateSummary readBlockSummary(long position) {
+    long blockIndex = blocks.findBlockIndex(position);
+    if (blockIndex == blocks.getBlockCount()) {
+      return blockSummary;
+    }
+    PlanBlock block = blocks.readBlock(blockIndex);
+    PlanBatch batch = new PlanBatch(shardMap, shard, Positions.ORIGIN, block.getBaseSummary());
+    block.listPlans(Positions.ORIGIN, position).forEach(batch::appendPlan);
+    return batch.getSummary(position);
+  }
+
+  private <T extends @Nullable Object> T readChecked(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (CorruptDataException exception) {
+      throw recordCorruption(exception);
+    }
+  }
+
+  /** Leaves a marker, because the next start would not read the damaged data again. */
+  private CorruptDataException recordCorruption(CorruptDataException exception) {
+    try {
+      DurableFiles.replaceFile(
+          directory.resolve(CORRUPTION_FILE_NAME),
+          (exception.getMessage() + "\n").getBytes(StandardCharsets.UTF_8));
+    } catch (IOException markerFailure) {
+      exception.addSuppressed(markerFailure);
+    }
+    return exception;
+  }
+}

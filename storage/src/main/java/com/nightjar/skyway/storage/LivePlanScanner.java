@@ -1,0 +1,82 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers the live plans of a checkpoint in order, while other threads read and decode ahead. */
+final class LivePlanScanner {
+  private static final int BLOCKS_PER_TASK = 256;
+  private static final int THREAD_COUNT = 3;
+  private static final int MAX_PENDING_TASK_COUNT = 2 * THREAD_COUNT;
+
+  private record LivePlan(DecidedPlan plan, @Nullable Replacement replacement) {}
+
+  private final BlockReader blocks;
+  private final PlanIndex index;
+  private final long minEndSeconds;
+
+  LivePlanScanner(BlockReader blocks, PlanIndex index, long minEndSeconds) {
+    this.blocks = blocks;
+    this.index = index;
+    this.minEndSeconds = minEndSeconds;
+  }
+
+  void scanPlans(BiConsumer<DecidedPlan, @Nullable Replacement> visitor) {
+    long blockCount = blocks.getBlockCount();
+    long blockIndex = blocks.findFirstLiveIndex(minEndSeconds);
+    Deque<Future<List<LivePlan>>> tasks = new ArrayDeque<>();
+    try (ExecutorService executor =
+        Executors.newFixedThreadPool(
+            THREAD_COUNT, Thread.ofPlatform().name("store-scan-", 0).daemon().factory())) {
+      while (blockIndex < blockCount || !tasks.isEmpty()) {
+        if (blockIndex < blockCount && tasks.size() < MAX_PENDING_TASK_COUNT) {
+          List<BlockDescriptor> descriptors = new ArrayList<>();
+          while (blockIndex < blockCount && descriptors.size() < BLOCKS_PER_TASK) {
+            BlockDescriptor descriptor = blocks.readDescriptor(blockIndex++);
+            if (descriptor.latestEndSeconds() >= minEndSeconds) {
+              descriptors.add(descriptor);
+            }
+          }
+          tasks.add(executor.submit(() -> readLivePlans(descriptors)));
+        } else {
+          for (LivePlan livePlan : BackgroundWorker.awaitResult(tasks.remove())) {
+            visitor.accept(livePlan.plan(), livePlan.replacement());
+          }
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private List<LivePlan> readLivePlans(List<BlockDescriptor> descriptors) {
+    List<DecidedPlan> plans = new ArrayList<>();
+    for (BlockDescriptor descriptor : descriptors) {
+      blocks.readBlock(descriptor).scanPlans(Positions.ORIGIN, Long.MAX_VALUE, plans::add);
+    }
+    plans.removeIf(
+        plan -> PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds() < minEndSeconds);
+    if (plans.isEmpty()) {
+      return List.of();
+    }
+    Map<Long, Replacement> replacementByPosition =
+        index.listReplacements(plans.getFirst().position(), plans.getLast().position());
+    return plans.stream()
+        .map(plan -> new LivePlan(plan, replacementByPosition.get(plan.position())))
+        .toList();
+  }
+}

@@ -1,0 +1,105 @@
+package com.nightjar.skyway.storage;
+
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one group commit, in a buffer that is aligned for direct I/O.
+ *
+ * <p>Layout: CRC32C of the rest (4 bytes), byte count without padding (4), the segment's salt (8),
+ * first sequence number (8), then each record as length (4) and content. Zeros pad the frame to
+ * {@link #BLOCK_BYTES}, so no write touches a block that holds durable records.
+ */
+final class LogFrame {
+  static final int BLOCK_BYTES = 4096;
+
+  private static final int LENGTH_OFFSET = 4;
+  private static final int SALT_OFFSET = 8;
+  private static final int SEQUENCE_OFFSET = 16;
+  private static final int HEADER_BYTES = 24;
+  private static final byte[] PADDING = new byte[BLOCK_BYTES];
+
+  private ByteBuffer buffer = allocateAligned(64 * BLOCK_BYTES).position(HEADER_BYTES);
+  private int recordCount;
+
+  static ByteBuffer allocateAligned(int byteCount) {
+    return Arena.ofAuto().allocate(byteCount, BLOCK_BYTES).asByteBuffer();
+  }
+
+  static int roundUpToBlock(int byteCount) {
+    return (byteCount + BLOCK_BYTES - 1) & -BLOCK_BYTES;
+  }
+
+  /** Returns the intact frame at {@code offset} of a segment's content, or null. */
+  static @Nullable ByteBuffer findFrame(ByteBuffer segment, int offset, long salt) {
+    int availableBytes = segment.limit() - offset;
+    if (availableBytes < HEADER_BYTES || segment.getLong(offset + SALT_OFFSET) != salt) {
+      return null;
+    }
+    int byteCount = segment.getInt(offset + LENGTH_OFFSET);
+    if (byteCount < HEADER_BYTES || byteCount > availableBytes) {
+      return null;
+    }
+    ByteBuffer frame = segment.slice(offset, byteCount);
+    return frame.getInt(0) == computeChecksum(frame, byteCount) ? frame : null;
+  }
+
+  static long getFirstSequence(ByteBuffer frame) {
+    return frame.getLong(SEQUENCE_OFFSET);
+  }
+
+  /** Replays an intact frame, and returns the sequence number after its last record. */
+  static long replayFrame(ByteBuffer frame, LogReplayer replayer) {
+    long sequence = getFirstSequence(frame);
+    for (int offset = HEADER_BYTES; offset < frame.limit(); ) {
+      int byteCount = frame.getInt(offset);
+      replayer.replayRecord(sequence++, frame.slice(offset + Integer.BYTES, byteCount));
+      offset += Integer.BYTES + byteCount;
+    }
+    return sequence;
+  }
+
+  /** Copies the remaining bytes of {@code record}, without changing its position. */
+  void addRecord(ByteBuffer record) {
+    int byteCount = record.remaining();
+    int endOffset = buffer.position() + Integer.BYTES + byteCount;
+    if (endOffset > buffer.capacity()) {
+      buffer = allocateAligned(roundUpToBlock(endOffset + endOffset / 2)).put(buffer.flip());
+    }
+    buffer.putInt(byteCount).put(buffer.position(), record, record.position(), byteCount);
+    buffer.position(endOffset);
+    recordCount++;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns the size of the records with their lengths. */
+  int getRecordBytes() {
+    return buffer.position() - HEADER_BYTES;
+  }
+
+  int getPaddedBytes() {
+    return roundUpToBlock(buffer.position());
+  }
+
+  /** Completes the header and the padding, and returns the bytes to write. */
+  ByteBuffer encodeFrame(long salt, long firstSequence) {
+    int byteCount = buffer.position();
+    buffer.putInt(LENGTH_OFFSET, byteCount).putLong(SALT_OFFSET, salt);
+    buffer.putLong(SEQUENCE_OFFSET, firstSequence).putInt(0, computeChecksum(buffer, byteCount));
+    buffer.put(byteCount, PADDING, 0, getPaddedBytes() - byteCount);
+    return buffer.slice(0, getPaddedBytes());
+  }
+
+  void clear() {
+    buffer.position(HEADER_BYTES);
+    recordCount = 0;
+  }
+
+  private static int computeChecksum(ByteBuffer frame, int byteCount) {
+    return DurableFiles.computeChecksum(frame, LENGTH_OFFSET, byteCount - LENGTH_OFFSET);
+  }
+}

@@ -1,0 +1,24 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.ShardMap;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+
+/** The node that owns a data directory, and the shard map that selects the plans in it. */
+public record NodeIdentity(UUID clusterId, String nodeName, int shard, ShardMap shardMap) {
+  /** Returns text that differs between shard maps that may assign a zone differently. */
+  String formatShardMap() {
+    BinaryWriter writer = new BinaryWriter(256);
+    if (shardMap.shardCount() > 1) {
+      writer.writeList(shardMap.firstZones(), (zone, output) -> output.writeVarint(zone));
+      writer.writeList(shardMap.networkZones(), (zone, output) -> output.writeVarint(zone));
+    }
+    byte[] bytes = writer.toByteArray();
+    return "%d/%d/%08x"
+        .formatted(
+            shard,
+            shardMap.shardCount(),
+            DurableFiles.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length));
+  }
+}

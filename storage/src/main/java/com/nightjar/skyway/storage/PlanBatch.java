@@ -1,0 +1,157 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive decided plans in memory, with their indexes and cumulative summaries. */
+final class PlanBatch {
+  /** A plan, and the summary of the store's home plans up to and including it. */
+  record Entry(DecidedPlan plan, long latestEndSeconds, StateSummary summary) {}
+
+  private final ShardMap shardMap;
+  private final int shard;
+  private final StateSummary baseSummary;
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
+  private final Map<PlanId, Replacement> replacementByTarget = new HashMap<>();
+  private long lastPosition;
+  private long contentByteCount;
+
+  /**
+   * Creates an empty batch for plans above {@code after}, where the summary is {@code baseSummary}.
+   */
+  PlanBatch(ShardMap shardMap, int shard, long after, StateSummary baseSummary) {
+    this.shardMap = shardMap;
+    this.shard = shard;
+    this.lastPosition = after;
+    this.baseSummary = baseSummary;
+  }
+
+  void appendPlan(DecidedPlan plan) {
+    if (plan.position() <= lastPosition) {
+      throw new IllegalArgumentException(
+          "plan position is %016x, expected one above %016x"
+              .formatted(plan.position(), lastPosition));
+    }
+    PlanCodec.Header header = PlanCodec.decodeHeader(plan.plan().content());
+    StateSummary summary = getSummaryBefore(entries.size());
+    if (shardMap.getHomeShard(plan.getId()) == shard) {
+      summary = summary.addPlan(plan, header.replaces());
+    }
+    entries.add(new Entry(plan, header.latestEndSeconds(), summary));
+    planById.put(plan.getId(), plan);
+    if (plan.verdict().status() == Status.ADMITTED) {
+      for (PlanId target : header.replaces()) {
+        replacementByTarget.put(target, new Replacement(plan.getId(), plan.position()));
+      }
+    }
+    lastPosition = plan.position();
+    contentByteCount += plan.plan().content().length;
+  }
+
+  /** Makes {@link #appendPlan} reject positions at or below {@code position}. */
+  void excludeThrough(long position) {
+    lastPosition = Math.max(lastPosition, position);
+  }
+
+  /** Moves the plans above {@code position} into a new batch, and returns that. */
+  PlanBatch splitAfter(long position) {
+    PlanBatch remainder = new PlanBatch(shardMap, shard, position, getSummary(position));
+    List<Entry> movedEntries = entries.subList(countPlansThrough(position), entries.size());
+    for (Entry entry : movedEntries) {
+      remainder.appendPlan(entry.plan());
+      planById.remove(entry.plan().getId());
+    }
+    movedEntries.clear();
+    remainder.replacementByTarget.keySet().forEach(replacementByTarget::remove);
+    lastPosition = position;
+    contentByteCount -= remainder.contentByteCount;
+    return remainder;
+  }
+
+  List<Entry> getEntries() {
+    return entries;
+  }
+
+  /** Returns the replacements by this batch's plans, also of targets that the store lacks. */
+  Map<PlanId, Replacement> getReplacements() {
+    return replacementByTarget;
+  }
+
+  long getContentByteCount() {
+    return contentByteCount;
+  }
+
+  boolean hasPlanThrough(long position) {
+    return !entries.isEmpty() && entries.getFirst().plan().position() <= position;
+  }
+
+  @Nullable DecidedPlan findPlanById(PlanId id) {
+    return planById.get(id);
+  }
+
+  @Nullable DecidedPlan findPlanAtPosition(long position) {
+    if (!hasPlanThrough(position)) {
+      return null;
+    }
+    DecidedPlan plan = entries.get(countPlansThrough(position) - 1).plan();
+    return plan.position() == position ? plan : null;
+  }
+
+  /** Visits the plans in (after, through], and returns false if {@code visitor} did. */
+  boolean scanPlans(long after, long through, Predicate<DecidedPlan> visitor) {
+    int endIndex = countPlansThrough(through);
+    for (int index = countPlansThrough(after); index < endIndex; index++) {
+      if (!visitor.test(entries.get(index).plan())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void scanLivePlans(long minEndSeconds, Consumer<DecidedPlan> visitor) {
+    for (Entry entry : entries) {
+      if (entry.latestEndSeconds() >= minEndSeconds) {
+        visitor.accept(entry.plan());
+      }
+    }
+  }
+
+  /** Lists the plans whose id has the reference hash of {@code label}, which may be a collision. */
+  List<DecidedPlan> listCandidates(PlanLabel label) {
+    long referenceHash = label.computeHash();
+    List<DecidedPlan> candidates = new ArrayList<>();
+    for (Entry entry : entries) {
+      if ((entry.plan().getId().prefix() & PlanId.REFERENCE_MASK) == referenceHash) {
+        candidates.add(entry.plan());
+      }
+    }
+    return candidates;
+  }
+
+  StateSummary getSummary(long position) {
+    return getSummaryBefore(countPlansThrough(position));
+  }
+
+  StateSummary getSummaryBefore(int index) {
+    return index == 0 ? baseSummary : entries.get(index - 1).summary();
+  }
+
+  private int countPlansThrough(long position) {
+    return (int)
+        BinarySearch.findFirstIndex(
+            entries.size(), index -> entries.get((int) index).plan().position() > position);
+  }
+}

@@ -1,0 +1,249 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Replacement;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * The RocksDB database of a {@link DiskPlanStore}. Any thread may read, and one writes.
+ *
+ * <p>Keys: {@code c} holds the {@link Checkpoint}; {@code i} and an id hold the plan's position;
+ * {@code r} and a position hold the {@link Replacement} of the plan there. The database has no log
+ * of its own: each checkpoint is one sorted write batch and one flush.
+ */
+final class PlanIndex implements AutoCloseable {
+  /** Returned for an id that is not stored. */
+  static final long NO_POSITION = -1;
+
+  private static final byte[] CHECKPOINT_KEY = {'c'};
+  private static final byte ID_TAG = 'i';
+  private static final byte REPLACEMENT_TAG = 'r';
+  private static final int ID_BYTES = 3 * Long.BYTES;
+  private static final long CACHE_BYTES = 64 << 20;
+
+  private final Path directory;
+  private final LRUCache cache;
+  private final BloomFilter filter;
+  private final Options options;
+  private final RocksDB database;
+
+  PlanIndex(Path directory) throws IOException {
+    DurableFiles.createDirectory(directory);
+    loadNativeLibrary(directory);
+    this.directory = directory;
+    this.cache = new LRUCache(CACHE_BYTES);
+    this.filter = new BloomFilter(10);
+    this.options = createOptions(cache, filter);
+    try {
+      this.database = RocksDB.open(options, directory.toString());
+    } catch (RocksDBException exception) {
+      closeOptions();
+      throw convertException(exception);
+    }
+  }
+
+  Checkpoint readCheckpoint() {
+    byte[] value = findValue(CHECKPOINT_KEY);
+    return value == null ? Checkpoint.EMPTY : Checkpoint.readFrom(new BinaryReader(value));
+  }
+
+  long findPosition(PlanId id) {
+    byte[] value = findValue(createIdKey(id));
+    return value == null ? NO_POSITION : ByteBuffer.wrap(value).getLong();
+  }
+
+  @Nullable Replacement findReplacement(long targetPosition) {
+    byte[] value = findValue(createKey(REPLACEMENT_TAG, targetPosition));
+    return value == null ? null : decodeReplacement(value);
+  }
+
+  /** Returns the positions of the ids with {@code referenceHash}, in no particular order. */
+  List<Long> listPositions(long referenceHash) {
+    List<Long> positions = new ArrayList<>();
+    scanRange(
+        ID_TAG,
+        referenceHash,
+        referenceHash | ~PlanId.REFERENCE_MASK,
+        (_, value) -> positions.add(ByteBuffer.wrap(value).getLong()));
+    return positions;
+  }
+
+  /** Returns the replacements of the plans from {@code minPosition} to {@code maxPosition}. */
+  Map<Long, Replacement> listReplacements(long minPosition, long maxPosition) {
+    Map<Long, Replacement> replacementByPosition = new HashMap<>();
+    scanRange(
+        REPLACEMENT_TAG,
+        minPosition,
+        maxPosition,
+        (position, value) -> replacementByPosition.put(position, decodeReplacement(value)));
+    return replacementByPosition;
+  }
+
+  /** Atomically and durably adds the keys of {@code batch} and replaces the checkpoint. */
+  void writeCheckpoint(PlanBatch batch, Checkpoint checkpoint) {
+    try (WriteBatch writes = new WriteBatch();
+        WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+        FlushOptions flushOptions = new FlushOptions().setAllowWriteStall(true)) {
+      BinaryWriter writer = new BinaryWriter(128);
+      checkpoint.writeTo(writer);
+      writes.put(CHECKPOINT_KEY, writer.toByteArray());
+      addIds(batch, writes);
+      addReplacements(batch, writes);
+      database.write(writeOptions, writes);
+      database.flush(flushOptions);
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    closeOptions();
+  }
+
+  /** Extracts the library under a fixed name, so that killed processes leave no pile of copies. */
+  private static void loadNativeLibrary(Path directory) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    RocksDB.loadLibrary();
+    Files.deleteIfExists(
+        directory.resolve(org.rocksdb.util.Environment.getJniLibraryFileName("rocksdb")));
+  }
+
+  private static Options createOptions(LRUCache cache, BloomFilter filter) {
+    // Partitioned filters and indexes in the cache bound the memory, however long the history is.
+    BlockBasedTableConfig tableConfig =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(filter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinTopLevelIndexAndFilter(true);
+    return new Options()
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(tableConfig)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(8)
+        .setMaxBackgroundJobs(2)
+        .setBytesPerSync(1 << 20)
+        .setAvoidFlushDuringShutdown(true)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setStatsDumpPeriodSec(0)
+        .setKeepLogFileNum(2);
+  }
+
+  private static byte[] createKey(byte tag, long value) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(tag).putLong(value).array();
+  }
+
+  private static byte[] createIdKey(PlanId id) {
+    return putId(ByteBuffer.allocate(1 + ID_BYTES).put(ID_TAG), id).array();
+  }
+
+  private static ByteBuffer putId(ByteBuffer buffer, PlanId id) {
+    return buffer.putLong(id.prefix()).putLong(id.hashHigh()).putLong(id.hashLow());
+  }
+
+  private static Replacement decodeReplacement(byte[] value) {
+    BinaryReader reader = new BinaryReader(value);
+    return new Replacement(PlanId.readFrom(reader), reader.readLong());
+  }
+
+  /** RocksDB inserts a key in constant time if it directly follows the previous one. */
+  private static void addIds(PlanBatch batch, WriteBatch writes) throws RocksDBException {
+    List<DecidedPlan> plans = new ArrayList<>(batch.getEntries().size());
+    batch.getEntries().forEach(entry -> plans.add(entry.plan()));
+    plans.sort(Comparator.comparing(DecidedPlan::getId));
+    for (DecidedPlan plan : plans) {
+      writes.put(
+          createIdKey(plan.getId()),
+          ByteBuffer.allocate(Long.BYTES).putLong(plan.position()).array());
+    }
+  }
+
+  private void addReplacements(PlanBatch batch, WriteBatch writes) throws RocksDBException {
+    for (Map.Entry<PlanId, Replacement> entry : batch.getReplacements().entrySet()) {
+      DecidedPlan target = batch.findPlanById(entry.getKey());
+      long position = target != null ? target.position() : findPosition(entry.getKey());
+      if (position != NO_POSITION) {
+        ByteBuffer value = putId(ByteBuffer.allocate(ID_BYTES + Long.BYTES), entry.getValue().id());
+        writes.put(
+            createKey(REPLACEMENT_TAG, position),
+            value.putLong(entry.getValue().position()).array());
+      }
+    }
+  }
+
+  /** Visits the keys whose first long after {@code tag} is in an inclusive, unsigned range. */
+  private void scanRange(byte tag, long minValue, long maxValue, BiConsumer<Long, byte[]> visitor) {
+    try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
+        RocksIterator iterator = database.newIterator(readOptions)) {
+      for (iterator.seek(createKey(tag, minValue)); iterator.isValid(); iterator.next()) {
+        ByteBuffer key = ByteBuffer.wrap(iterator.key());
+        if (key.get() != tag || Long.compareUnsigned(key.getLong(1), maxValue) > 0) {
+          break;
+        }
+        visitor.accept(key.getLong(1), iterator.value());
+      }
+      iterator.status();
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  private byte @Nullable [] findValue(byte[] key) {
+    try {
+      return database.get(key);
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  /** A file that the manifest names but that does not exist counts as corruption too. */
+  private RuntimeException convertException(RocksDBException exception) {
+    String message = String.valueOf(exception.getMessage());
+    org.rocksdb.Status status = exception.getStatus();
+    return (status != null && status.getCode() == org.rocksdb.Status.Code.Corruption)
+            || message.contains("No such file or directory")
+        ? new CorruptDataException(directory, message)
+        : new UncheckedIOException(new IOException(directory + ": " + message, exception));
+  }
+
+  private void closeOptions() {
+    options.close();
+    filter.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,96 @@
+package com.nightjar.skyway.storage;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/**
+ * Prepares and recycles segment files on its own thread. A prepared file is completely written, so
+ * that a sync of a frame in it changes no file system metadata (journal/write-ahead-log.md).
+ */
+final class SegmentPool implements AutoCloseable {
+  private static final String SPARE_SUFFIX = ".spare";
+  private static final int MAX_SPARE_COUNT = 8;
+
+  /** Small writes keep the disk available for frames. */
+  private static final int FILL_BYTES = 256 << 10;
+
+  private final Path directory;
+  private final int segmentBytes;
+  private final Deque<Path> spareFiles;
+  private final SecureRandom random = new SecureRandom();
+  private final ByteBuffer zeros = LogFrame.allocateAligned(FILL_BYTES);
+  private final BackgroundWorker worker;
+
+  SegmentPool(Path directory, int segmentBytes, Consumer<IOException> failureHandler)
+      throws IOException {
+    this.directory = directory;
+    this.segmentBytes = segmentBytes;
+    this.spareFiles = new ArrayDeque<>(LogReader.listFiles(directory, SPARE_SUFFIX));
+    this.worker = new BackgroundWorker("log-segments", failureHandler);
+  }
+
+  /** Starts creating an empty, durable segment. */
+  Future<LogSegment> prepareSegment(long number) {
+    return worker.submitTask(() -> createSegment(number));
+  }
+
+  /** Starts removing {@code segment} from the log. Removals become durable in call order. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The worker reports a failure to its handler.
+  void releaseSegment(LogSegment segment) {
+    worker.submitTask(() -> recycleSegment(segment));
+  }
+
+  @Override
+  public void close() {
+    worker.close();
+  }
+
+  private LogSegment recycleSegment(LogSegment segment) throws IOException {
+    if (spareFiles.size() < MAX_SPARE_COUNT) {
+      Path spareFile = resolveSpareFile(segment.salt());
+      DurableFiles.renameFile(segment.file(), spareFile);
+      spareFiles.add(spareFile);
+    } else {
+      Files.delete(segment.file());
+      DurableFiles.syncDirectory(directory);
+    }
+    return segment;
+  }
+
+  private LogSegment createSegment(long number) throws IOException {
+    LogSegment segment =
+        new LogSegment(LogSegment.resolveFile(directory, number), number, random.nextLong());
+    Path file =
+        spareFiles.isEmpty()
+            ? Files.createFile(resolveSpareFile(segment.salt()))
+            : spareFiles.remove();
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)) {
+      for (long offset = channel.size() & -LogFrame.BLOCK_BYTES;
+          offset < segmentBytes;
+          offset += FILL_BYTES) {
+        int byteCount = (int) Math.min(FILL_BYTES, segmentBytes - offset);
+        DurableFiles.writeFully(channel, zeros.slice(0, byteCount), offset);
+      }
+      DurableFiles.writeFully(channel, segment.encodeHeader(), 0);
+      channel.force(false);
+    }
+    DurableFiles.renameFile(file, segment.file());
+    return segment;
+  }
+
+  private Path resolveSpareFile(long salt) {
+    return directory.resolve(HexFormat.of().toHexDigits(salt) + SPARE_SUFFIX);
+  }
+}

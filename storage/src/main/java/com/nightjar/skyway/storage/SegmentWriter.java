@@ -1,0 +1,90 @@
+package com.nightjar.skyway.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/** Writes frames to successive segments. After construction, only the log thread uses it. */
+final class SegmentWriter implements Closeable {
+  private final int segmentBytes;
+  private final SegmentPool pool;
+  private final Deque<LogReader.SegmentExtent> fullSegments = new ArrayDeque<>();
+  private LogSegment segment;
+  private FileChannel channel;
+  private Future<LogSegment> nextSegment;
+  private int endOffset = LogFrame.BLOCK_BYTES;
+  private long nextSequence = 1;
+
+  /** Replays the log in {@code directory}, and continues after its last intact frame. */
+  SegmentWriter(
+      Path directory, int segmentBytes, LogReplayer replayer, Consumer<IOException> failureHandler)
+      throws IOException {
+    DurableFiles.createDirectory(directory);
+    fullSegments.addAll(LogReader.readSegments(directory, replayer));
+    this.segmentBytes = segmentBytes;
+    this.pool = new SegmentPool(directory, segmentBytes, failureHandler);
+    try {
+      // An empty segment may hold a torn frame; recycling gives it a new salt.
+      while (!fullSegments.isEmpty() && fullSegments.getLast().isEmpty()) {
+        pool.releaseSegment(fullSegments.removeLast().segment());
+      }
+      if (fullSegments.isEmpty()) {
+        segment = BackgroundWorker.awaitResult(pool.prepareSegment(1));
+      } else {
+        LogReader.SegmentExtent last = fullSegments.removeLast();
+        segment = last.segment();
+        endOffset = last.endOffset();
+        nextSequence = last.endSequence();
+      }
+      channel = LogSegment.openForWriting(segment.file());
+      // A killed process may have left a replayed frame or a rename in a volatile cache.
+      channel.force(false);
+      DurableFiles.syncDirectory(directory);
+      nextSegment = pool.prepareSegment(segment.number() + 1);
+    } catch (IOException exception) {
+      pool.close();
+      throw exception;
+    }
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Writes {@code frame} durably. A frame larger than a segment extends the file. */
+  void writeFrame(LogFrame frame) throws IOException {
+    if (endOffset > LogFrame.BLOCK_BYTES && endOffset + frame.getPaddedBytes() > segmentBytes) {
+      startNextSegment();
+    }
+    DurableFiles.writeFully(channel, frame.encodeFrame(segment.salt(), nextSequence), endOffset);
+    endOffset += frame.getPaddedBytes();
+    nextSequence += frame.getRecordCount();
+  }
+
+  /** Releases the full segments whose records are all below {@code sequence}. */
+  void truncateBefore(long sequence) {
+    while (!fullSegments.isEmpty() && fullSegments.getFirst().endSequence() <= sequence) {
+      pool.releaseSegment(fullSegments.removeFirst().segment());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    pool.close();
+    channel.close();
+  }
+
+  private void startNextSegment() throws IOException {
+    fullSegments.add(new LogReader.SegmentExtent(segment, endOffset, nextSequence));
+    channel.close();
+    segment = BackgroundWorker.awaitResult(nextSegment);
+    channel = LogSegment.openForWriting(segment.file());
+    endOffset = LogFrame.BLOCK_BYTES;
+    nextSegment = pool.prepareSegment(segment.number() + 1);
+  }
+}

@@ -1,6 +1,9 @@
 package com.nightjar.skyway.replica;
 
-/** The kinds of message between nodes. Each lane may lose, duplicate and reorder messages. */
+/**
+ * The kinds of message between nodes. Any message may be lost or reordered. Only {@link #LIVE} and
+ * {@link #BULK} messages may be duplicated: a second copy of a refused request could save its plan.
+ */
 public enum Lane {
   /** Live replication frames, for the {@link Sequencer}. */
   LIVE,

@@ -1,0 +1,20 @@
+package com.nightjar.skyway.replica;
+
+/** The monotonic counters of {@link NodeStatus#counters}. */
+enum Counter {
+  SUBMITTED_PLANS,
+  REFUSED_PLANS,
+  UNKNOWN_OUTCOMES,
+  FORWARDED_PLANS,
+  DEFERRED_STAMPS,
+  REJECTED_PARTS,
+  RETRIED_PROPOSALS,
+  DROPPED_ATTEMPTS,
+  SNAPSHOT_PLANS,
+  MATCHED_DIGESTS,
+  /** The plans filed here whose waits the next three counters add up. */
+  TIMED_PLANS,
+  DURABILITY_WAIT_MICROS,
+  WATERMARK_WAIT_MICROS,
+  RESIDUE_WAIT_MICROS
+}

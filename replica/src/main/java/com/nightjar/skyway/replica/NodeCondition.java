@@ -1,0 +1,103 @@
+package com.nightjar.skyway.replica;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replication.ReplicationStatus;
+import java.util.List;
+import java.util.Map;
+
+/** The executor's view of its own node: the clocks, and whether it can serve. */
+final class NodeCondition {
+  /** A node whose slowest watermark is older than this is behind the cluster. */
+  private static final long MAX_LAG_MICROS = 1_500_000;
+
+  private final NodeEnvironment environment;
+  private final long[] watermarks;
+  private SequencerReport report;
+  private boolean hasCaughtUp;
+  private String failure = "";
+
+  NodeCondition(ReplicaConfig config, NodeEnvironment environment) {
+    this.environment = environment;
+    watermarks = new long[config.getRegionCount()];
+    report =
+        new SequencerReport(
+            new ReplicationStatus(false, false, 0, "loading the stored plans", List.of()),
+            environment.getWallClockMicros() - environment.getMonotonicMicros(),
+            Map.of());
+  }
+
+  long getMonotonicMicros() {
+    return environment.getMonotonicMicros();
+  }
+
+  /** Returns the steered wall clock in Unix microseconds. */
+  long getClockMicros() {
+    return environment.getMonotonicMicros() + report.clockOffsetMicros();
+  }
+
+  SequencerReport getReport() {
+    return report;
+  }
+
+  void updateReport(SequencerReport newReport) {
+    report = newReport;
+    hasCaughtUp |= report.replication().isVoting() && isCurrent();
+  }
+
+  long getWatermark(int stream) {
+    return watermarks[stream];
+  }
+
+  void setWatermark(int stream, long position) {
+    watermarks[stream] = position;
+  }
+
+  /** Stops serving until a restart. */
+  void stopServing(String reason) {
+    failure = reason;
+  }
+
+  /** Returns whether reads from local state are allowed. */
+  boolean isServing() {
+    return hasCaughtUp && failure.isEmpty();
+  }
+
+  boolean hasFailed() {
+    return !failure.isEmpty();
+  }
+
+  boolean hasMajority() {
+    return report.replication().hasMajority();
+  }
+
+  /** Returns whether the node can decide plans promptly, so that other shards should use it. */
+  boolean isHealthy() {
+    return isServing() && hasMajority() && isCurrent();
+  }
+
+  /** Returns why the node does not serve, or an empty string. */
+  String getDetail() {
+    if (hasCaughtUp || !failure.isEmpty()) {
+      return failure;
+    }
+    String recoveryDetail = report.replication().recoveryDetail();
+    return "recovering: " + (recoveryDetail.isEmpty() ? "applying missed plans" : recoveryDetail);
+  }
+
+  /** Raises {@link RequestException} unless the node serves. */
+  void requireServing() {
+    if (!isServing()) {
+      throw new RequestException(ErrorCode.UNAVAILABLE, "the node does not serve; " + getDetail());
+    }
+  }
+
+  private boolean isCurrent() {
+    long lowestWatermark = Long.MAX_VALUE;
+    for (long watermark : watermarks) {
+      lowestWatermark = Math.min(lowestWatermark, watermark);
+    }
+    return getClockMicros() - Positions.getMicros(lowestWatermark) < MAX_LAG_MICROS;
+  }
+}

@@ -1,0 +1,160 @@
+package com.nightjar.skyway.replica;
+
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the plans that a submission replaces, then files it with the shard of its home zone. */
+final class PlanRouter {
+  /** A session token further ahead of the clock would delay the plan, and a takeover, that long. */
+  private static final long MAX_SESSION_LEAD_MICROS = 5_000_000;
+
+  /** How far each read of a pending target moves its position. */
+  private static final long TARGET_POLL_MICROS = 5_000;
+
+  private static final long TARGET_TIMEOUT_MICROS = 5_000_000;
+  private static final long MAX_WAIT_MILLIS = 600_000;
+
+  private final ReplicaConfig config;
+  private final NodeCondition condition;
+  private final ShardCalls calls;
+
+  PlanRouter(ExecutorContext context, ShardCalls calls) {
+    config = context.config();
+    condition = context.condition();
+    this.calls = calls;
+  }
+
+  void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
+    Window window = submission.plan().findEnclosingWindow();
+    try {
+      condition.requireServing();
+      validateTimes(submission.session(), window);
+    } catch (RequestException error) {
+      handler.onError(error);
+      return;
+    }
+    List<PlanId> targetIds = submission.plan().replaces();
+    if (targetIds.isEmpty()) {
+      filePlan(submission, window, List.of(), handler);
+      return;
+    }
+    ResponseHandler<DecidedPlan> targetHandler =
+        ResponseHandlers.createJoiningHandler(
+            targetIds.size(),
+            targets -> filePlan(submission, window, targets, handler),
+            handler::onError);
+    long deadlineMicros = condition.getMonotonicMicros() + TARGET_TIMEOUT_MICROS;
+    for (PlanId id : targetIds) {
+      new TargetLookup(id, submission, deadlineMicros, targetHandler).readTarget(Positions.ORIGIN);
+    }
+  }
+
+  private void validateTimes(long session, @Nullable Window window) {
+    long clockMicros = condition.getClockMicros();
+    if (Positions.getMicros(session) > clockMicros + MAX_SESSION_LEAD_MICROS) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "Skyway-Session is %s, more than 5 s ahead of this node's clock"
+              .formatted(Positions.formatPosition(session)));
+    }
+    if (window != null) {
+      PlanValidator.validateWindowEnd(window, clockMicros);
+    }
+  }
+
+  private void filePlan(
+      Submission submission,
+      @Nullable Window window,
+      List<DecidedPlan> targets,
+      ResponseHandler<Acknowledgement> handler) {
+    EncodedPlan plan = submission.encodedPlan();
+    long after = submission.session();
+    List<EncodedPlan> targetPlans = new ArrayList<>(targets.size());
+    for (DecidedPlan target : targets) {
+      after = Math.max(after, target.position());
+      targetPlans.add(target.plan());
+    }
+    calls.callShard(
+        config.shardMap().getHomeShard(plan.id()),
+        new ShardRequest.FilePlan(
+            plan,
+            Zones.listPlanZones(plan.id(), submission.plan(), targetPlans, config.airspace()),
+            after,
+            window == null
+                ? ShardRequest.FilePlan.NO_EXPIRY
+                : PlanValidator.getExpiryMicros(window),
+            Math.min(submission.waitMillis(), MAX_WAIT_MILLIS)),
+        handler);
+  }
+
+  /** Reads one target: first without waiting, then at the session, then until it is decided. */
+  private final class TargetLookup implements ResponseHandler<ReadResult<PlanState>> {
+    private final PlanId id;
+    private final Submission submission;
+    private final long deadlineMicros;
+    private final ResponseHandler<DecidedPlan> handler;
+
+    TargetLookup(
+        PlanId id, Submission submission, long deadlineMicros, ResponseHandler<DecidedPlan> handler) {
+      this.id = id;
+      this.submission = submission;
+      this.deadlineMicros = deadlineMicros;
+      this.handler = handler;
+    }
+
+    void readTarget(long position) {
+      calls.callShard(
+          config.shardMap().getHomeShard(id),
+          new ShardRequest.Read<>(new Query.PlanById(id), position, false),
+          this);
+    }
+
+    @Override
+    public void onResult(ReadResult<PlanState> result) {
+      DecidedPlan target = result.value().decided();
+      if (target != null) {
+        acceptTarget(target);
+      } else if (result.through() < submission.session()) {
+        readTarget(submission.session());
+      } else if (!result.value().isPending()) {
+        rejectTarget(ErrorCode.NOT_FOUND, "which is not a saved plan");
+      } else if (condition.getMonotonicMicros() < deadlineMicros) {
+        readTarget(result.through() + Positions.createPosition(TARGET_POLL_MICROS, 0));
+      } else {
+        rejectTarget(ErrorCode.UNAVAILABLE, "which has no verdict yet");
+      }
+    }
+
+    @Override
+    public void onError(RequestException error) {
+      handler.onError(error);
+    }
+
+    private void acceptTarget(DecidedPlan target) {
+      if (submission.mayReplaceAnyPlan()
+          || PlanCodec.decodeHeader(target.plan().content())
+              .operator()
+              .equals(submission.plan().operator())) {
+        handler.onResult(target);
+      } else {
+        rejectTarget(ErrorCode.FORBIDDEN, "which is another operator's plan");
+      }
+    }
+
+    private void rejectTarget(ErrorCode code, String reason) {
+      handler.onError(new RequestException(code, "replaces has %s, %s".formatted(id, reason)));
+    }
+  }
+}

@@ -1,0 +1,337 @@
+package com.nightjar.skyway.replica;
+
+import com.nightjar.skyway.engine.Attempt;
+import com.nightjar.skyway.engine.Engine;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanHistory;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Verdict;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+import com.nightjar.skyway.replica.VoteMessage.AttemptKey;
+
+/**
+ * Combines the shards' votes on attempts that cross shards. Votes are deterministic, so any region's
+ * node can give a shard's vote. They are pushed inside the region, and requested when one is late.
+ */
+final class VoteExchange {
+  private static final long TIMER_INTERVAL_MICROS = 20_000;
+
+  /** A part normally commits within this time of being seen, and its vote follows unasked. */
+  private static final long FIRST_REQUEST_DELAY_MICROS = 150_000;
+
+  private static final long REQUEST_INTERVAL_MICROS = 150_000;
+
+  /** It lives from the first sight of the part or of a vote until {@code through} passes it. */
+  private static final class SharedAttempt {
+    final AttemptKey key;
+    final int stream;
+    final BitSet votedShards = new BitSet();
+    final BitSet committedShards = new BitSet();
+    final List<Integer> subscriberNodes = new ArrayList<>(0);
+    int[] partNodes = new int[0];
+    @Nullable Attempt attempt;
+    @Nullable Verdict ownVote;
+    Verdict combinedVotes = Verdict.ADMITTED;
+    boolean isDoomed;
+    boolean isFinal;
+
+    /** Null if {@link #isFinal} means that the attempt is dropped. */
+    @Nullable Verdict finalVerdict;
+
+    boolean isChanged;
+    long nextRequestMicros;
+
+    SharedAttempt(AttemptKey key, int stream) {
+      this.key = key;
+      this.stream = stream;
+    }
+  }
+
+  private final ReplicaConfig config;
+  private final Topology topology;
+  private final Engine engine;
+  private final PlanHistory history;
+  private final NodeCondition condition;
+  private final ShardDirectory directory;
+  private final MessageBatcher batcher;
+  private final Consumer<Attempt> onAllCommitted;
+  private final TreeMap<AttemptKey, SharedAttempt> attempts = new TreeMap<>();
+  private final List<SharedAttempt> attemptsWithoutPart = new ArrayList<>();
+  private final List<SharedAttempt> changedAttempts = new ArrayList<>();
+
+  /** Attempts that the engine has just voted on, whose votes may now be complete. */
+  private final ArrayDeque<SharedAttempt> votedAttempts = new ArrayDeque<>();
+
+  private final IntervalTimer timer = new IntervalTimer(TIMER_INTERVAL_MICROS);
+
+  VoteExchange(ExecutorContext context, Consumer<Attempt> onAllCommitted) {
+    config = context.config();
+    topology = config.topology();
+    engine = context.engine();
+    history = context.store();
+    condition = context.condition();
+    directory = context.directory();
+    batcher = context.batcher();
+    this.onAllCommitted = onAllCommitted;
+  }
+
+  /** Registers this shard's part. */
+  void addAttempt(Attempt attempt, int[] partNodes) {
+    int stream = getPartStream(partNodes, config.getShard());
+    SharedAttempt shared =
+        attempts.computeIfAbsent(createKey(attempt), key -> new SharedAttempt(key, stream));
+    shared.attempt = attempt;
+    shared.partNodes = partNodes;
+    shared.nextRequestMicros = condition.getMonotonicMicros() + FIRST_REQUEST_DELAY_MICROS;
+    requestMissingVotes(shared, false);
+    updateEngine(shared);
+  }
+
+  void handleCommit(Attempt attempt) {
+    SharedAttempt shared = attempts.get(createKey(attempt));
+    if (shared != null && !shared.isFinal) {
+      addCommit(shared, config.getShard());
+      markChanged(shared);
+    }
+  }
+
+  void handleVote(Attempt attempt, Verdict vote) {
+    SharedAttempt shared = attempts.get(createKey(attempt));
+    if (shared != null) {
+      shared.ownVote = vote;
+      addVote(shared, config.getShard(), vote);
+      markChanged(shared);
+      votedAttempts.add(shared);
+    }
+  }
+
+  void handleDoom(Attempt attempt) {
+    SharedAttempt shared = attempts.get(createKey(attempt));
+    if (shared != null) {
+      shared.isDoomed = true;
+      markChanged(shared);
+    }
+  }
+
+  /** Records the engine's outcome of any attempt: its verdict, or null if it is dropped. */
+  void handleOutcome(Attempt attempt, @Nullable Verdict verdict) {
+    SharedAttempt shared = attempts.isEmpty() ? null : attempts.get(createKey(attempt));
+    if (shared != null) {
+      finishAttempt(shared, verdict);
+    }
+  }
+
+  /** Resolves attempts whose last vote was the engine's, and returns whether there was any. */
+  boolean resolveVotedAttempts() {
+    boolean isAnyResolved = false;
+    while (!votedAttempts.isEmpty()) {
+      SharedAttempt shared = votedAttempts.removeFirst();
+      updateEngine(shared);
+      isAnyResolved |= shared.isFinal || shared.isDoomed;
+    }
+    return isAnyResolved;
+  }
+
+  void receiveVote(int senderNode, VoteMessage message) {
+    AttemptKey key = message.key();
+    if (key.position() <= engine.getThrough()) {
+      if (message.isRequest() || (!message.isFinal() && message.verdict() != null)) {
+        sendStoredOutcome(senderNode, key);
+      }
+      return;
+    }
+    SharedAttempt shared = attempts.get(key);
+    if (shared == null) {
+      shared = new SharedAttempt(key, message.receiverStream());
+      attempts.put(key, shared);
+      attemptsWithoutPart.add(shared);
+    }
+    int senderShard = topology.getShard(senderNode);
+    if (message.isFinal()) {
+      finishAttempt(shared, message.verdict());
+    } else if (!shared.isFinal) {
+      shared.isDoomed |= message.isDoomed();
+      if (message.verdict() != null) {
+        addVote(shared, senderShard, message.verdict());
+      }
+      if (message.isCommitted()) {
+        addCommit(shared, senderShard);
+      }
+    }
+    updateEngine(shared);
+    // A node that the part does not name, or that wrote before the part came, gets no push.
+    boolean isPushed = shared.attempt != null && senderNode == directory.getLocalNode(senderShard);
+    if (!isPushed && !message.isFinal() && !shared.subscriberNodes.contains(senderNode)) {
+      if (message.isRequest() || shared.attempt == null) {
+        shared.subscriberNodes.add(senderNode);
+      }
+    }
+    if (message.isRequest() || (shared.isFinal && shared.attempt == null && !message.isFinal())) {
+      sendState(senderNode, shared, false);
+    }
+  }
+
+  /** Voids the attempts whose part never came, sends what changed, and asks for late votes. */
+  void flushVotes(long nowMicros) {
+    long through = engine.getThrough();
+    attemptsWithoutPart.removeIf(shared -> settleMissingPart(shared, through));
+    for (SharedAttempt shared : changedAttempts) {
+      shared.isChanged = false;
+      publishState(shared);
+    }
+    changedAttempts.clear();
+    while (!attempts.isEmpty() && attempts.firstKey().position() <= through) {
+      attempts.pollFirstEntry();
+    }
+    if (timer.pollExpiry(nowMicros)) {
+      for (SharedAttempt shared : attempts.values()) {
+        if (!shared.isFinal && shared.attempt != null && nowMicros >= shared.nextRequestMicros) {
+          shared.nextRequestMicros = nowMicros + REQUEST_INTERVAL_MICROS;
+          requestMissingVotes(shared, true);
+        }
+      }
+    }
+  }
+
+  /** Returns whether the part has arrived or can no longer arrive. */
+  private boolean settleMissingPart(SharedAttempt shared, long through) {
+    if (shared.attempt != null || shared.isFinal) {
+      return true;
+    }
+    if (shared.key.position() <= through) {
+      // A snapshot may have covered the part, so only the store knows.
+      shared.subscriberNodes.forEach(node -> sendStoredOutcome(node, shared.key));
+      return true;
+    }
+    if (shared.key.position() <= condition.getWatermark(shared.stream)) {
+      finishAttempt(shared, null);
+      return true;
+    }
+    return false;
+  }
+
+  private void addVote(SharedAttempt shared, int shard, Verdict vote) {
+    shared.votedShards.set(shard);
+    shared.combinedVotes = shared.combinedVotes.combineVotes(vote);
+    shared.isDoomed |= vote.status() != Status.ADMITTED;
+  }
+
+  private void addCommit(SharedAttempt shared, int shard) {
+    if (!shared.committedShards.get(shard)) {
+      shared.committedShards.set(shard);
+      if (shared.attempt != null
+          && shared.committedShards.cardinality() == shared.partNodes.length) {
+        onAllCommitted.accept(shared.attempt);
+      }
+    }
+  }
+
+  private void finishAttempt(SharedAttempt shared, @Nullable Verdict verdict) {
+    if (!shared.isFinal) {
+      shared.isFinal = true;
+      shared.finalVerdict = verdict;
+      // Once this shard's vote is sent, the others need nothing more to reach the same verdict.
+      if (shared.ownVote == null || verdict == null) {
+        markChanged(shared);
+      }
+    }
+  }
+
+  private void updateEngine(SharedAttempt shared) {
+    Attempt attempt = shared.attempt;
+    if (attempt == null) {
+      return;
+    }
+    if (shared.votedShards.cardinality() == shared.partNodes.length) {
+      finishAttempt(shared, shared.combinedVotes);
+    }
+    if (!shared.isFinal) {
+      if (shared.isDoomed) {
+        engine.doomAttempt(attempt);
+      }
+    } else if (shared.finalVerdict == null) {
+      engine.voidAttempt(attempt);
+    } else {
+      engine.resolveAttempt(attempt, shared.finalVerdict);
+    }
+  }
+
+  private void markChanged(SharedAttempt shared) {
+    if (!shared.isChanged) {
+      shared.isChanged = true;
+      changedAttempts.add(shared);
+    }
+  }
+
+  private void publishState(SharedAttempt shared) {
+    for (int partNode : shared.partNodes) {
+      int node = directory.getLocalNode(topology.getShard(partNode));
+      if (node != config.nodeIndex() && !shared.subscriberNodes.contains(node)) {
+        sendState(node, shared, false);
+      }
+    }
+    for (int node : shared.subscriberNodes) {
+      sendState(node, shared, false);
+    }
+  }
+
+  private void requestMissingVotes(SharedAttempt shared, boolean isLocalNodeAsked) {
+    for (int partNode : shared.partNodes) {
+      int shard = topology.getShard(partNode);
+      if (shard != config.getShard() && !shared.votedShards.get(shard)) {
+        int node = directory.chooseNode(shard);
+        if (isLocalNodeAsked || node != directory.getLocalNode(shard)) {
+          sendState(node, shared, true);
+        }
+      }
+    }
+  }
+
+  private void sendState(int node, SharedAttempt shared, boolean isRequest) {
+    if ((shared.attempt == null && !shared.isFinal) || condition.hasFailed()) {
+      return;
+    }
+    new VoteMessage(
+            shared.key,
+            getPartStream(shared.partNodes, topology.getShard(node)),
+            shared.committedShards.get(config.getShard()),
+            shared.isDoomed,
+            shared.isFinal,
+            shared.isFinal ? shared.finalVerdict : shared.ownVote,
+            isRequest)
+        .writeTo(batcher.startMessage(node, ExecutorMessageType.VOTE));
+  }
+
+  /** Answers for an attempt at or below {@code through}: it is stored unless it was dropped. */
+  private void sendStoredOutcome(int node, AttemptKey key) {
+    if (condition.hasFailed()) {
+      return;
+    }
+    DecidedPlan plan = history.findPlanAtPosition(key.position());
+    Verdict verdict = plan != null && plan.getId().equals(key.id()) ? plan.verdict() : null;
+    new VoteMessage(key, 0, false, false, true, verdict, false)
+        .writeTo(batcher.startMessage(node, ExecutorMessageType.VOTE));
+  }
+
+  /** Returns 0 if the parts are unknown, which happens only in final messages. */
+  private int getPartStream(int[] partNodes, int shard) {
+    for (int node : partNodes) {
+      if (topology.getShard(node) == shard) {
+        return topology.getRegion(node);
+      }
+    }
+    return 0;
+  }
+
+  private static AttemptKey createKey(Attempt attempt) {
+    return new AttemptKey(attempt.getPosition(), attempt.getPlan().id());
+  }
+}

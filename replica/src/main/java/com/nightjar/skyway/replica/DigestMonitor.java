@@ -7,7 +7,9 @@ import com.nightjar.skyway.model.StateSummary;
 import java.util.BitSet;
 import java.util.TreeMap;
 
-/** Compares digests with the shard group at common positions, and stops a node that has diverged. */
+/**
+ * Compares digests with the shard group at common positions, and stops a node that has diverged.
+ */
 final class DigestMonitor {
   /** Every node reports at each multiple of this position. */
   private static final long INTERVAL = Positions.createPosition(2_000_000, 0);
@@ -33,13 +35,17 @@ final class DigestMonitor {
       for (int region = 0; region < config.getRegionCount(); region++) {
         if (region != config.getRegion()) {
           BinaryWriter writer =
-              context.batcher().startMessage(config.getPeerNode(region), ExecutorMessageType.DIGEST);
+              context
+                  .batcher()
+                  .startMessage(config.getPeerNode(region), ExecutorMessageType.DIGEST);
           ownReport.summary().writeTo(writer.writeLong(position));
         }
       }
     }
     if (!uncheckedReportsByRegion.isEmpty()) {
-      uncheckedReportsByRegion.entrySet().removeIf(entry -> checkReport(entry.getKey(), entry.getValue()));
+      uncheckedReportsByRegion
+          .entrySet()
+          .removeIf(entry -> checkReport(entry.getKey(), entry.getValue()));
     }
   }
 

@@ -15,8 +15,8 @@ import com.nightjar.skyway.storage.PlanStore;
 import java.util.List;
 
 /**
- * The half of a node that decides plans and answers requests. One thread makes all calls. Inputs only
- * record what happened; {@link #flushOutput} evaluates and answers, so that work is batched.
+ * The half of a node that decides plans and answers requests. One thread makes all calls. Inputs
+ * only record what happened; {@link #flushOutput} evaluates and answers, so that work is batched.
  */
 public final class Executor {
   /** The caller flushes at least this often, so that timers run. */

@@ -107,7 +107,10 @@ final class PlanRouter {
     private final ResponseHandler<DecidedPlan> handler;
 
     TargetLookup(
-        PlanId id, Submission submission, long deadlineMicros, ResponseHandler<DecidedPlan> handler) {
+        PlanId id,
+        Submission submission,
+        long deadlineMicros,
+        ResponseHandler<DecidedPlan> handler) {
       this.id = id;
       this.submission = submission;
       this.deadlineMicros = deadlineMicros;

@@ -144,7 +144,9 @@ final class PlanWaiters {
     }
   }
 
-  /** Answers the requests that the last evaluation or the time settles, and retries lost proposals. */
+  /**
+   * Answers the requests that the last evaluation or the time settles, and retries lost proposals.
+   */
   void flushAnswers(long nowMicros) {
     while (!decidedPlans.isEmpty()) {
       DecidedPlan plan = decidedPlans.removeFirst();

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Turns proposals into entries of this node's stream. It keeps the stream's quiet promises, forwards
- * what the stream cannot take now, and distributes the parts of plans that cross shards.
+ * Turns proposals into entries of this node's stream. It keeps the stream's quiet promises,
+ * forwards what the stream cannot take now, and distributes the parts of plans that cross shards.
  */
 final class Proposer {
   /** Forwarding costs about this much, so a stamp less far ahead is made here. */
@@ -186,7 +186,9 @@ final class Proposer {
     return delayMicros + 2 * config.flushIntervalMicros() + extraPartLeadMicros;
   }
 
-  /** Sends the proposal to the nearest timely stream that is active in all of {@code coarseZones}. */
+  /**
+   * Sends the proposal to the nearest timely stream that is active in all of {@code coarseZones}.
+   */
   private boolean forwardProposal(Proposal proposal, int[] coarseZones, long nowMicros) {
     for (int region : regionsByDistance) {
       if (region != config.getRegion()

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One stream's unexpired promises. Each says that the stream appends nothing more at or below its
- * position, except in its active coarse zones. A horizon's annotation lists those zones, and an empty
- * annotation promises nothing.
+ * position, except in its active coarse zones. A horizon's annotation lists those zones, and an
+ * empty annotation promises nothing.
  */
 final class QuietPromises {
   static final byte[] NO_PROMISE = new byte[0];

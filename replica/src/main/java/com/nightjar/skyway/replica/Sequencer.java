@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The half of a node that stamps and replicates entries. It never waits for the {@link Executor}, so
- * evaluation cannot delay a watermark. One thread makes all calls.
+ * The half of a node that stamps and replicates entries. It never waits for the {@link Executor},
+ * so evaluation cannot delay a watermark. One thread makes all calls.
  */
 public final class Sequencer {
   private static final long REPORT_INTERVAL_MICROS = 50_000;
@@ -111,7 +111,10 @@ public final class Sequencer {
     replicator.startHandover();
   }
 
-  /** Proposes a plan, and runs {@code onRefused} on the executor if it was neither appended nor sent. */
+  /**
+   * Proposes a plan, and runs {@code onRefused} on the executor if it was neither appended nor
+   * sent.
+   */
   void proposePlan(Proposal proposal, Runnable onRefused) {
     if (!proposer.proposePlan(proposal)) {
       environment.postToExecutor(_ -> onRefused.run());

@@ -68,7 +68,8 @@ final class ShardCalls {
           new RequestException(ErrorCode.OVERLOADED, "too many requests wait for other shards"));
     } else {
       long nowMicros = condition.getMonotonicMicros();
-      long waitMicros = request instanceof ShardRequest.FilePlan file ? file.waitMillis() * 1000 : 0;
+      long waitMicros =
+          request instanceof ShardRequest.FilePlan file ? file.waitMillis() * 1000 : 0;
       Call<T> call = new Call<>(shard, request, handler, nowMicros + waitMicros + TIMEOUT_MICROS);
       callsById.put(++nextCallId, call);
       sendCall(nextCallId, call, directory.chooseNode(shard), nowMicros);
@@ -144,7 +145,11 @@ final class ShardCalls {
     request.startOn(
         localService,
         ResponseHandlers.createHandler(
-            result -> sendResponse(senderNode, callId, body -> request.writeResult(result, body.writeBoolean(true))),
+            result ->
+                sendResponse(
+                    senderNode,
+                    callId,
+                    body -> request.writeResult(result, body.writeBoolean(true))),
             error ->
                 sendResponse(
                     senderNode,

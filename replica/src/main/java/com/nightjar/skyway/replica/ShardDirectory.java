@@ -81,13 +81,12 @@ final class ShardDirectory {
       return;
     }
     peersByNode.values().removeIf(peer -> nowMicros - peer.lastUseMicros > USE_TIMEOUT_MICROS);
-    peersByNode.forEach(
-        (node, peer) -> {
-          if (!peer.wasHeard) {
-            peer.unansweredCount++;
-            batcher.startMessage(node, ExecutorMessageType.PING);
-          }
-          peer.wasHeard = false;
-        });
+    peersByNode.forEach((node, peer) -> {
+      if (!peer.wasHeard) {
+        peer.unansweredCount++;
+        batcher.startMessage(node, ExecutorMessageType.PING);
+      }
+      peer.wasHeard = false;
+    });
   }
 }

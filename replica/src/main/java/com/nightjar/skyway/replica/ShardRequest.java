@@ -73,12 +73,15 @@ sealed interface ShardRequest<T> {
 
     @Override
     public void writeResult(ReadResult<V> result, BinaryWriter writer) {
-      QueryCodec.getResultType(query).writeValue().accept(result.value(), writer.writeLong(result.through()));
+      QueryCodec.getResultType(query)
+          .writeValue()
+          .accept(result.value(), writer.writeLong(result.through()));
     }
 
     @Override
     public ReadResult<V> readResult(BinaryReader reader) {
-      return new ReadResult<>(reader.readLong(), QueryCodec.getResultType(query).readValue().apply(reader));
+      return new ReadResult<>(
+          reader.readLong(), QueryCodec.getResultType(query).readValue().apply(reader));
     }
 
     @Override

@@ -8,8 +8,8 @@ import com.nightjar.skyway.model.Positions;
 import java.nio.ByteBuffer;
 
 /**
- * Copies decided plans from a peer's store when that peer's log no longer reaches back to this node.
- * The transfer is incremental: it continues from this node's {@code through}.
+ * Copies decided plans from a peer's store when that peer's log no longer reaches back to this
+ * node. The transfer is incremental: it continues from this node's {@code through}.
  */
 final class SnapshotTransfer {
   /** Serving one chunk takes the peer's executor a few milliseconds. */

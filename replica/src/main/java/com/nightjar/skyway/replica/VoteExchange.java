@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.VoteMessage.AttemptKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,11 +16,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-import com.nightjar.skyway.replica.VoteMessage.AttemptKey;
-
 /**
- * Combines the shards' votes on attempts that cross shards. Votes are deterministic, so any region's
- * node can give a shard's vote. They are pushed inside the region, and requested when one is late.
+ * Combines the shards' votes on attempts that cross shards. Votes are deterministic, so any
+ * region's node can give a shard's vote. They are pushed inside the region, and requested when one
+ * is late.
  */
 final class VoteExchange {
   private static final long TIMER_INTERVAL_MICROS = 20_000;

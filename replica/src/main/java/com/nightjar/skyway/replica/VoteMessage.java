@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What one shard knows of a shared attempt.
  *
  * @param receiverStream the stream of the receiver's part
- * @param verdict the sender's vote, or the plan's verdict if {@code isFinal}. A final message without
- *     one says that the attempt is void or a duplicate
+ * @param verdict the sender's vote, or the plan's verdict if {@code isFinal}. A final message
+ *     without one says that the attempt is void or a duplicate
  * @param isRequest whether the sender asks for the receiver's state, now and when it changes
  */
 record VoteMessage(

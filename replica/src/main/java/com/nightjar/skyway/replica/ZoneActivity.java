@@ -13,9 +13,9 @@ final class ZoneActivity {
   private static final int MAX_ACTIVE_ZONE_COUNT = 2000;
 
   /**
-   * A miss is a plan for a zone that is not active. The adaptive policy promises only while the last
-   * MISS_HISTORY_LENGTH misses span this many entries of the group for each stream, so that about
-   * 0.1% of plans at most are forwarded.
+   * A miss is a plan for a zone that is not active. The adaptive policy promises only while the
+   * last MISS_HISTORY_LENGTH misses span this many entries of the group for each stream, so that
+   * about 0.1% of plans at most are forwarded.
    */
   private static final long MIN_ENTRY_COUNT_PER_STREAM = 2000;
 

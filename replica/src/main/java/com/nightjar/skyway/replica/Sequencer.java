@@ -5,6 +5,7 @@ import com.nightjar.skyway.replication.ReplicationConfig;
 import com.nightjar.skyway.replication.ReplicationEnvironment;
 import com.nightjar.skyway.replication.ReplicationListener;
 import com.nightjar.skyway.replication.Replicator;
+import com.nightjar.skyway.replication.Replicators;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli;
 
+import com.nightjar.skyway.cli.bench.BenchCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -30,6 +31,7 @@ public final class SkywayCommand {
   public static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new SkywayCommand());
     commandLine.addSubcommand(HelpCommand.class);
+    commandLine.addSubcommand(BenchCommand.class);
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(SkywayCommand::reportUsageError)

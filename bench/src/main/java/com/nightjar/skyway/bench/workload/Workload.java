@@ -1,0 +1,17 @@
+package com.nightjar.skyway.bench.workload;
+
+import com.nightjar.skyway.model.AirspaceConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** An airspace and its operations in rising send time. It is read once, by one thread. */
+public interface Workload extends Closeable {
+  AirspaceConfig getAirspace();
+
+  /** Returns the next operation, or null after the last. */
+  @Nullable Operation readOperation();
+
+  @Override
+  default void close() throws IOException {}
+}

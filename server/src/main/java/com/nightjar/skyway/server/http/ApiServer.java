@@ -1,0 +1,75 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.service.ApiConfig;
+import com.nightjar.skyway.server.service.ApiServices;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+
+/** Serves one node's HTTP API on its {@code api_port}. */
+public final class ApiServer implements AutoCloseable {
+  /** A load generator opens thousands of connections at once. The kernel lowers it to somaxconn. */
+  private static final int ACCEPT_BACKLOG = 16_384;
+
+  private final ApiServices services;
+  private final EventLoopGroup eventLoops;
+
+  private ApiServer(ApiConfig config, ReplicaService replica, PrometheusMeterRegistry registry) {
+    services = ApiServices.create(config, replica, registry);
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            config.eventLoopCount(),
+            new DefaultThreadFactory("skyway-api"),
+            EpollIoHandler.newFactory());
+  }
+
+  /** Returns once the ports are bound. */
+  public static ApiServer start(
+      ApiConfig config, ReplicaService replica, PrometheusMeterRegistry registry)
+      throws IOException {
+    ApiServer server = new ApiServer(config, replica, registry);
+    try {
+      server.bindPorts(registry);
+      return server;
+    } catch (IOException | RuntimeException exception) {
+      server.close();
+      throw exception;
+    }
+  }
+
+  /** Closes all connections. Requests in progress get no answer. */
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    services.close();
+  }
+
+  private void bindPorts(PrometheusMeterRegistry registry) throws IOException {
+    Topology.Node node = services.config().getNode();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(new ConnectionInitializer(services, new Router(services, registry)))
+            .bind(node.host(), node.apiPort())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on api_port %s:%d: %s"
+              .formatted(node.host(), node.apiPort(), binding.cause().getMessage()),
+          binding.cause());
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package com.nightjar.skyway.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import java.util.concurrent.CompletableFuture;
+
+/** A response body that is produced as fast as the client accepts it. */
+interface BodyStream extends AutoCloseable {
+  /** A part of the body. */
+  record Chunk(ByteBuf content, boolean isLast) {
+    Chunk(byte[] content, boolean isLast) {
+      this(Unpooled.wrappedBuffer(content), isLast);
+    }
+
+    HttpContent createMessage() {
+      return isLast ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content);
+    }
+  }
+
+  /** Produces the next chunk, on any thread. Calls do not overlap. */
+  CompletableFuture<Chunk> readChunk();
+
+  /** Is called exactly once, possibly while a chunk is being produced. */
+  @Override
+  void close();
+}

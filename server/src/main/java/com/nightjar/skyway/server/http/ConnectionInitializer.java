@@ -1,0 +1,148 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.server.security.ApiSecurity;
+import com.nightjar.skyway.server.service.ApiServices;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds the pipeline of a connection. Both HTTP versions end in a {@link RequestHandler}. */
+final class ConnectionInitializer extends ChannelInitializer<Channel> {
+  private static final int MAX_CONNECTION_COUNT = 50_000;
+  private static final int MAX_STREAM_COUNT = 4096;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+  private static final int STREAM_WINDOW_BYTES = 1 << 20;
+  private static final long MAX_BUFFERED_REQUEST_BYTES = 128L << 20;
+  private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf();
+
+  private final ApiServices services;
+  private final Router router;
+  private final @Nullable SslContext sslContext;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final MemoryBudget requestBudget =
+      new MemoryBudget("request bodies", MAX_BUFFERED_REQUEST_BYTES);
+
+  ConnectionInitializer(ApiServices services, Router router) throws SSLException {
+    this.services = services;
+    this.router = router;
+    ApiSecurity security = services.config().security();
+    sslContext =
+        security == null
+            ? null
+            : security.createSslContext(
+                ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1);
+  }
+
+  @Override
+  protected void initChannel(Channel channel) {
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
+      channel.close(channel.voidPromise());
+      return;
+    }
+    if (sslContext != null) {
+      channel
+          .pipeline()
+          .addLast(sslContext.newHandler(channel.alloc(), services.securityWorkers()));
+    }
+    channel.pipeline().addLast(new VersionDetector(startTimeout(channel)), new ErrorHandler());
+  }
+
+  private IdleTimeout startTimeout(Channel channel) {
+    return IdleTimeout.start(channel, services.config().idleTimeout());
+  }
+
+  private List<ChannelHandler> createHttp1Handlers(IdleTimeout timeout) {
+    HttpDecoderConfig config =
+        new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(64 << 10);
+    return List.of(new HttpServerCodec(config), new RequestHandler(router, requestBudget, timeout));
+  }
+
+  private List<ChannelHandler> createHttp2Handlers(IdleTimeout connectionTimeout) {
+    Http2Settings settings =
+        new Http2Settings()
+            .maxConcurrentStreams(MAX_STREAM_COUNT)
+            .maxHeaderListSize(MAX_HEADER_BYTES)
+            .initialWindowSize(STREAM_WINDOW_BYTES);
+    ChannelInitializer<Channel> streamInitializer =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel stream) {
+            connectionTimeout.suspendTimer();
+            stream.closeFuture().addListener(_ -> connectionTimeout.resumeTimer());
+            stream
+                .pipeline()
+                .addLast(
+                    new Http2StreamFrameToHttpObjectCodec(true),
+                    new RequestHandler(router, requestBudget, startTimeout(stream)),
+                    new ErrorHandler());
+          }
+        };
+    return List.of(
+        // The answers of one batch of verdicts share a system call.
+        new FlushConsolidationHandler(
+            FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+        Http2FrameCodecBuilder.forServer()
+            .initialSettings(settings)
+            .gracefulShutdownTimeoutMillis(0)
+            .build(),
+        new Http2MultiplexHandler(streamInitializer));
+  }
+
+  /** Chooses HTTP/2 if the client starts with its preface, after ALPN or by prior knowledge. */
+  private final class VersionDetector extends ByteToMessageDecoder {
+    private final IdleTimeout timeout;
+
+    VersionDetector(IdleTimeout timeout) {
+      this.timeout = timeout;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+      int length = Math.min(input.readableBytes(), HTTP2_PREFACE.readableBytes());
+      boolean matchesPreface =
+          ByteBufUtil.equals(HTTP2_PREFACE, 0, input, input.readerIndex(), length);
+      if (matchesPreface && length < HTTP2_PREFACE.readableBytes()) {
+        return;
+      }
+      List<ChannelHandler> handlers =
+          matchesPreface ? createHttp2Handlers(timeout) : createHttp1Handlers(timeout);
+      for (ChannelHandler handler : handlers.reversed()) {
+        context.pipeline().addAfter(context.name(), null, handler);
+      }
+      context.pipeline().remove(this);
+    }
+  }
+
+  /** Closes a connection or stream after a reset, a failed handshake or a protocol violation. */
+  private static final class ErrorHandler extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ErrorHandler.class);
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      LOGGER.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
+      context.close(context.voidPromise());
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Serves the console's static files from the class path. They hold no data, so they need no token.
+ */
+final class ConsoleFiles {
+  private static final String PREFIX = "/console/";
+  private static final String SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; font-src 'self';"
+          + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+  /** No segment starts with a dot, so no name leaves the directory. */
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(?:[\\w-]+/){0,8}[\\w-][\\w.-]*\\.(\\w+)");
+
+  private static final Map<String, String> TYPE_BY_EXTENSION =
+      Map.of(
+          "html", "text/html; charset=utf-8",
+          "css", "text/css; charset=utf-8",
+          "js", "text/javascript; charset=utf-8",
+          "mjs", "text/javascript; charset=utf-8",
+          "json", "application/json",
+          "geojson", "application/geo+json",
+          "svg", "image/svg+xml",
+          "png", "image/png",
+          "woff2", "font/woff2");
+
+  static boolean matchesPath(String path) {
+    return path.startsWith(PREFIX) || path.equals("/") || path.equals("/console");
+  }
+
+  /** Reads the file, and so does not belong on an event loop. */
+  Response createResponse(String path) {
+    if (!path.startsWith(PREFIX)) {
+      return Response.createComplete(302, HttpHeaderValues.TEXT_PLAIN, new byte[0])
+          .addHeader(HttpHeaderNames.LOCATION, PREFIX);
+    }
+    String name = path.equals(PREFIX) ? "index.html" : path.substring(PREFIX.length());
+    Matcher matcher = FILE_NAME.matcher(name);
+    String contentType = matcher.matches() ? TYPE_BY_EXTENSION.get(matcher.group(1)) : null;
+    try (InputStream input =
+        contentType == null ? null : getClass().getResourceAsStream(PREFIX + name)) {
+      if (contentType == null || input == null) {
+        throw new RequestException(
+            ErrorCode.NOT_FOUND, "the console has no file \"%.200s\"".formatted(name));
+      }
+      return Response.createComplete(200, contentType, input.readAllBytes())
+          .addHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, SECURITY_POLICY)
+          .addHeader("x-content-type-options", "nosniff")
+          .addHeader("referrer-policy", "no-referrer")
+          .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.AppliedSet;
+import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.ClusterAnswer;
+import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.OccupancyAnswer;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.server.service.ApiConfig;
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.PlanLookup;
+import com.nightjar.skyway.server.service.PlanService;
+import com.nightjar.skyway.server.service.RequestContext;
+import com.nightjar.skyway.server.service.StatusAnswer;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Converts between HTTP and the services, for each {@link Route}. It is thread-safe. */
+final class Endpoints {
+  private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+  private static final List<String> STATUS_NAMES =
+      Stream.of(Status.values()).map(Status::getApiName).toList();
+
+  /** An occupancy answer with more entries is serialized on the workers. */
+  private static final int MAX_INLINE_ENTRY_COUNT = 512;
+
+  private static final long MAX_STREAMED_ANSWER_BYTES = 256L << 20;
+
+  // Estimates of the heap that the replica's result holds until its last chunk is written.
+  private static final long OCCUPANCY_ENTRY_BYTES = 56;
+  private static final long LISTED_PLAN_BYTES = 512;
+  private static final long STREAM_BYTES = 64 << 10;
+
+  private record UnknownPlanAnswer(ErrorAnswer.Detail error, AppliedSet appliedSet) {}
+
+  private final ApiServices services;
+  private final ApiConfig config;
+  private final PrometheusMeterRegistry registry;
+  private final PlanReader planReader;
+  private final byte[] airspaceJson;
+  private final byte[] clusterJson;
+  private final MemoryBudget answerBudget =
+      new MemoryBudget("unsent answers", MAX_STREAMED_ANSWER_BYTES);
+
+  Endpoints(ApiServices services, PrometheusMeterRegistry registry) {
+    this.services = services;
+    this.config = services.config();
+    this.registry = registry;
+    planReader = new PlanReader(config.airspace().getConfig());
+    airspaceJson = AirspaceJson.formatAirspace(config.airspace().getConfig());
+    clusterJson =
+        AnswerJson.formatAnswer(
+            new ClusterAnswer(config.getNode().name(), config.topology(), config.shardMap()));
+  }
+
+  CompletableFuture<Response> callEndpoint(Request request, RequestContext context) {
+    return switch (request.route()) {
+      case SUBMIT_PLAN -> submitPlan(request, context);
+      case CHECK_PLAN ->
+          services
+              .plans()
+              .checkPlan(context, planReader.parsePlan(request.body()))
+              .thenApply(Endpoints::createSuccess);
+      case GET_PLAN ->
+          services
+              .reads()
+              .getPlan(context, request.getPlanId())
+              .thenApply(Endpoints::createPlanResponse);
+      case GET_OCCUPANCY ->
+          services
+              .reads()
+              .getOccupancy(context, AreaRequest.parseArea(request.body()))
+              .thenApply(this::createOccupancyResponse);
+      case LIST_PLANS -> listPlans(request, context).thenApply(this::createListingResponse);
+      case LIST_ACTIVE_PLANS ->
+          services
+              .listings()
+              .listActivePlans(context, AreaRequest.parseArea(request.body()), request.getPage())
+              .thenApply(this::createListingResponse);
+      case GET_FEED -> openFeed(request, context);
+      case GET_STATE -> services.reads().getState(context).thenApply(Endpoints::createSuccess);
+      case GET_AIRSPACE -> returnJson(airspaceJson);
+      case GET_CLUSTER -> returnJson(clusterJson);
+      case GET_STATUS ->
+          returnJson(
+              AnswerJson.formatAnswer(
+                  StatusAnswer.of(config.getNode(), services.replica().getStatus())));
+      case GET_HEALTH -> getHealth();
+      case GET_METRICS ->
+          CompletableFuture.supplyAsync(
+              () ->
+                  Response.createComplete(
+                      200, METRICS_TYPE, registry.scrape().getBytes(StandardCharsets.UTF_8)),
+              services.workers());
+    };
+  }
+
+  CompletableFuture<Response> getHealth() {
+    NodeStatus status = services.replica().getStatus();
+    return CompletableFuture.completedFuture(
+        status.isServing()
+            ? createSuccess(Map.of("status", "serving"))
+            : Response.createError(
+                new RequestException(
+                    ErrorCode.UNAVAILABLE, "the node does not serve: " + status.detail())));
+  }
+
+  private CompletableFuture<Response> submitPlan(Request request, RequestContext context) {
+    long waitMillis = request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS);
+    return services
+        .plans()
+        .submitPlan(context, planReader.parsePlan(request.body()), waitMillis)
+        .thenApply(answer -> Response.createJson(getHttpStatus(answer.status()), answer));
+  }
+
+  private CompletableFuture<ListingAnswer> listPlans(Request request, RequestContext context) {
+    boolean includesPlan = request.getChoiceParameter("include", List.of("plan")) != null;
+    String operator = request.getParameter("operator");
+    String reference = request.getParameter("reference");
+    if (operator == null && reference == null) {
+      String statusName = request.getChoiceParameter("status", STATUS_NAMES);
+      Status status =
+          statusName == null ? null : Status.valueOf(statusName.toUpperCase(Locale.ROOT));
+      return services.listings().listPlans(context, request.getPage(), status, includesPlan);
+    }
+    if (operator == null
+        || reference == null
+        || Stream.of("after", "limit", "status").anyMatch(request.parameters()::containsKey)) {
+      throw RequestException.createInvalid(
+          "the query parameters are %s, expected operator and reference together and without after, limit or status",
+          request.parameters().keySet());
+    }
+    return services.listings().findPlans(context, operator, reference, includesPlan);
+  }
+
+  private CompletableFuture<Response> openFeed(Request request, RequestContext context) {
+    // A reconnecting EventSource repeats its first URL, so the header is the later position.
+    String lastEventId = request.headers().get("last-event-id");
+    return services
+        .feed()
+        .openSubscription(
+            context, lastEventId != null ? lastEventId : request.getParameter("after"))
+        .thenApply(subscription ->
+            Response.createStreamed(
+                    HttpHeaderValues.TEXT_EVENT_STREAM, new EventStream(subscription))
+                .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
+  }
+
+  private static Response createPlanResponse(PlanLookup lookup) {
+    PlanAnswer answer = lookup.answer();
+    return answer == null
+        ? Response.createJson(
+            404,
+            new UnknownPlanAnswer(
+                ErrorAnswer.of(lookup.createNotFound()).error(), lookup.appliedSet()))
+        : Response.createJson(getHttpStatus(answer.status()), answer);
+  }
+
+  private Response createOccupancyResponse(OccupancyAnswer answer) {
+    return answer.entries().size() <= MAX_INLINE_ENTRY_COUNT
+        ? createSuccess(answer)
+        : streamArray(
+            "entries",
+            answer.entries(),
+            OCCUPANCY_ENTRY_BYTES,
+            Map.of("applied_set", answer.appliedSet()));
+  }
+
+  private Response createListingResponse(ListingAnswer answer) {
+    if (answer.plans().size() <= 1) {
+      return createSuccess(answer);
+    }
+    Map<String, Object> trailingFields = new LinkedHashMap<>();
+    if (answer.nextAfter() != null) {
+      trailingFields.put("next_after", answer.nextAfter());
+    }
+    trailingFields.put("applied_set", answer.appliedSet());
+    return streamArray("plans", answer.plans(), LISTED_PLAN_BYTES, trailingFields);
+  }
+
+  private Response streamArray(
+      String name, List<?> elements, long elementBytes, Map<String, ?> trailingFields) {
+    long byteCount = STREAM_BYTES + elements.size() * elementBytes;
+    answerBudget.reserveBytes(byteCount);
+    return Response.createStreamed(
+        HttpHeaderValues.APPLICATION_JSON,
+        new JsonArrayStream(
+            name,
+            elements,
+            trailingFields,
+            services.workers(),
+            () -> answerBudget.releaseBytes(byteCount)));
+  }
+
+  private static int getHttpStatus(PlanStatus status) {
+    return status == PlanStatus.PENDING ? 202 : 200;
+  }
+
+  private static Response createSuccess(Object answer) {
+    return Response.createJson(200, answer);
+  }
+
+  private static CompletableFuture<Response> returnJson(byte[] json) {
+    return CompletableFuture.completedFuture(
+        Response.createComplete(200, HttpHeaderValues.APPLICATION_JSON, json));
+  }
+}

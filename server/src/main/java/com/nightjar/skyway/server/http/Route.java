@@ -1,0 +1,70 @@
+package com.nightjar.skyway.server.http;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints, with their query parameters. In a path, {@code {id}} stands for one segment. */
+enum Route {
+  SUBMIT_PLAN("POST", "/v1/plans", "wait_ms"),
+  GET_OCCUPANCY("POST", "/v1/occupancy"),
+  CHECK_PLAN("POST", "/v1/plans/check"),
+  GET_PLAN("GET", "/v1/plans/{id}"),
+  LIST_PLANS("GET", "/v1/plans", "after", "limit", "status", "include", "operator", "reference"),
+  LIST_ACTIVE_PLANS("POST", "/v1/active-plans", "after", "limit"),
+  GET_FEED("GET", "/v1/feed", "after"),
+  GET_STATE("GET", "/v1/state"),
+  GET_AIRSPACE("GET", "/v1/airspace"),
+  GET_CLUSTER("GET", "/v1/cluster"),
+  GET_STATUS("GET", "/v1/status"),
+  GET_HEALTH("GET", "/v1/health"),
+  GET_METRICS("GET", "/metrics");
+
+  static final List<Route> ALL = List.of(values());
+  private static final String ID_PLACEHOLDER = "{id}";
+
+  private final String method;
+  private final String template;
+  private final String prefix;
+
+  /** What follows the id, or null if the path has none. */
+  private final @Nullable String suffix;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  private final List<String> parameterNames;
+
+  Route(String method, String template, String... parameterNames) {
+    this.method = method;
+    this.template = template;
+    this.parameterNames = List.of(parameterNames);
+    int idIndex = template.indexOf(ID_PLACEHOLDER);
+    prefix = idIndex < 0 ? template : template.substring(0, idIndex);
+    suffix = idIndex < 0 ? null : template.substring(idIndex + ID_PLACEHOLDER.length());
+  }
+
+  String getMethod() {
+    return method;
+  }
+
+  String getTemplate() {
+    return template;
+  }
+
+  List<String> getParameterNames() {
+    return parameterNames;
+  }
+
+  boolean matchesPath(String path) {
+    if (suffix == null) {
+      return path.equals(template);
+    }
+    return path.length() > prefix.length() + suffix.length()
+        && path.startsWith(prefix)
+        && path.endsWith(suffix)
+        && getIdSegment(path).indexOf('/') < 0;
+  }
+
+  String getIdSegment(String path) {
+    return path.substring(prefix.length(), path.length() - Objects.requireNonNull(suffix).length());
+  }
+}

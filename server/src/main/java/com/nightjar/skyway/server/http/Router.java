@@ -1,0 +1,134 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.Failures;
+import com.nightjar.skyway.server.service.RequestContext;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a request's endpoint and caller, and turns failures into responses. It is thread-safe. */
+final class Router {
+  private static final AsciiString SESSION_HEADER =
+      AsciiString.cached(RequestContext.SESSION_HEADER);
+  private static final AsciiString FETCH_SITE_HEADER = AsciiString.cached("sec-fetch-site");
+
+  private final ApiServices services;
+  private final PrometheusMeterRegistry registry;
+  private final Endpoints endpoints;
+  private final ConsoleFiles consoleFiles = new ConsoleFiles();
+  private final Map<Integer, Counter> counterByStatus = new ConcurrentHashMap<>();
+
+  Router(ApiServices services, PrometheusMeterRegistry registry) {
+    this.services = services;
+    this.registry = registry;
+    this.endpoints = new Endpoints(services, registry);
+  }
+
+  /** Starts a request on {@code eventLoop}. The future completes on any thread. */
+  CompletableFuture<Response> handleRequest(HttpRequest head, byte[] body, Executor eventLoop) {
+    try {
+      QueryStringDecoder target = decodeTarget(head.uri());
+      String method = head.method().name();
+      String path = target.path();
+      for (Route route : Route.ALL) {
+        if (route.getMethod().equals(method) && route.matchesPath(path)) {
+          return authenticateRequest(
+              new Request(route, path, target.parameters(), head.headers(), body), eventLoop);
+        }
+      }
+      if (head.method().equals(HttpMethod.GET) && ConsoleFiles.matchesPath(path)) {
+        return CompletableFuture.supplyAsync(
+            () -> consoleFiles.createResponse(path), services.workers());
+      }
+      return CompletableFuture.completedFuture(refuseUnknownRoute(method, path));
+    } catch (RuntimeException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+  }
+
+  /** Returns {@code response}, or else the response for {@code failure}, and counts it. */
+  Response completeResponse(@Nullable Response response, @Nullable Throwable failure) {
+    Response result =
+        response != null
+            ? response
+            : Response.createError(Failures.getRequestException(Objects.requireNonNull(failure)));
+    Counter counter = counterByStatus.get(result.status());
+    if (counter == null) {
+      counter =
+          registry.counter("skyway.http.responses", "status", Integer.toString(result.status()));
+      counterByStatus.put(result.status(), counter);
+    }
+    counter.increment();
+    return result;
+  }
+
+  private CompletableFuture<Response> authenticateRequest(Request request, Executor eventLoop) {
+    HttpHeaders headers = request.headers();
+    // An insecure cluster has no token to keep the pages of other sites from filing plans.
+    String fetchSite = headers.get(FETCH_SITE_HEADER);
+    if (request.body().length > 0 && fetchSite != null && fetchSite.endsWith("-site")) {
+      throw new RequestException(
+          ErrorCode.FORBIDDEN,
+          "Sec-Fetch-Site is \"%.32s\", expected same-origin".formatted(fetchSite));
+    }
+    if (request.route() == Route.GET_HEALTH) {
+      return endpoints.getHealth();
+    }
+    long session = RequestContext.parseSession(headers.get(SESSION_HEADER));
+    CompletableFuture<Caller> authentication =
+        services.authenticator().authenticateCaller(headers.get(HttpHeaderNames.AUTHORIZATION));
+    Function<Caller, CompletableFuture<Response>> callEndpoint =
+        caller -> endpoints.callEndpoint(request, new RequestContext(caller, session, eventLoop));
+    return request.body().length > ApiServices.MAX_INLINE_REQUEST_BYTES
+        ? authentication.thenComposeAsync(callEndpoint, services.workers())
+        : authentication.thenCompose(callEndpoint);
+  }
+
+  private static QueryStringDecoder decodeTarget(String uri) {
+    try {
+      QueryStringDecoder target =
+          QueryStringDecoder.builder().semicolonIsNormalChar(true).build(uri);
+      target.path();
+      target.parameters();
+      return target;
+    } catch (IllegalArgumentException _) {
+      throw RequestException.createInvalid(
+          "the request target \"%.200s\" has an invalid percent escape", uri);
+    }
+  }
+
+  private static Response refuseUnknownRoute(String method, String path) {
+    String allowedMethods =
+        Route.ALL.stream()
+            .filter(route -> route.matchesPath(path))
+            .map(Route::getMethod)
+            .distinct()
+            .collect(Collectors.joining(", "));
+    if (allowedMethods.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND, "no endpoint has the path \"%.200s\"".formatted(path));
+    }
+    String message = "the method is %.16s, expected %s".formatted(method, allowedMethods);
+    return Response.createJson(
+            405, new ErrorAnswer(new ErrorAnswer.Detail("method_not_allowed", message)))
+        .addHeader(HttpHeaderNames.ALLOW, allowedMethods);
+  }
+}

@@ -1,0 +1,45 @@
+package com.nightjar.skyway.server.security;
+
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import io.netty.handler.codec.http2.Http2SecurityUtil;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/** The TLS identity of a node's API, and the verifier of its callers' tokens. */
+public record ApiSecurity(Path certificate, Path key, TokenVerifier verifier) {
+  /** The optional file in the cluster directory that lists outside token issuers. */
+  public static final String ISSUERS_FILE_NAME = "token-issuers.json";
+
+  public static ApiSecurity load(SecurityFiles files, String nodeName) throws IOException {
+    List<TrustedIssuer> issuers = new ArrayList<>();
+    issuers.add(TrustedIssuer.loadClusterIssuer(files.getTokenKeySet()));
+    Path issuersPath = files.clusterDirectory().resolve(ISSUERS_FILE_NAME);
+    if (Files.exists(issuersPath)) {
+      issuers.addAll(TrustedIssuer.readFile(issuersPath));
+    }
+    return new ApiSecurity(
+        files.getNodeCertificate(nodeName), files.getNodeKey(nodeName), new TokenVerifier(issuers));
+  }
+
+  /** Returns a server context that offers {@code applicationProtocols} by ALPN. */
+  public SslContext createSslContext(String... applicationProtocols) throws SSLException {
+    return SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+        .protocols("TLSv1.3", "TLSv1.2")
+        .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+        .applicationProtocolConfig(
+            new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                applicationProtocols))
+        .build();
+  }
+}

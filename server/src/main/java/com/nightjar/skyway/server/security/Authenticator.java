@@ -1,0 +1,91 @@
+package com.nightjar.skyway.server.security;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps an {@code Authorization} header to a caller. A signature check costs as much as dozens of
+ * requests, so it runs off the event loop and its result is cached. It is thread-safe.
+ */
+public final class Authenticator {
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final int MAX_CACHED_TOKEN_COUNT = 20_000;
+
+  /** A token is verified again after this time, so that an issuer can withdraw a key. */
+  private static final Duration MAX_CACHE_AGE = Duration.ofMinutes(10);
+
+  private static final CompletableFuture<Caller> UNRESTRICTED =
+      CompletableFuture.completedFuture(Caller.UNRESTRICTED);
+
+  private record Verification(CompletableFuture<Caller> caller, Instant staleTime) {}
+
+  private final @Nullable TokenVerifier verifier;
+  private final Executor verificationExecutor;
+  private final Map<String, Verification> verificationByHeader = new ConcurrentHashMap<>();
+
+  /** Without a {@code verifier}, every caller is {@link Caller#UNRESTRICTED}. */
+  public Authenticator(@Nullable TokenVerifier verifier, Executor verificationExecutor) {
+    this.verifier = verifier;
+    this.verificationExecutor = verificationExecutor;
+  }
+
+  /** Returns the caller, or a future that fails with {@link RequestException}. */
+  public CompletableFuture<Caller> authenticateCaller(@Nullable String header) {
+    if (verifier == null) {
+      return UNRESTRICTED;
+    }
+    if (header == null
+        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      return CompletableFuture.failedFuture(
+          new RequestException(
+              ErrorCode.UNAUTHENTICATED, "expected the header \"Authorization: Bearer JWT\""));
+    }
+    Instant now = Instant.now();
+    Verification verification = verificationByHeader.get(header);
+    if (verification == null || now.isAfter(verification.staleTime())) {
+      verification = startVerification(verifier, header, now);
+    }
+    return verification
+        .caller()
+        .thenApply(caller -> {
+          caller.requireUnexpired(now);
+          return caller;
+        });
+  }
+
+  /** Concurrent requests with one token share the verification. A failure is not cached. */
+  private Verification startVerification(TokenVerifier tokenVerifier, String header, Instant now) {
+    if (verificationByHeader.size() >= MAX_CACHED_TOKEN_COUNT) {
+      verificationByHeader.clear();
+    }
+    Verification verification =
+        new Verification(new CompletableFuture<>(), now.plus(MAX_CACHE_AGE));
+    verificationByHeader.put(header, verification);
+    Consumer<RuntimeException> failVerification =
+        exception -> {
+          verificationByHeader.remove(header, verification);
+          verification.caller().completeExceptionally(exception);
+        };
+    try {
+      verificationExecutor.execute(() -> {
+        try {
+          String token = header.substring(BEARER_PREFIX.length()).strip();
+          verification.caller().complete(tokenVerifier.verifyToken(token));
+        } catch (RuntimeException exception) {
+          failVerification.accept(exception);
+        }
+      });
+    } catch (RuntimeException exception) {
+      failVerification.accept(exception);
+    }
+    return verification;
+  }
+}

@@ -1,0 +1,62 @@
+package com.nightjar.skyway.server.security;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.Date;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Issues the cluster's own tokens. */
+public final class TokenSigner {
+  /** The issuer and the audience of these tokens. The key ties them to one cluster. */
+  static final String CLUSTER_ISSUER = "skyway";
+
+  private final ECKey key;
+
+  /** Loads the ES256 JWK at {@code signingKeyPath}. */
+  public TokenSigner(Path signingKeyPath) throws IOException {
+    try {
+      key = ECKey.parse(Files.readString(signingKeyPath));
+    } catch (ParseException exception) {
+      throw new IOException(
+          signingKeyPath + " is not an EC JWK: " + exception.getMessage(), exception);
+    }
+  }
+
+  public String signToken(String operator, Set<Scope> scopes, Instant expiry) {
+    JWTClaimsSet claims =
+        new JWTClaimsSet.Builder()
+            .issuer(CLUSTER_ISSUER)
+            .audience(CLUSTER_ISSUER)
+            .subject(operator)
+            .claim(
+                "scope",
+                scopes.stream().sorted().map(Scope::getApiName).collect(Collectors.joining(" ")))
+            .expirationTime(Date.from(expiry))
+            .build();
+    JWSHeader header =
+        new JWSHeader.Builder(JWSAlgorithm.ES256)
+            .type(JOSEObjectType.JWT)
+            .keyID(key.getKeyID())
+            .build();
+    SignedJWT token = new SignedJWT(header, claims);
+    try {
+      token.sign(new ECDSASigner(key));
+    } catch (JOSEException exception) {
+      throw new IllegalStateException(
+          "cannot sign the token: " + exception.getMessage(), exception);
+    }
+    return token.serialize();
+  }
+}

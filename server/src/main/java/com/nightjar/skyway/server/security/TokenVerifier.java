@@ -1,0 +1,98 @@
+package com.nightjar.skyway.server.security;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import com.nimbusds.jwt.proc.JWTProcessor;
+import java.text.ParseException;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks the signature and the claims of a JWT. It is thread-safe, and may block to fetch keys. */
+public final class TokenVerifier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TokenVerifier.class);
+  private static final Set<JWSAlgorithm> ALGORITHMS =
+      Set.of(JWSAlgorithm.ES256, JWSAlgorithm.RS256);
+
+  private final Map<String, JWTProcessor<SecurityContext>> processorByIssuer = new HashMap<>();
+
+  TokenVerifier(List<TrustedIssuer> issuers) {
+    for (TrustedIssuer issuer : issuers) {
+      if (processorByIssuer.put(issuer.issuer(), createProcessor(issuer)) != null) {
+        throw RequestException.createInvalid("token issuer \"%s\" is repeated", issuer.issuer());
+      }
+    }
+  }
+
+  /** Returns the token's caller, or raises {@link RequestException}. */
+  public Caller verifyToken(String token) {
+    try {
+      SignedJWT jwt = SignedJWT.parse(token);
+      String issuer = jwt.getJWTClaimsSet().getIssuer();
+      JWTProcessor<SecurityContext> processor = processorByIssuer.get(issuer);
+      if (processor == null) {
+        throw createUnauthenticated("its issuer \"%.128s\" is not trusted".formatted(issuer));
+      }
+      JWTClaimsSet claims = processor.process(jwt, null);
+      if (claims.getSubject() == null || claims.getExpirationTime() == null) {
+        throw createUnauthenticated("its claims sub and exp must have values");
+      }
+      return new Caller(
+          claims.getSubject(), readScopes(claims), claims.getExpirationTime().toInstant());
+    } catch (KeySourceException exception) {
+      LOGGER.warn("Cannot fetch the keys of a token issuer: {}", exception.toString());
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "the keys of the token's issuer are not available");
+    } catch (ParseException | BadJOSEException | JOSEException exception) {
+      throw createUnauthenticated(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private static JWTProcessor<SecurityContext> createProcessor(TrustedIssuer issuer) {
+    DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+    processor.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(ALGORITHMS, issuer.keys()));
+    processor.setJWTClaimsSetVerifier(
+        new DefaultJWTClaimsVerifier<>(
+            issuer.audience(),
+            new JWTClaimsSet.Builder().issuer(issuer.issuer()).build(),
+            Set.of("sub", "exp")));
+    return processor;
+  }
+
+  /** Issuers name the claim {@code scope} or {@code scp}, and give a string or an array. */
+  private static Set<Scope> readScopes(JWTClaimsSet claims) {
+    List<?> names =
+        switch (claims.getClaims().getOrDefault("scope", claims.getClaim("scp"))) {
+          case String text -> List.of(text.split(" "));
+          case List<?> list -> list;
+          case null, default -> List.of();
+        };
+    Set<Scope> scopes = EnumSet.allOf(Scope.class);
+    scopes.removeIf(scope -> !names.contains(scope.getApiName()));
+    return scopes;
+  }
+
+  private static RequestException createUnauthenticated(String reason) {
+    return new RequestException(
+        ErrorCode.UNAUTHENTICATED, "the token is not valid: %.200s".formatted(reason));
+  }
+}

@@ -1,0 +1,92 @@
+package com.nightjar.skyway.server.security;
+
+import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.model.RequestException;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An issuer whose tokens are accepted if they name {@code audience} and one of its keys signed
+ * them.
+ */
+record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> keys) {
+  private static final List<String> FIELDS = List.of("issuer", "audience", "jwks_file", "jwks_url");
+  private static final int FETCH_TIMEOUT_MILLIS = 3000;
+  private static final int MAX_KEY_SET_BYTES = 256 << 10;
+
+  static TrustedIssuer loadClusterIssuer(Path keySetPath) throws IOException {
+    return new TrustedIssuer(
+        TokenSigner.CLUSTER_ISSUER, TokenSigner.CLUSTER_ISSUER, loadKeys(keySetPath));
+  }
+
+  /** Reads the JSON array of outside issuers in {@code path}. */
+  static List<TrustedIssuer> readFile(Path path) throws IOException {
+    return JsonInput.parseFile(path, input -> input.readList(element -> readIssuer(element, path)));
+  }
+
+  private static TrustedIssuer readIssuer(JsonInput input, Path path) throws IOException {
+    String issuer = "";
+    String audience = "";
+    List<JWKSource<SecurityContext>> sources = new ArrayList<>();
+    JsonInput.Fields fields = input.startObject(FIELDS);
+    while (fields.advanceField()) {
+      switch (fields.getName()) {
+        case "issuer" -> issuer = input.readString();
+        case "audience" -> audience = input.readString();
+        case "jwks_file" -> sources.add(readFileSource(input, path));
+        case "jwks_url" -> sources.add(readUrlSource(input));
+        default -> throw fields.createUnhandled();
+      }
+    }
+    fields.requireFields(List.of("issuer", "audience"));
+    if (sources.size() != 1) {
+      throw RequestException.createInvalid(
+          "%s needs exactly one of jwks_file and jwks_url", input.getPath());
+    }
+    return new TrustedIssuer(issuer, audience, sources.getFirst());
+  }
+
+  private static JWKSource<SecurityContext> readFileSource(JsonInput input, Path path)
+      throws IOException {
+    Path keySetPath = path.resolveSibling(input.readString());
+    try {
+      return loadKeys(keySetPath);
+    } catch (IOException exception) {
+      throw input.createMismatch("a readable JWK set (" + exception + ")");
+    }
+  }
+
+  private static JWKSource<SecurityContext> readUrlSource(JsonInput input) throws IOException {
+    String url = input.readString();
+    if (!url.startsWith("https://")) {
+      throw input.createMismatch("an https:// URL");
+    }
+    return JWKSourceBuilder.create(
+            URI.create(url).toURL(),
+            new DefaultResourceRetriever(
+                FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES))
+        .refreshAheadCache(false)
+        .outageTolerant(true)
+        .build();
+  }
+
+  private static JWKSource<SecurityContext> loadKeys(Path keySetPath) throws IOException {
+    try {
+      String text = Files.readString(keySetPath).replace("\uFEFF", "");
+      return new ImmutableJWKSet<>(JWKSet.parse(text).toPublicJWKSet());
+    } catch (ParseException exception) {
+      throw new IOException(keySetPath + " is not a JWK set: " + exception.getMessage(), exception);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.security.ApiSecurity;
+import com.nightjar.skyway.server.security.Authenticator;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The services of one node, and the threads that they use. */
+public record ApiServices(
+    ApiConfig config,
+    ReplicaService replica,
+    Authenticator authenticator,
+    PlanService plans,
+    ReadService reads,
+    ListingService listings,
+    FeedService feed,
+    WorkerPool workers,
+    WorkerPool securityWorkers)
+    implements AutoCloseable {
+
+  /** A request larger than this is parsed and validated on the workers. */
+  public static final int MAX_INLINE_REQUEST_BYTES = 32 << 10;
+
+  public static ApiServices create(
+      ApiConfig config, ReplicaService replica, MeterRegistry registry) {
+    Airspace airspace = config.airspace();
+    ApiSecurity security = config.security();
+    ReplicaCalls calls = new ReplicaCalls(replica);
+    WorkerPool workers = new WorkerPool("skyway-api-worker");
+    WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
+    return new ApiServices(
+        config,
+        replica,
+        new Authenticator(security == null ? null : security.verifier(), securityWorkers),
+        new PlanService(airspace, calls, registry),
+        new ReadService(airspace, calls),
+        new ListingService(airspace, calls, workers),
+        new FeedService(airspace, calls, workers),
+        workers,
+        securityWorkers);
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+    securityWorkers.close();
+  }
+}

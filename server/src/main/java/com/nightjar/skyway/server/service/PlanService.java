@@ -1,0 +1,122 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.api.AppliedSet;
+import com.nightjar.skyway.api.CheckAnswer;
+import com.nightjar.skyway.api.ConflictAnswer;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.server.security.Caller;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/** Files and checks plans. An invalid or forbidden plan raises {@link RequestException} at once. */
+public final class PlanService {
+  public static final long DEFAULT_WAIT_MILLIS = 10_000;
+
+  /** A longer wait is shortened to this one, so that no request is held without bound. */
+  private static final long MAX_WAIT_MILLIS = 600_000;
+
+  private static final long[] LATENCY_BUCKETS_MILLIS = {
+    5, 25, 50, 70, 80, 90, 100, 120, 150, 250, 500, 1000, 5000
+  };
+
+  private final Airspace airspace;
+  private final ReplicaCalls replica;
+  private final Timer verdictLatency;
+
+  PlanService(Airspace airspace, ReplicaCalls replica, MeterRegistry registry) {
+    this.airspace = airspace;
+    this.replica = replica;
+    verdictLatency =
+        Timer.builder("skyway.api.verdict.latency")
+            .description("Time from the receipt of a plan to an answer with its verdict")
+            .serviceLevelObjectives(
+                LongStream.of(LATENCY_BUCKETS_MILLIS)
+                    .mapToObj(Duration::ofMillis)
+                    .toArray(Duration[]::new))
+            .register(registry);
+  }
+
+  public CompletableFuture<SubmitAnswer> submitPlan(
+      RequestContext context, Plan plan, long waitMillis) {
+    long startNanos = System.nanoTime();
+    Submission submission =
+        new Submission(
+            plan,
+            encodePermittedPlan(context.caller(), plan),
+            context.session(),
+            Math.min(waitMillis, MAX_WAIT_MILLIS),
+            context.caller().isAuthority());
+    return replica
+        .submitPlan(submission, context.executor())
+        .thenApply(acknowledgement -> createAnswer(acknowledgement, startNanos));
+  }
+
+  /** Returns the verdict that {@code plan} would get now, and saves nothing. */
+  public CompletableFuture<CheckAnswer> checkPlan(RequestContext context, Plan plan) {
+    EncodedPlan encodedPlan = encodePermittedPlan(context.caller(), plan);
+    return replica
+        .readPlans(plan.replaces(), context.session(), context.executor())
+        .thenCompose(targets -> {
+          targets.forEach((id, target) -> authorizeTarget(context.caller(), id, target));
+          return replica.runQuery(
+              new Query.DryRun(encodedPlan), context.session(), context.executor());
+        })
+        .thenApply(result ->
+            new CheckAnswer(
+                encodedPlan.id(),
+                false,
+                PlanStatus.of(result.value().status()),
+                ConflictAnswer.of(result.value(), airspace),
+                AppliedSet.of(result.through())));
+  }
+
+  private EncodedPlan encodePermittedPlan(Caller caller, Plan plan) {
+    PlanValidator.validatePlan(plan, airspace);
+    caller.authorizeFiling(plan);
+    return PlanCodec.encodePlan(plan, airspace);
+  }
+
+  private static void authorizeTarget(Caller caller, PlanId id, PlanState target) {
+    DecidedPlan decided = target.decided();
+    if (decided == null) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND, "replaces has " + id + ", which is not a decided plan");
+    }
+    caller.authorizeAccess(decided);
+  }
+
+  private SubmitAnswer createAnswer(Acknowledgement acknowledgement, long startNanos) {
+    String session = Positions.formatPosition(acknowledgement.session());
+    Verdict verdict = acknowledgement.verdict();
+    if (verdict == null) {
+      return new SubmitAnswer(acknowledgement.id(), PlanStatus.PENDING, null, session, null);
+    }
+    verdictLatency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+    return new SubmitAnswer(
+        acknowledgement.id(),
+        PlanStatus.of(verdict.status()),
+        Positions.formatPosition(acknowledgement.position()),
+        session,
+        ConflictAnswer.of(verdict, airspace));
+  }
+}

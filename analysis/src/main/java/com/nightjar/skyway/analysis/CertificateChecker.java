@@ -1,0 +1,50 @@
+package com.nightjar.skyway.analysis;
+
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** Re-checks instance certificates against the serial rule, without the engine's code. */
+public final class CertificateChecker {
+  private final SerialRule serialRule;
+
+  /** The caller applies each plan to {@code serialRule} after checking its certificate. */
+  public CertificateChecker(SerialRule serialRule) {
+    this.serialRule = serialRule;
+  }
+
+  /**
+   * Returns why the certificate of the next plan is invalid, or null if it is valid or {@code
+   * evidence} is not a certificate.
+   */
+  public @Nullable String findDefect(Plan plan, long position, Evidence evidence) {
+    if (evidence.path() != Evidence.Path.CERTIFIED) {
+      return null;
+    }
+    String frontier = Positions.formatPosition(evidence.frontier());
+    if (evidence.frontier() >= position) {
+      return "frontier %s is not below position %s"
+          .formatted(frontier, Positions.formatPosition(position));
+    }
+    Verdict verdict = serialRule.checkPlan(plan, evidence.frontier());
+    if (verdict.status() != Status.ADMITTED) {
+      Conflict conflict = verdict.conflict();
+      return "in the worst case above frontier %s the plan is %s%s"
+          .formatted(
+              frontier,
+              verdict.status().getApiName(),
+              conflict == null ? "" : " by rule " + conflict.rule().getApiName());
+    }
+    long peakUnits = serialRule.getPeakUnits(plan, evidence.frontier());
+    if (peakUnits > evidence.worstCaseUnits()) {
+      return "worst_case_units is %d, but a triple holds %d in the worst case above frontier %s"
+          .formatted(evidence.worstCaseUnits(), peakUnits, frontier);
+    }
+    return null;
+  }
+}

@@ -1,0 +1,294 @@
+package com.nightjar.skyway.analysis.explanation;
+
+import com.nightjar.skyway.api.ConflictAnswer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.CorridorClause;
+import com.nightjar.skyway.model.CorridorDemand;
+import com.nightjar.skyway.model.CorridorSolver;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Footprint;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Explains a verdict as a pure function of the plan and its related plans. */
+public final class Explainer {
+  private final DecidedPlan decided;
+  private final Footprint footprint;
+  private final Map<PlanId, PlanState> related;
+  private final Airspace airspace;
+  private final List<String> details = new ArrayList<>();
+  private final List<PlanId> members = new ArrayList<>();
+  private Explanation.@Nullable Certificate certificate;
+  private Explanation.@Nullable Relation relation;
+  private Explanation.@Nullable Figures figures;
+
+  private Explainer(DecidedPlan decided, Map<PlanId, PlanState> related, Airspace airspace) {
+    this.decided = decided;
+    this.footprint = new Footprint(decided.plan().decodePlan(), airspace);
+    this.related = related;
+    this.airspace = airspace;
+  }
+
+  /** Returns the plans that {@link #explainPlan} needs: the core, or the inactive target. */
+  public static List<PlanId> listRelatedIds(DecidedPlan decided) {
+    Conflict conflict = decided.verdict().conflict();
+    if (conflict == null) {
+      return List.of();
+    }
+    return conflict.target() == null ? conflict.core() : List.of(conflict.target());
+  }
+
+  /**
+   * Explains the verdict. Raises {@link RequestException} if a core member is not decided in {@code
+   * related}, which should be read at or above the plan's position.
+   */
+  public static Explanation explainPlan(
+      DecidedPlan decided, Map<PlanId, PlanState> related, Airspace airspace) {
+    return new Explainer(decided, related, airspace).createExplanation();
+  }
+
+  private Explanation createExplanation() {
+    Verdict verdict = decided.verdict();
+    Conflict conflict = verdict.conflict();
+    String summary;
+    if (conflict != null) {
+      summary = "Excluded: " + explainConflict(conflict) + ".";
+    } else if (verdict.status() == Status.QUARANTINED) {
+      summary = "Quarantined: " + explainQuarantine() + ".";
+    } else {
+      summary = "Admitted: " + explainAdmission() + ".";
+    }
+    return new Explanation(
+        decided.getId(),
+        verdict.status(),
+        Positions.formatPosition(decided.position()),
+        decided.evidence().path(),
+        summary,
+        List.copyOf(details),
+        certificate,
+        ConflictAnswer.of(verdict, airspace),
+        relation,
+        List.copyOf(members),
+        figures);
+  }
+
+  private String explainAdmission() {
+    Evidence evidence = decided.evidence();
+    footprint.getPlan().replaces().forEach(id -> details.add("It replaced plan " + id + "."));
+    if (evidence.path() != Evidence.Path.CERTIFIED) {
+      return "it could have conflicted with earlier plans, so it was decided after them, and every"
+          + " rule held";
+    }
+    String frontier = Positions.formatPosition(evidence.frontier());
+    certificate = new Explanation.Certificate(frontier, evidence.worstCaseUnits());
+    details.add(
+        "Every rule holds even if no cancellation or amendment after position %s frees airspace."
+            .formatted(frontier));
+    if (!footprint.getLayerMasks().isEmpty()) {
+      details.add(
+          "In that worst case, a reserved cell holds at most %s in any layer and slot."
+              .formatted(formatCount(evidence.worstCaseUnits(), "unit")));
+    }
+    return "it was certified independent of the plans still in flight, and waited for none of them";
+  }
+
+  private String explainQuarantine() {
+    int limit = airspace.getConfig().maxLinkedCorridors();
+    details.add("No rule failed, but a component above max_linked_corridors is not solved.");
+    details.add("The plan holds no airspace and is listed for review.");
+    details.add("Name fewer corridors in choice constraints, or withdraw one that links them.");
+    for (Footprint.Interval<CorridorClause> clause : footprint.getClauses()) {
+      var location = new Footprint.NetworkSlot(clause.startSlot(), clause.value().networkIndex());
+      for (BitSet component :
+          CorridorSolver.listComponents(footprint.getCorridorDemand(location).clauses())) {
+        if (component.cardinality() > limit) {
+          return "not proved safe, because it links %d corridors of %s, and the limit is %d"
+              .formatted(component.cardinality(), formatNetworkSlot(location), limit);
+        }
+      }
+    }
+    return "not proved safe, because its choice constraints and those of active plans link more"
+        + " corridors than the limit of "
+        + limit;
+  }
+
+  private String explainConflict(Conflict conflict) {
+    if (conflict.target() != null) {
+      return explainInactiveTarget(conflict.target());
+    }
+    members.addAll(conflict.core());
+    members.add(decided.getId());
+    relation =
+        conflict.rule() == Rule.FREEZE
+            ? Explanation.Relation.ORDER_DEPENDENT_PAIR
+            : Explanation.Relation.HYPEREDGE;
+    if (conflict.core().isEmpty()) {
+      details.add("The plan fails by itself, whatever other plans do.");
+    } else {
+      details.add(
+          "It conflicts with %s. Without any one of them the rule holds for the rest:"
+              .formatted(formatCount(conflict.core().size(), "earlier plan")));
+      conflict.core().forEach(id -> details.add("  " + id));
+    }
+    String cellSlot =
+        "cell %s at %s".formatted(Cells.formatCell(conflict.cell()), formatSlot(conflict.slot()));
+    return switch (conflict.rule()) {
+      case CAPACITY ->
+          "in layer %d of %s, %s".formatted(conflict.layer(), cellSlot, explainLoad(conflict));
+      case NOISE -> "in %s, %s".formatted(cellSlot, explainLoad(conflict));
+      case FREEZE ->
+          "an earlier plan froze %s, so no later plan may reserve it".formatted(cellSlot);
+      case CORRIDOR -> explainCorridors(conflict);
+      case TARGET_INACTIVE -> throw new IllegalArgumentException("conflict.target is null");
+    };
+  }
+
+  private String explainInactiveTarget(PlanId target) {
+    PlanState state = related.get(target);
+    DecidedPlan targetPlan = state == null ? null : state.decided();
+    String prefix = "it replaces plan " + target + ", which ";
+    if (state == null || targetPlan == null || targetPlan.position() > decided.position()) {
+      return prefix + "was not active";
+    }
+    if (targetPlan.verdict().status() != Status.ADMITTED) {
+      return prefix + "was " + targetPlan.verdict().status().getApiName();
+    }
+    PlanId replacement = state.replacedBy();
+    if (replacement == null) {
+      return prefix + "was already replaced";
+    }
+    relation = Explanation.Relation.ORDER_DEPENDENT_PAIR;
+    members.addAll(List.of(replacement, decided.getId()));
+    details.add("A plan is replaced at most once. To change it again, name its replacement.");
+    return prefix + "was already replaced by plan " + replacement;
+  }
+
+  private String explainLoad(Conflict conflict) {
+    boolean isNoise = conflict.rule() == Rule.NOISE;
+    long total = 0;
+    int flightCount = 0;
+    long limit = isNoise ? Footprint.NO_LIMIT : airspace.getCapacity(conflict.cell());
+    PlanId limitSource = null;
+    for (PlanId member : members) {
+      Footprint memberFootprint = getFootprint(member);
+      total += memberFootprint.getLoad(conflict);
+      flightCount += Long.signum(memberFootprint.getLoad(conflict));
+      if (memberFootprint.getLimit(conflict) < limit) {
+        limit = memberFootprint.getLimit(conflict);
+        limitSource = member;
+      }
+    }
+    if (limitSource != null) {
+      boolean isOwn = limitSource.equals(decided.getId());
+      details.add("The cap is set by " + (isOwn ? "this plan." : "plan " + limitSource + "."));
+    }
+    String flights = formatCount(flightCount, "flight");
+    String verbSuffix = flightCount == 1 ? "s" : "";
+    if (!isNoise) {
+      figures =
+          new Explanation.Figures(
+              Explanation.Unit.UNITS, flightCount, (double) total, (double) limit, limitSource);
+      String limitName = limitSource == null ? "capacity" : "cap";
+      return "%s need%s %s, the %s is %d"
+          .formatted(flights, verbSuffix, formatCount(total, "unit"), limitName, limit);
+    }
+    // Rounding up keeps the total visibly above the cap.
+    double totalDb = Math.ceil(100 * StrictMath.log10((double) total)) / 10;
+    int limitDb = findLimitDb(getFootprint(Objects.requireNonNull(limitSource)), conflict);
+    figures =
+        new Explanation.Figures(
+            Explanation.Unit.DECIBELS, flightCount, totalDb, limitDb, limitSource);
+    return String.format(
+        Locale.ROOT, "%s make%s %.1f dB, the cap is %d", flights, verbSuffix, totalDb, limitDb);
+  }
+
+  /** Reads the stated decibels, because several low levels have one integer energy. */
+  private static int findLimitDb(Footprint source, Conflict conflict) {
+    int limitDb = Noise.MAX_DECIBELS;
+    for (var interval : source.getCellConstraints()) {
+      if (interval.value() instanceof Constraint.NoiseCap cap
+          && interval.containsSlot(conflict.slot())
+          && cap.cells().contains(conflict.cell())) {
+        limitDb = Math.min(limitDb, cap.limitDb());
+      }
+    }
+    return limitDb;
+  }
+
+  private String explainCorridors(Conflict conflict) {
+    var location = new Footprint.NetworkSlot(conflict.slot(), conflict.networkIndex());
+    CorridorDemand own = footprint.getCorridorDemand(location);
+    if (!own.reserved().isEmpty()) {
+      details.add(
+          "This plan's reservations need these corridors open: %s."
+              .formatted(formatCorridors(location, own.reserved())));
+    }
+    for (CorridorClause clause : own.clauses()) {
+      details.add(
+          "This plan needs at least %d of these corridors %s: %s."
+              .formatted(
+                  clause.atLeast(),
+                  clause.isClosure() ? "closed" : "open",
+                  formatCorridors(location, clause.corridors())));
+    }
+    return "in %s, no choice of open and closed corridors satisfies %s"
+        .formatted(
+            formatNetworkSlot(location),
+            members.size() == 1 ? "this plan" : members.size() + " plans together");
+  }
+
+  private Footprint getFootprint(PlanId id) {
+    if (id.equals(decided.getId())) {
+      return footprint;
+    }
+    PlanState state = related.get(id);
+    DecidedPlan plan = state == null ? null : state.decided();
+    if (plan == null) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "core member %s is not yet decided on this node".formatted(id));
+    }
+    return new Footprint(plan.plan().decodePlan(), airspace);
+  }
+
+  private String formatCorridors(Footprint.NetworkSlot location, BitSet indexes) {
+    List<AirspaceConfig.Corridor> corridors =
+        airspace.getConfig().corridorNetworks().get(location.networkIndex()).corridors();
+    return indexes.stream()
+        .mapToObj(index -> corridors.get(index).name())
+        .collect(Collectors.joining(", "));
+  }
+
+  private String formatNetworkSlot(Footprint.NetworkSlot location) {
+    return "network %s at %s"
+        .formatted(airspace.getNetworkName(location.networkIndex()), formatSlot(location.slot()));
+  }
+
+  private String formatSlot(long slot) {
+    return Instant.ofEpochSecond(airspace.getSlotStartSeconds(slot)).toString();
+  }
+
+  private static String formatCount(long count, String noun) {
+    return count + " " + noun + (count == 1 ? "" : "s");
+  }
+}

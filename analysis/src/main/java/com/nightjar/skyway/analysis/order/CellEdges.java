@@ -1,0 +1,94 @@
+package com.nightjar.skyway.analysis.order;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.Footprint;
+import com.nightjar.skyway.model.Status;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Finds the edges that the capacity, noise and freeze rules require. */
+final class CellEdges {
+  private final Airspace airspace;
+  private final EdgeSet edges;
+  private final Map<Footprint.CellSlot, List<Vertex>> reserversByLocation = new HashMap<>();
+  private final Map<Long, List<Vertex>> constrainersByCell = new HashMap<>();
+
+  CellEdges(Airspace airspace, EdgeSet edges) {
+    this.airspace = airspace;
+    this.edges = edges;
+  }
+
+  /** Indexes an admitted or quarantined plan. */
+  void addVertex(Vertex vertex) {
+    for (Footprint.CellSlot location : vertex.footprint.getLayerMasks().keySet()) {
+      reserversByLocation.computeIfAbsent(location, _ -> new ArrayList<>(1)).add(vertex);
+    }
+    for (var constraint : vertex.footprint.getCellConstraints()) {
+      constraint.value().cells().stream()
+          .forEach(
+              cell -> constrainersByCell.computeIfAbsent(cell, _ -> new ArrayList<>()).add(vertex));
+    }
+  }
+
+  /** Returns whether {@code footprint} reserves an indexed cell and slot, or a constrained cell. */
+  boolean overlapsFootprint(Footprint footprint) {
+    return footprint.getLayerMasks().keySet().stream()
+        .anyMatch(location ->
+            reserversByLocation.containsKey(location)
+                || constrainersByCell.containsKey(location.cell()));
+  }
+
+  /** A rule can fail only in a reserved cell and slot. */
+  void addEdges() {
+    reserversByLocation.forEach((location, reservers) -> {
+      long cell = location.cell();
+      Set<Vertex> members = new TreeSet<>(Comparator.comparingLong(Vertex::getPosition));
+      members.addAll(reservers);
+      members.addAll(constrainersByCell.getOrDefault(cell, List.of()));
+      for (int layer = 0; layer < airspace.getConfig().layerCount(); layer++) {
+        Conflict triple = Conflict.createCapacity(location.slot(), cell, layer, List.of());
+        addLoadEdges(members, triple, airspace.getCapacity(cell));
+      }
+      addLoadEdges(
+          members, Conflict.createNoise(location.slot(), cell, List.of()), Footprint.NO_LIMIT);
+      addFreezeEdges(members, Conflict.createFreeze(location.slot(), cell, List.of()));
+    });
+  }
+
+  private void addLoadEdges(Set<Vertex> candidates, Conflict location, long airspaceLimit) {
+    List<Vertex> members =
+        candidates.stream()
+            .filter(member ->
+                member.footprint.getLoad(location) > 0
+                    || member.footprint.getLimit(location) < airspaceLimit)
+            .toList();
+    edges.addReleaseEdges(
+        members,
+        counted -> {
+          long load = 0;
+          long limit = airspaceLimit;
+          for (Vertex member : counted) {
+            load += member.footprint.getLoad(location);
+            limit = Math.min(limit, member.footprint.getLimit(location));
+          }
+          return load <= limit;
+        });
+  }
+
+  private void addFreezeEdges(Set<Vertex> members, Conflict location) {
+    for (Vertex freeze : members) {
+      if (freeze.getStatus() == Status.ADMITTED && freeze.footprint.getLimit(location) == 0) {
+        members.stream()
+            .filter(member -> member.footprint.getLoad(location) > 0)
+            .filter(member -> member.getPosition() != freeze.getPosition())
+            .forEach(member -> edges.addActivityEdges(member, freeze, PartialOrder.Reason.FREEZE));
+      }
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package com.nightjar.skyway.analysis.order;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Footprint;
+import com.nightjar.skyway.model.Status;
+import org.jspecify.annotations.Nullable;
+
+/** A plan in or before the range. Vertices are equal only if identical. */
+final class Vertex {
+  final DecidedPlan decided;
+  final Footprint footprint;
+
+  /** The admitted plan of the range that replaces this one. */
+  @Nullable Vertex replacement;
+
+  Vertex(DecidedPlan decided, Airspace airspace) {
+    this.decided = decided;
+    this.footprint = new Footprint(decided.plan().decodePlan(), airspace);
+  }
+
+  long getPosition() {
+    return decided.position();
+  }
+
+  Status getStatus() {
+    return decided.verdict().status();
+  }
+
+  /** Returns the plan at which this one stops counting. A quarantined plan counts only itself. */
+  @Nullable Vertex findRelease() {
+    return getStatus() == Status.QUARANTINED ? this : replacement;
+  }
+}

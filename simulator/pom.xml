@@ -18,5 +18,9 @@
       <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-replica</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-analysis</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,94 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.engine.Attempt;
+import com.nightjar.skyway.engine.Engine;
+import com.nightjar.skyway.engine.EngineConfig;
+import com.nightjar.skyway.engine.EngineListener;
+import com.nightjar.skyway.engine.Engines;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanHistory;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+
+/** Wraps the production engine and its listener so that they have a {@link PlantedBug}. */
+final class BuggyEngine {
+  private static final long WATERMARK_ERROR = Positions.createPosition(200_000, 0);
+
+  private final PlantedBug bug;
+  private final Engine engine;
+  private final Map<Attempt, Verdict> ownVotes = new HashMap<>();
+  private boolean hasCorruptedVerdict;
+
+  private BuggyEngine(
+      PlantedBug bug, EngineConfig config, PlanHistory history, EngineListener listener) {
+    this.bug = bug;
+    engine =
+        Engines.createEngine(
+            config,
+            history,
+            createProxy(
+                EngineListener.class,
+                (_, method, arguments) -> interceptOutput(listener, method, arguments)));
+  }
+
+  static Engine createEngine(
+      PlantedBug bug, EngineConfig config, PlanHistory history, EngineListener listener) {
+    BuggyEngine buggy = new BuggyEngine(bug, config, history, listener);
+    return createProxy(
+        Engine.class, (_, method, arguments) -> buggy.interceptInput(method, arguments));
+  }
+
+  private @Nullable Object interceptInput(Method method, Object[] arguments) throws Throwable {
+    String name = method.getName();
+    if (bug == PlantedBug.STALE_CERTIFICATES && name.equals("advanceWatermark")) {
+      engine.addQuietPromise((int) arguments[0], (long) arguments[1] + WATERMARK_ERROR, new int[0]);
+    } else if (bug == PlantedBug.OVERBROAD_PROMISE && name.equals("addQuietPromise")) {
+      arguments[2] = new int[0];
+    } else if (bug == PlantedBug.IGNORED_VOTES && name.equals("resolveAttempt")) {
+      arguments[1] = ownVotes.getOrDefault((Attempt) arguments[0], (Verdict) arguments[1]);
+    }
+    Object result = invokeMethod(engine, method, arguments);
+    if (bug == PlantedBug.EARLY_COMMIT && result instanceof Attempt attempt) {
+      engine.commitAttempt(attempt);
+    }
+    return result;
+  }
+
+  private @Nullable Object interceptOutput(EngineListener listener, Method method, Object[] arguments)
+      throws Throwable {
+    if (method.getName().equals("onVote")) {
+      ownVotes.put((Attempt) arguments[0], (Verdict) arguments[1]);
+    } else if (bug == PlantedBug.CORRUPT_VERDICT
+        && !hasCorruptedVerdict
+        && arguments[0] instanceof DecidedPlan plan
+        && plan.verdict().status() == Status.ADMITTED) {
+      hasCorruptedVerdict = true;
+      arguments[0] =
+          new DecidedPlan(plan.plan(), plan.position(), Verdict.QUARANTINED, plan.evidence());
+    }
+    return invokeMethod(listener, method, arguments);
+  }
+
+  private static @Nullable Object invokeMethod(Object target, Method method, Object[] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException exception) {
+      throw Objects.requireNonNull(exception.getCause());
+    }
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}

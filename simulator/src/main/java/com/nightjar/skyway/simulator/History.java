@@ -1,0 +1,123 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Executor;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.Submission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to nodes, and records what the clients sent and received. */
+final class History {
+  /** One request and its outcome. Both outcomes stay null if no answer came. */
+  static final class Exchange<R, T> implements ResponseHandler<T> {
+    final R request;
+    final long session;
+    final long sendMicros;
+    private final EventLoop loop;
+    private final Runnable onAnswer;
+    private boolean isAbandoned;
+    long receiveMicros;
+    @Nullable T result;
+    @Nullable RequestException error;
+
+    private Exchange(R request, long session, EventLoop loop, Consumer<Exchange<R, T>> onAnswer) {
+      this.request = request;
+      this.session = session;
+      this.loop = loop;
+      this.onAnswer = () -> onAnswer.accept(this);
+      sendMicros = loop.getNowMicros();
+    }
+
+    @Override
+    public void onResult(T newResult) {
+      result = recordAnswer() ? newResult : null;
+    }
+
+    @Override
+    public void onError(RequestException newError) {
+      error = recordAnswer() ? newError : null;
+    }
+
+    boolean isAnswered() {
+      return result != null || error != null;
+    }
+
+    /** Returns false if the client no longer waits. */
+    private boolean recordAnswer() {
+      if (isAnswered()) {
+        throw new IllegalStateException("a request was answered twice: " + request);
+      }
+      receiveMicros = loop.getNowMicros();
+      loop.scheduleTask(0, onAnswer);
+      return !isAbandoned;
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final List<Exchange<Submission, Acknowledgement>> submissions = new ArrayList<>();
+  private final List<Exchange<? extends Query<?>, ? extends ReadResult<?>>> reads = new ArrayList<>();
+
+  History(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  Exchange<Submission, Acknowledgement> submitPlan(
+      SimulatedNode node,
+      Plan plan,
+      long session,
+      long waitMillis,
+      Consumer<Exchange<Submission, Acknowledgement>> onAnswer) {
+    Airspace airspace = cluster.getAirspace().getAirspace();
+    PlanValidator.validatePlan(plan, airspace);
+    Submission submission =
+        new Submission(plan, PlanCodec.encodePlan(plan, airspace), session, waitMillis, true);
+    Exchange<Submission, Acknowledgement> exchange =
+        new Exchange<>(submission, session, cluster.getLoop(), onAnswer);
+    submissions.add(exchange);
+    sendRequest(node, exchange, executor -> executor.submitPlan(submission, exchange));
+    return exchange;
+  }
+
+  <T> Exchange<Query<T>, ReadResult<T>> runQuery(SimulatedNode node, Query<T> query, long session) {
+    Exchange<Query<T>, ReadResult<T>> exchange =
+        new Exchange<>(query, session, cluster.getLoop(), _ -> {});
+    reads.add(exchange);
+    sendRequest(node, exchange, executor -> executor.runQuery(query, session, exchange));
+    return exchange;
+  }
+
+  /** Ignores later answers to the requests sent so far, which a final listing might not cover. */
+  void abandonOpenRequests() {
+    submissions.forEach(exchange -> exchange.isAbandoned = true);
+    reads.forEach(exchange -> exchange.isAbandoned = true);
+  }
+
+  List<Exchange<Submission, Acknowledgement>> getSubmissions() {
+    return submissions;
+  }
+
+  List<Exchange<? extends Query<?>, ? extends ReadResult<?>>> getReads() {
+    return reads;
+  }
+
+  private static void sendRequest(
+      SimulatedNode node, ResponseHandler<?> handler, Consumer<Executor> request) {
+    SimulatedProcess process = node.getProcess();
+    if (process == null) {
+      handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "connection refused"));
+    } else {
+      process.postToExecutor(request);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.Submission;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+import com.nightjar.skyway.simulator.PromiseViolation.Kind;
+
+/** Checks a history against the final listing, and the listing against the serial rule. */
+final class PromiseChecker {
+  private final History history;
+  private final List<DecidedPlan> listing;
+  private final SerialRule rule;
+  private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
+  private final Map<PlanId, DecidedPlan> replacementByTarget = new HashMap<>();
+  private StateSummary summary = StateSummary.EMPTY;
+
+  PromiseChecker(History history, Airspace airspace, List<DecidedPlan> listing) {
+    this.history = history;
+    this.listing = listing;
+    rule = new SerialRule(airspace);
+  }
+
+  void checkPromises() {
+    for (DecidedPlan plan : listing) {
+      requirePromise(planById.put(plan.getId(), plan) == null, Kind.DIVERGENCE, "%s is listed twice", plan.getId());
+    }
+    checkSubmissions();
+    replayListing();
+    checkRealTimeOrder();
+  }
+
+  private void checkSubmissions() {
+    Set<PlanId> possiblySavedIds = new HashSet<>();
+    for (History.Exchange<Submission, Acknowledgement> exchange : history.getSubmissions()) {
+      PlanId id = exchange.request.encodedPlan().id();
+      RequestException error = exchange.error;
+      if (error == null || error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        possiblySavedIds.add(id);
+      } else {
+        requirePromise(error.getCode().getHttpStatus() >= 429, Kind.WRONG_VALIDATION, "%s was refused: %s", id, error.getMessage());
+      }
+      Acknowledgement answer = exchange.result;
+      if (answer == null) {
+        continue;
+      }
+      DecidedPlan plan = planById.get(id);
+      if (plan == null) {
+        throw new PromiseViolation(Kind.LOST_PLAN, "%s is not listed", answer);
+      }
+      requirePromise(plan.position() <= answer.session(), Kind.STALE_SESSION, "%s does not cover position %d", answer, plan.position());
+      requirePromise(
+          answer.verdict() == null || (plan.verdict().equals(answer.verdict()) && plan.position() == answer.position()),
+          Kind.CHANGED_VERDICT, "%s is listed as %s", answer, plan);
+    }
+    for (DecidedPlan plan : listing) {
+      requirePromise(possiblySavedIds.contains(plan.getId()), Kind.REFUSED_BUT_SAVED, "%s", plan);
+    }
+  }
+
+  /** Applies the listing, and checks each read at the moment when the replay reaches its position. */
+  private void replayListing() {
+    List<History.Exchange<? extends Query<?>, ? extends ReadResult<?>>> reads =
+        history.getReads().stream()
+            .filter(read -> read.result != null)
+            .sorted(Comparator.comparingLong(read -> Objects.requireNonNull(read.result).through()))
+            .toList();
+    int appliedCount = 0;
+    for (History.Exchange<? extends Query<?>, ? extends ReadResult<?>> read : reads) {
+      ReadResult<?> result = Objects.requireNonNull(read.result);
+      while (appliedCount < listing.size() && listing.get(appliedCount).position() <= result.through()) {
+        applyPlan(listing.get(appliedCount++));
+      }
+      requirePromise(result.through() >= read.session, Kind.STALE_SESSION, "%s read through %d", read.request, result.through());
+      checkRead(read.request, result, listing.subList(0, appliedCount));
+    }
+    listing.subList(appliedCount, listing.size()).forEach(this::applyPlan);
+  }
+
+  private void applyPlan(DecidedPlan decided) {
+    Plan plan = decided.plan().decodePlan();
+    boolean isAdmitted = decided.verdict().status() == Status.ADMITTED;
+    String certificateDefect =
+        isAdmitted ? new CertificateChecker(rule).findDefect(plan, decided.position(), decided.evidence()) : null;
+    Verdict expected = rule.applyPlan(decided.getId(), plan, decided.position());
+    requirePromise(expected.equals(decided.verdict()), Kind.WRONG_VERDICT, "%s, expected %s for %s", decided, expected, plan);
+    if (certificateDefect != null) {
+      throw new PromiseViolation(Kind.WRONG_CERTIFICATE, "%s: %s", decided, certificateDefect);
+    }
+    summary = summary.addPlan(decided, plan.replaces());
+    if (isAdmitted) {
+      plan.replaces().forEach(target -> replacementByTarget.put(target, decided));
+    }
+  }
+
+  private void checkRead(Query<?> query, ReadResult<?> result, List<DecidedPlan> applied) {
+    boolean isCorrect =
+        switch (query) {
+          case Query.State _ -> summary.equals(result.value());
+          case Query.Occupancy area ->
+              result.value() instanceof List<?> entries
+                  && Set.copyOf(entries).size() == entries.size()
+                  && Set.copyOf(entries).equals(Set.copyOf(rule.readOccupancy(area.cells(), area.window())));
+          case Query.Listing page ->
+              result.value() instanceof List<?> plans
+                  && listOutcomes(plans).equals(listOutcomes(applied.stream().limit(page.limit()).toList()));
+          case Query.PlanById read -> isPlanStateCorrect(read.id(), (PlanState) result.value(), result.through());
+          case Query.DryRun dryRun -> rule.checkPlan(dryRun.plan().decodePlan()).equals(result.value());
+          default -> throw new IllegalArgumentException("no check for " + query);
+        };
+    requirePromise(isCorrect, Kind.WRONG_READ, "%s gave %s", query, result);
+  }
+
+  private boolean isPlanStateCorrect(PlanId id, PlanState state, long through) {
+    DecidedPlan expected = Objects.requireNonNull(planById.get(id));
+    DecidedPlan replacement = replacementByTarget.get(id);
+    if (state.decided() == null) {
+      return expected.position() > through;
+    }
+    return listOutcomes(List.of(state.decided())).equals(listOutcomes(List.of(expected)))
+        && Objects.equals(state.replacedBy(), replacement == null ? null : replacement.getId());
+  }
+
+  /** A plan first sent after a verdict on a common cell must have a higher position. */
+  private void checkRealTimeOrder() {
+    Map<PlanId, Long> firstSendMicrosById = new HashMap<>();
+    Map<PlanId, Long> firstVerdictMicrosById = new HashMap<>();
+    for (History.Exchange<Submission, Acknowledgement> exchange : history.getSubmissions()) {
+      PlanId id = exchange.request.encodedPlan().id();
+      firstSendMicrosById.merge(id, exchange.sendMicros, Math::min);
+      if (exchange.result != null && exchange.result.verdict() != null) {
+        firstVerdictMicrosById.merge(id, exchange.receiveMicros, Math::min);
+      }
+    }
+    Map<Long, Long> latestSendMicrosByCell = new HashMap<>();
+    for (DecidedPlan decided : listing) {
+      long verdictMicros = firstVerdictMicrosById.getOrDefault(decided.getId(), Long.MAX_VALUE);
+      long sendMicros = Objects.requireNonNull(firstSendMicrosById.get(decided.getId()));
+      List<DecidedPlan> touchingPlans = new ArrayList<>(List.of(decided));
+      decided.plan().decodePlan().replaces().forEach(id -> touchingPlans.add(Objects.requireNonNull(planById.get(id))));
+      touchingPlans.stream()
+          .flatMapToLong(plan -> listCells(plan.plan().decodePlan()))
+          .forEach(
+              cell ->
+                  requirePromise(
+                      latestSendMicrosByCell.merge(cell, sendMicros, Math::max) <= verdictMicros,
+                      Kind.REAL_TIME_ORDER,
+                      "a plan on cell %x sent after the verdict of %s has a lower position", cell, decided));
+    }
+  }
+
+  private static LongStream listCells(Plan plan) {
+    return Stream.concat(
+            plan.reservations().stream().map(Reservation::cells),
+            plan.constraints().stream()
+                .filter(Constraint.CellConstraint.class::isInstance)
+                .map(constraint -> ((Constraint.CellConstraint) constraint).cells()))
+        .flatMapToLong(CellSet::stream);
+  }
+
+  /** Drops the evidence, in which replicas may differ. */
+  private static List<List<Object>> listOutcomes(List<?> plans) {
+    return plans.stream()
+        .map(DecidedPlan.class::cast)
+        .map(plan -> List.<Object>of(plan.getId(), plan.position(), plan.verdict()))
+        .toList();
+  }
+
+  private static void requirePromise(boolean isKept, Kind kind, String format, Object... arguments) {
+    if (!isKept) {
+      throw new PromiseViolation(kind, format, arguments);
+    }
+  }
+}

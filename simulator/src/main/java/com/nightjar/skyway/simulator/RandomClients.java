@@ -1,0 +1,105 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Query;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** One client for each region, which files, resends and reads at random. */
+final class RandomClients {
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final SplittableRandom random;
+  private final RandomPlans plans;
+  private final long[] sessionByClient;
+  private final List<PlanId> acknowledgedIds = new ArrayList<>();
+  private final Map<PlanId, Long> sessionById = new HashMap<>();
+  private final List<Plan> sentPlans = new ArrayList<>();
+  private boolean isStopped;
+
+  RandomClients(SimulatedCluster cluster, History history) {
+    this.cluster = cluster;
+    this.history = history;
+    random = cluster.getRandom();
+    plans = new RandomPlans(cluster.getAirspace(), random);
+    sessionByClient = new long[cluster.getConfig().regionCount()];
+  }
+
+  /** Sends a burst of operations, and schedules the next until {@link #stopClients}. */
+  void sendOperations() {
+    if (isStopped) {
+      return;
+    }
+    for (int count = random.nextInt(8) == 0 ? 12 : 1; count > 0; count--) {
+      int client = random.nextInt(sessionByClient.length);
+      int kind = random.nextInt(100);
+      if (kind < 20) {
+        sendRead(client);
+      } else if (kind < 25 && !sentPlans.isEmpty()) {
+        sendPlan(client, sentPlans.get(random.nextInt(sentPlans.size())), cluster.pickNode(), 1);
+      } else {
+        Plan plan = plans.createPlan(client, acknowledgedIds);
+        sentPlans.add(plan);
+        sendPlan(client, plan, pickLocalNode(client), 1);
+        if (kind < 35) {
+          sendPlan(client, plan, cluster.pickNode(), 1);
+        }
+      }
+    }
+    cluster.getLoop().scheduleTask(random.nextLong(100_000), this::sendOperations);
+  }
+
+  void stopClients() {
+    isStopped = true;
+  }
+
+  private void sendPlan(int client, Plan plan, SimulatedNode node, int attemptNumber) {
+    long session = sessionByClient[client];
+    for (PlanId target : plan.replaces()) {
+      session = Math.max(session, sessionById.getOrDefault(target, Positions.ORIGIN));
+    }
+    history.submitPlan(
+        node,
+        plan,
+        session,
+        random.nextInt(4) == 0 ? 0 : 2000,
+        exchange -> {
+          Acknowledgement acknowledgement = exchange.result;
+          if (acknowledgement != null) {
+            sessionByClient[client] = Math.max(sessionByClient[client], acknowledgement.session());
+            if (sessionById.putIfAbsent(acknowledgement.id(), acknowledgement.session()) == null) {
+              acknowledgedIds.add(acknowledgement.id());
+            }
+          } else if (attemptNumber < MAX_ATTEMPT_COUNT && !isStopped && random.nextBoolean()) {
+            sendPlan(client, plan, cluster.pickNode(), attemptNumber + 1);
+          }
+        });
+  }
+
+  private void sendRead(int client) {
+    Query<?> query =
+        switch (random.nextInt(6)) {
+          case 0 -> new Query.State();
+          case 1 -> new Query.Listing(Positions.ORIGIN, random.nextInt(1, 200));
+          case 2 -> new Query.DryRun(PlanCodec.encodePlan(plans.createPlan(client, acknowledgedIds), cluster.getAirspace().getAirspace()));
+          case 3 -> acknowledgedIds.isEmpty() ? new Query.State() : new Query.PlanById(acknowledgedIds.get(Math.max(0, acknowledgedIds.size() - random.nextInt(1, 10))));
+          default -> new Query.Occupancy(plans.createCells(client), plans.createWindow(8));
+        };
+    history.runQuery(
+        cluster.pickNode(), query, random.nextBoolean() ? sessionByClient[client] : Positions.ORIGIN);
+  }
+
+  private SimulatedNode pickLocalNode(int region) {
+    int shard = random.nextInt(cluster.getConfig().shardCount());
+    return cluster.getNodes().get(cluster.getTopology().getNodeIndex(shard, region));
+  }
+}

@@ -1,0 +1,205 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.Sequencer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
+
+/**
+ * Injects faults, each of which ends by itself. Any number of nodes may crash, stall or be cut off;
+ * the only limit is that a majority of each shard group always has intact disks.
+ */
+final class RandomFaults {
+  static final long MAX_FAULT_MICROS = 12_000_000;
+
+  private enum Fault {
+    CRASH,
+    CRASH_REGION,
+    CRASH_ALL,
+    EMPTY_DISK,
+    OLD_DISK,
+    HANDOVER,
+    PAUSE,
+    STALL_THREAD,
+    PARTITION,
+    ONE_WAY_PARTITION,
+    CUT_LINKS,
+    LOSSY_NETWORK,
+    CLOCK_JUMP
+  }
+
+  private final SimulatedCluster cluster;
+  private final EventLoop loop;
+  private final SplittableRandom random;
+
+  /** Each seed enables a subset, because some schedules need the absence of other faults. */
+  private final List<Fault> enabledFaults;
+
+  private final Map<Integer, SimulatedDisk> oldDiskByNode = new HashMap<>();
+  private final long maxGapMicros;
+  private final List<Runnable> pendingRepairs = new ArrayList<>();
+  private boolean isStopped;
+
+  RandomFaults(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    loop = cluster.getLoop();
+    random = cluster.getRandom();
+    enabledFaults = Arrays.stream(Fault.values()).filter(_ -> random.nextBoolean()).toList();
+    maxGapMicros = random.nextLong(200_000, 3_000_000);
+  }
+
+  /** Schedules faults until {@link #repairAllFaults}. */
+  void scheduleFault() {
+    if (enabledFaults.isEmpty()) {
+      return;
+    }
+    loop.scheduleTask(
+        random.nextLong(maxGapMicros),
+        () -> {
+          if (!isStopped) {
+            injectFault(enabledFaults.get(random.nextInt(enabledFaults.size())));
+            scheduleFault();
+          }
+        });
+  }
+
+  /** Ends every fault but the stalls, which end within {@link #MAX_FAULT_MICROS}. */
+  void repairAllFaults() {
+    isStopped = true;
+    pendingRepairs.forEach(Runnable::run);
+    pendingRepairs.clear();
+  }
+
+  private void injectFault(Fault fault) {
+    SimulatedNode node = cluster.pickNode();
+    switch (fault) {
+      case CRASH -> crashNode(node);
+      case CRASH_REGION ->
+          cluster.getNodes().stream().filter(other -> getRegion(other) == getRegion(node)).forEach(this::crashNode);
+      case CRASH_ALL -> {
+        if (random.nextInt(3) == 0) {
+          cluster.getNodes().forEach(this::crashNode);
+        }
+      }
+      case EMPTY_DISK -> replaceDisk(node, node.createEmptyDisk());
+      case OLD_DISK -> rollBackDisk(node);
+      case HANDOVER -> handOverStream(node);
+      case PAUSE, STALL_THREAD -> stallThreads(node, fault == Fault.PAUSE);
+      case PARTITION, ONE_WAY_PARTITION -> partitionNodes(fault == Fault.ONE_WAY_PARTITION);
+      case CUT_LINKS -> cutLinks((_, _) -> random.nextInt(6) == 0);
+      case LOSSY_NETWORK -> {
+        cluster.getNetwork().setQuality(random.nextDouble(0.2), random.nextDouble(0.3));
+        scheduleRepair(() -> cluster.getNetwork().setQuality(0, 0));
+      }
+      case CLOCK_JUMP -> {
+        long boundMicros = random.nextBoolean() ? 50_000 : 3_000_000;
+        node.setClockError(random.nextLong(-boundMicros, boundMicros));
+        scheduleRepair(() -> node.setClockError(0));
+      }
+    }
+  }
+
+  private void crashNode(SimulatedNode node) {
+    node.crashNode();
+    scheduleRepair(node::startNode);
+  }
+
+  private void rollBackDisk(SimulatedNode node) {
+    SimulatedDisk oldDisk = oldDiskByNode.get(node.getIndex());
+    if (oldDisk != null) {
+      replaceDisk(node, oldDisk.copyDurableState(random));
+    }
+    for (SimulatedNode other : cluster.getNodes()) {
+      if (!oldDiskByNode.containsKey(other.getIndex()) || random.nextInt(3) == 0) {
+        oldDiskByNode.put(other.getIndex(), other.getDisk().copyDurableState(random));
+      }
+    }
+  }
+
+  private void replaceDisk(SimulatedNode node, SimulatedDisk disk) {
+    Topology topology = cluster.getTopology();
+    long damagedCount =
+        cluster.getNodes().stream()
+            .filter(other -> topology.getShard(other.getIndex()) == topology.getShard(node.getIndex()))
+            .filter(other -> other.getIndex() == node.getIndex() || other.hasDamagedDisk())
+            .count();
+    if (damagedCount <= (topology.regions().size() - 1) / 2) {
+      node.replaceDisk(disk);
+      scheduleRepair(node::startNode);
+    }
+  }
+
+  private void handOverStream(SimulatedNode node) {
+    SimulatedProcess process = node.getProcess();
+    if (process != null) {
+      process.postToSequencer(Sequencer::startHandover);
+      scheduleRepair(
+          () -> {
+            node.crashNode();
+            node.startNode();
+          });
+    }
+  }
+
+  private void stallThreads(SimulatedNode node, boolean isWholeProcess) {
+    SimulatedProcess process = node.getProcess();
+    if (process != null) {
+      long durationMicros = drawDuration();
+      List<SimulatedThread> threads = process.listThreads();
+      (isWholeProcess ? threads : List.of(threads.get(random.nextInt(threads.size()))))
+          .forEach(thread -> thread.stallFor(durationMicros));
+    }
+  }
+
+  /** Splits the regions, or sometimes the nodes, into two sides. */
+  private void partitionNodes(boolean isOneWay) {
+    boolean isByRegion = random.nextInt(4) != 0;
+    long sides = random.nextLong();
+    IntPredicate isOnFirstSide =
+        node -> (sides >>> (isByRegion ? cluster.getTopology().getRegion(node) : node) & 1) == 1;
+    cutLinks(
+        (sender, receiver) ->
+            isOnFirstSide.test(sender) != isOnFirstSide.test(receiver)
+                && (!isOneWay || isOnFirstSide.test(sender)));
+  }
+
+  private void cutLinks(BiFunction<Integer, Integer, Boolean> isCut) {
+    List<int[]> links = new ArrayList<>();
+    for (int sender = 0; sender < cluster.getNodes().size(); sender++) {
+      for (int receiver = 0; receiver < cluster.getNodes().size(); receiver++) {
+        if (isCut.apply(sender, receiver)) {
+          links.add(new int[] {sender, receiver});
+        }
+      }
+    }
+    links.forEach(link -> cluster.getNetwork().changeCut(link[0], link[1], 1));
+    scheduleRepair(() -> links.forEach(link -> cluster.getNetwork().changeCut(link[0], link[1], -1)));
+  }
+
+  private void scheduleRepair(Runnable repair) {
+    Runnable uniqueRepair = repair::run;
+    pendingRepairs.add(uniqueRepair);
+    loop.scheduleTask(
+        drawDuration(),
+        () -> {
+          if (pendingRepairs.remove(uniqueRepair)) {
+            repair.run();
+          }
+        });
+  }
+
+  /** Draws from about 10 ms to {@link #MAX_FAULT_MICROS}, evenly on a logarithmic scale. */
+  private long drawDuration() {
+    return random.nextLong(MAX_FAULT_MICROS >> random.nextInt(9));
+  }
+
+  private int getRegion(SimulatedNode node) {
+    return cluster.getTopology().getRegion(node.getIndex());
+  }
+}

@@ -1,0 +1,100 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/** Draws plans of every kind in a {@link SmallAirspace}. */
+final class RandomPlans {
+  private static final long FIRST_SLOT_SECONDS = SimulatedCluster.START_UNIX_MICROS / 1_000_000 + 600;
+
+  private final SmallAirspace airspace;
+  private final SplittableRandom random;
+  private final int slotCount;
+  private final double remoteShare;
+  private int planCount;
+
+  RandomPlans(SmallAirspace airspace, SplittableRandom random) {
+    this.airspace = airspace;
+    this.random = random;
+    slotCount = random.nextInt(2, 16);
+    remoteShare = random.nextBoolean() ? 0.02 : 0.5;
+  }
+
+  /** Draws a plan, mostly in the metro of {@code region}, that may replace some of {@code targets}. */
+  Plan createPlan(int region, List<PlanId> targets) {
+    List<Reservation> reservations = new ArrayList<>();
+    List<Constraint> constraints = new ArrayList<>();
+    List<PlanId> replaces = new ArrayList<>();
+    int kind = random.nextInt(100);
+    if (kind < 30 && !targets.isEmpty()) {
+      int recentCount = Math.min(targets.size(), random.nextBoolean() ? 3 : 50);
+      for (int count = random.nextInt(5) == 0 ? 2 : 1; count > 0; count--) {
+        replaces.add(targets.get(targets.size() - 1 - random.nextInt(recentCount)));
+      }
+    }
+    if (kind >= 88 || kind < 2) {
+      constraints.add(createConstraint(region));
+    }
+    if ((kind >= 15 && kind < 90) || (replaces.isEmpty() && constraints.isEmpty())) {
+      for (int count = random.nextInt(1, 3); count > 0; count--) {
+        reservations.add(new Reservation(createCells(region), random.nextInt(1, 4), createWindow(2)));
+      }
+    }
+    return new Plan(
+        "operator",
+        "plan-" + planCount++,
+        random.nextInt(6) == 0 ? 2 : 1,
+        random.nextInt(4) == 0 ? Noise.SILENT : 57,
+        random.nextInt(30) == 0,
+        reservations,
+        constraints,
+        replaces);
+  }
+
+  CellSet createCells(int region) {
+    return CellSet.of(
+        LongStream.range(0, random.nextInt(1, 3))
+            .map(_ -> airspace.getCell(pickMetro(region), random.nextInt(SmallAirspace.CELLS_PER_METRO)))
+            .toArray());
+  }
+
+  Window createWindow(int maxSlotCount) {
+    long startSeconds = FIRST_SLOT_SECONDS + random.nextInt(slotCount) * 60L;
+    return Window.ofSeconds(startSeconds, startSeconds + random.nextInt(1, 60 * maxSlotCount + 1));
+  }
+
+  private int pickMetro(int region) {
+    return random.nextDouble() < remoteShare
+        ? random.nextInt(SmallAirspace.METRO_COUNT)
+        : region % SmallAirspace.METRO_COUNT;
+  }
+
+  private Constraint createConstraint(int region) {
+    Window window = createWindow(3);
+    return switch (random.nextInt(6)) {
+      case 0 -> new Constraint.CapacityCap(window, createCells(region), random.nextInt(1, 4), random.nextInt(3));
+      case 1 -> new Constraint.NoiseCap(window, createCells(region), 61);
+      case 2 -> new Constraint.Freeze(window, createCells(region));
+      default -> {
+        int network = pickMetro(region) % SmallAirspace.NETWORK_COUNT;
+        List<String> corridors =
+            random
+                .ints(random.nextInt(1, 4), 0, SmallAirspace.CORRIDORS_PER_NETWORK)
+                .distinct()
+                .mapToObj(index -> SmallAirspace.getCorridorName(network, index))
+                .toList();
+        yield new Constraint.CorridorConstraint(
+            window, random.nextBoolean(), corridors, random.nextInt(corridors.size()) + 1);
+      }
+    };
+  }
+}

@@ -1,0 +1,116 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.Lane;
+import com.nightjar.skyway.replica.ReplicaConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The nodes and network of one simulation. */
+final class SimulatedCluster {
+  /** 2027-01-06T18:00:00Z. */
+  static final long START_UNIX_MICROS = 1_799_258_400_000_000L;
+
+  private final SimulationConfig config;
+  private final EventLoop loop = new EventLoop();
+  private final SplittableRandom random;
+  private final SmallAirspace airspace;
+  private final Topology topology;
+  private final SimulatedNetwork network;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  SimulatedCluster(SimulationConfig config) {
+    this.config = config;
+    random = new SplittableRandom(~config.seed());
+    airspace = new SmallAirspace(config.shardCount());
+    topology = createTopology(config);
+    network = new SimulatedNetwork(loop, random, topology, this::deliverMessage);
+    for (int index = 0; index < topology.nodes().size(); index++) {
+      nodes.add(new SimulatedNode(this, index));
+    }
+  }
+
+  SimulationConfig getConfig() {
+    return config;
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  SplittableRandom getRandom() {
+    return random;
+  }
+
+  SmallAirspace getAirspace() {
+    return airspace;
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  SimulatedNode pickNode() {
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  ReplicaConfig createReplicaConfig(int nodeIndex) {
+    return new ReplicaConfig(
+        topology,
+        airspace.getAirspace(),
+        airspace.getShardMap(),
+        nodeIndex,
+        random.nextLong(),
+        config.flushIntervalMicros(),
+        config.zonePolicy(),
+        false);
+  }
+
+  /** Starts every stopped node, and requires all to serve within {@code timeoutMicros}. */
+  void startAllNodes(long timeoutMicros) {
+    nodes.forEach(SimulatedNode::startNode);
+    if (!loop.runUntil(() -> nodes.stream().allMatch(SimulatedNode::isServing), timeoutMicros)) {
+      throw new PromiseViolation(
+          PromiseViolation.Kind.NO_PROGRESS, "not all nodes serve:%s", describeNodes());
+    }
+  }
+
+  String describeNodes() {
+    StringBuilder text = new StringBuilder();
+    for (SimulatedNode node : nodes) {
+      SimulatedProcess process = node.getProcess();
+      text.append(
+          "%n  node %d: %s".formatted(node.getIndex(), process == null ? "down" : process.getStatus()));
+    }
+    return text.toString();
+  }
+
+  private void deliverMessage(int sender, int receiver, Lane lane, byte[] message) {
+    SimulatedProcess process = nodes.get(receiver).getProcess();
+    if (process != null) {
+      process.deliverMessage(sender, lane, message);
+    }
+  }
+
+  private static Topology createTopology(SimulationConfig config) {
+    List<Topology.Region> regions = new ArrayList<>();
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (int region = 0; region < config.regionCount(); region++) {
+      String name = "region-" + region;
+      regions.add(new Topology.Region(name, 30 + region % 3 * 7, -120 + 4 * region));
+      for (int shard = 0; shard < config.shardCount(); shard++) {
+        nodes.add(new Topology.Node(name + "-" + shard, name, shard, name, 7000 + shard, 8000 + shard, 0));
+      }
+    }
+    return new Topology(regions, nodes);
+  }
+}

@@ -1,0 +1,82 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.Sequencer;
+import com.nightjar.skyway.storage.MemoryPlanStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One node's log and plan store. */
+final class SimulatedDisk {
+  private final ArrayDeque<byte[]> records = new ArrayDeque<>();
+  private MemoryPlanStore store;
+  private long firstSequence = 1;
+  private long durableSequence;
+
+  SimulatedDisk(ReplicaConfig config) {
+    this(new MemoryPlanStore(config.shardMap(), config.getShard()));
+  }
+
+  private SimulatedDisk(MemoryPlanStore store) {
+    this.store = store;
+  }
+
+  MemoryPlanStore getStore() {
+    return store;
+  }
+
+  long appendRecord(ByteBuffer record) {
+    byte[] bytes = new byte[record.remaining()];
+    record.duplicate().get(bytes);
+    records.addLast(bytes);
+    return getLastSequence();
+  }
+
+  long getLastSequence() {
+    return firstSequence + records.size() - 1;
+  }
+
+  void syncThrough(long sequence) {
+    durableSequence = Math.max(durableSequence, sequence);
+  }
+
+  /** Drops any prefix of the records below {@code sequence}, as a segmented log may. */
+  void truncateBefore(long sequence, SplittableRandom random) {
+    long limit = random.nextBoolean() ? sequence : sequence - random.nextInt(20);
+    for (; firstSequence < limit && !records.isEmpty(); firstSequence++) {
+      records.removeFirst();
+    }
+  }
+
+  void replayRecords(Sequencer sequencer) {
+    long sequence = firstSequence;
+    for (byte[] record : List.copyOf(records)) {
+      sequencer.replayRecord(sequence++, ByteBuffer.wrap(record));
+    }
+  }
+
+  /** Cuts the power: a random prefix of the unsynced records survives. */
+  void dropUnsyncedWrites(SplittableRandom random) {
+    long lastKept =
+        random.nextBoolean() || durableSequence >= getLastSequence()
+            ? durableSequence
+            : random.nextLong(durableSequence, getLastSequence() + 1);
+    while (getLastSequence() > lastKept && !records.isEmpty()) {
+      records.removeLast();
+    }
+    durableSequence = getLastSequence();
+    store = store.copyDurableState();
+  }
+
+  /** Returns the disk as a power cut would leave it now. */
+  SimulatedDisk copyDurableState(SplittableRandom random) {
+    SimulatedDisk copy = new SimulatedDisk(store);
+    copy.records.addAll(records);
+    copy.firstSequence = firstSequence;
+    copy.durableSequence = durableSequence;
+    copy.dropUnsyncedWrites(random);
+    return copy;
+  }
+}

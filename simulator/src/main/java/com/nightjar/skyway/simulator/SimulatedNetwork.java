@@ -1,0 +1,94 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.Lane;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+
+/** Delays, loses, duplicates, reorders and blocks messages between nodes. */
+final class SimulatedNetwork {
+  /** Lets a scripted test drop chosen messages. */
+  interface MessageFilter {
+    boolean isDropped(int sender, int receiver, Lane lane);
+  }
+
+  /** Takes a message to its receiver. */
+  interface Receiver {
+    void deliverMessage(int sender, int receiver, Lane lane, byte[] message);
+  }
+
+  private static final long LOCAL_DELAY_MICROS = 200;
+
+  private final EventLoop loop;
+  private final SplittableRandom random;
+  private final Topology topology;
+  private final Receiver receiver;
+  private final long[][] delayMicrosByRegions;
+
+  /** For each directed link, the number of faults that block it. */
+  private final int[][] cutCounts;
+
+  private double lossShare;
+  private double reorderShare;
+  private MessageFilter filter = (_, _, _) -> false;
+
+  SimulatedNetwork(EventLoop loop, SplittableRandom random, Topology topology, Receiver receiver) {
+    this.loop = loop;
+    this.random = random;
+    this.topology = topology;
+    this.receiver = receiver;
+    int regionCount = topology.regions().size();
+    delayMicrosByRegions = new long[regionCount][regionCount];
+    for (int first = 0; first < regionCount; first++) {
+      delayMicrosByRegions[first][first] = LOCAL_DELAY_MICROS;
+      for (int second = 0; second < first; second++) {
+        delayMicrosByRegions[first][second] = random.nextLong(20_000, 60_001);
+        delayMicrosByRegions[second][first] = delayMicrosByRegions[first][second];
+      }
+    }
+    cutCounts = new int[topology.nodes().size()][topology.nodes().size()];
+  }
+
+  void sendMessage(int sender, int target, Lane lane, ByteBuffer message) {
+    byte[] bytes = new byte[message.remaining()];
+    message.duplicate().get(bytes);
+    if (isBlocked(sender, target)
+        || filter.isDropped(sender, target, lane)
+        || random.nextDouble() < lossShare) {
+      return;
+    }
+    boolean mayDuplicate = lane == Lane.LIVE || lane == Lane.BULK;
+    int copyCount = mayDuplicate && random.nextDouble() < reorderShare ? 2 : 1;
+    for (int copy = 0; copy < copyCount; copy++) {
+      long delayMicros = delayMicrosByRegions[topology.getRegion(sender)][topology.getRegion(target)];
+      if (random.nextDouble() < reorderShare) {
+        delayMicros += random.nextLong(random.nextInt(20) == 0 ? 3_000_000 : 40_000);
+      }
+      loop.scheduleTask(
+          delayMicros,
+          () -> {
+            if (!isBlocked(sender, target)) {
+              receiver.deliverMessage(sender, target, lane, bytes);
+            }
+          });
+    }
+  }
+
+  /** Adds {@code change}, 1 or -1, to the faults that block the directed link. */
+  void changeCut(int sender, int target, int change) {
+    cutCounts[sender][target] += change;
+  }
+
+  void setQuality(double newLossShare, double newReorderShare) {
+    lossShare = newLossShare;
+    reorderShare = newReorderShare;
+  }
+
+  void setFilter(MessageFilter newFilter) {
+    filter = newFilter;
+  }
+
+  private boolean isBlocked(int sender, int target) {
+    return cutCounts[sender][target] > 0;
+  }
+}

@@ -1,0 +1,34 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.replica.ZonePolicy;
+import java.util.SplittableRandom;
+
+/**
+ * The shape of one simulation.
+ *
+ * @param faultMicros for how long clients send while faults occur
+ */
+public record SimulationConfig(
+    long seed,
+    int regionCount,
+    int shardCount,
+    ZonePolicy zonePolicy,
+    long flushIntervalMicros,
+    long faultMicros,
+    PlantedBug bug) {
+
+  /** Derives the shape from the seed. Small clusters are likelier, as they run far more schedules. */
+  public static SimulationConfig createRandom(long seed, PlantedBug bug) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int[] regionCounts = {1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 7, 12};
+    int regionCount = regionCounts[random.nextInt(regionCounts.length)];
+    return new SimulationConfig(
+        seed,
+        regionCount,
+        random.nextBoolean() ? 1 : random.nextInt(2, regionCount > 5 ? 3 : 5),
+        random.nextBoolean() ? ZonePolicy.ALWAYS_QUIET : ZonePolicy.ADAPTIVE,
+        regionCount > 5 ? 20_000 : random.nextLong(5_000, 20_000),
+        random.nextInt(8) == 0 ? 20_000_000 : 6_000_000,
+        bug);
+  }
+}

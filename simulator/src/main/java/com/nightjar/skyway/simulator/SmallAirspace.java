@@ -1,0 +1,82 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Zones;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A few cells with little capacity, in distant metros, so that plans conflict and cross shards. */
+final class SmallAirspace {
+  static final int METRO_COUNT = 4;
+  static final int CELLS_PER_METRO = 3;
+  static final int CORRIDORS_PER_NETWORK = 5;
+
+  /** The first metros have a corridor network each. */
+  static final int NETWORK_COUNT = 2;
+
+  private final long[][] cellsByMetro = new long[METRO_COUNT][];
+  private final Airspace airspace;
+  private final ShardMap shardMap;
+
+  SmallAirspace(int shardCount) {
+    Map<Integer, Double> weightByZone = new TreeMap<>();
+    List<AirspaceConfig.CorridorNetwork> networks = new ArrayList<>();
+    for (int metro = 0; metro < METRO_COUNT; metro++) {
+      long center = Cells.H3.latLngToCell(33 + 3 * metro, -118 + 11 * metro, 9);
+      long neighbor = Cells.H3.gridRing(center, 1).getFirst();
+      long suburb = Cells.H3.latLngToCell(33.2 + 3 * metro, -118 + 11 * metro, 9);
+      cellsByMetro[metro] = new long[] {center, neighbor, suburb};
+      weightByZone.put(Zones.getCellZone(center), 2.0);
+      weightByZone.put(Zones.getCellZone(suburb), 1.0);
+      if (metro < NETWORK_COUNT) {
+        networks.add(createNetwork(metro));
+      }
+    }
+    airspace =
+        new Airspace(
+            new AirspaceConfig(
+                9,
+                2,
+                30,
+                60,
+                3,
+                3,
+                List.of(new AirspaceConfig.Capacity(CellSet.of(cellsByMetro[0][0]), 7)),
+                networks));
+    shardMap = ShardMap.createBalanced(shardCount, airspace, weightByZone);
+  }
+
+  Airspace getAirspace() {
+    return airspace;
+  }
+
+  ShardMap getShardMap() {
+    return shardMap;
+  }
+
+  long getCell(int metro, int index) {
+    return cellsByMetro[metro][index];
+  }
+
+  static String getCorridorName(int network, int index) {
+    return "corridor-" + network + "-" + index;
+  }
+
+  private AirspaceConfig.CorridorNetwork createNetwork(int metro) {
+    return new AirspaceConfig.CorridorNetwork(
+        "network-" + metro,
+        IntStream.range(0, CORRIDORS_PER_NETWORK)
+            .mapToObj(
+                index ->
+                    new AirspaceConfig.Corridor(
+                        getCorridorName(metro, index), CellSet.of(cellsByMetro[metro][1 + index % 2])))
+            .toList());
+  }
+}

@@ -30,6 +30,7 @@ public final class SkywayCommand {
   /** Returns the parser with every subcommand and the error handlers. */
   public static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new SkywayCommand());
+    commandLine.addSubcommand(SimulateCommand.class);
     commandLine.addSubcommand(HelpCommand.class);
     commandLine.addSubcommand(BenchCommand.class);
     return commandLine

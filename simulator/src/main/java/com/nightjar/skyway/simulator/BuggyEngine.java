@@ -10,15 +10,14 @@ import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Wraps the production engine and its listener so that they have a {@link PlantedBug}. */
 final class BuggyEngine {
@@ -64,8 +63,8 @@ final class BuggyEngine {
     return result;
   }
 
-  private @Nullable Object interceptOutput(EngineListener listener, Method method, Object[] arguments)
-      throws Throwable {
+  private @Nullable Object interceptOutput(
+      EngineListener listener, Method method, Object[] arguments) throws Throwable {
     if (method.getName().equals("onVote")) {
       ownVotes.put((Attempt) arguments[0], (Verdict) arguments[1]);
     } else if (bug == PlantedBug.CORRUPT_VERDICT

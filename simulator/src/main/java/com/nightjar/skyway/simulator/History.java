@@ -66,7 +66,8 @@ final class History {
 
   private final SimulatedCluster cluster;
   private final List<Exchange<Submission, Acknowledgement>> submissions = new ArrayList<>();
-  private final List<Exchange<? extends Query<?>, ? extends ReadResult<?>>> reads = new ArrayList<>();
+  private final List<Exchange<? extends Query<?>, ? extends ReadResult<?>>> reads =
+      new ArrayList<>();
 
   History(SimulatedCluster cluster) {
     this.cluster = cluster;

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.analysis.CertificateChecker;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
@@ -18,6 +19,7 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.simulator.PromiseViolation.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,8 +30,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-
-import com.nightjar.skyway.simulator.PromiseViolation.Kind;
 
 /** Checks a history against the final listing, and the listing against the serial rule. */
 final class PromiseChecker {
@@ -48,7 +48,11 @@ final class PromiseChecker {
 
   void checkPromises() {
     for (DecidedPlan plan : listing) {
-      requirePromise(planById.put(plan.getId(), plan) == null, Kind.DIVERGENCE, "%s is listed twice", plan.getId());
+      requirePromise(
+          planById.put(plan.getId(), plan) == null,
+          Kind.DIVERGENCE,
+          "%s is listed twice",
+          plan.getId());
     }
     checkSubmissions();
     replayListing();
@@ -63,7 +67,12 @@ final class PromiseChecker {
       if (error == null || error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         possiblySavedIds.add(id);
       } else {
-        requirePromise(error.getCode().getHttpStatus() >= 429, Kind.WRONG_VALIDATION, "%s was refused: %s", id, error.getMessage());
+        requirePromise(
+            error.getCode().getHttpStatus() >= 429,
+            Kind.WRONG_VALIDATION,
+            "%s was refused: %s",
+            id,
+            error.getMessage());
       }
       Acknowledgement answer = exchange.result;
       if (answer == null) {
@@ -73,17 +82,28 @@ final class PromiseChecker {
       if (plan == null) {
         throw new PromiseViolation(Kind.LOST_PLAN, "%s is not listed", answer);
       }
-      requirePromise(plan.position() <= answer.session(), Kind.STALE_SESSION, "%s does not cover position %d", answer, plan.position());
       requirePromise(
-          answer.verdict() == null || (plan.verdict().equals(answer.verdict()) && plan.position() == answer.position()),
-          Kind.CHANGED_VERDICT, "%s is listed as %s", answer, plan);
+          plan.position() <= answer.session(),
+          Kind.STALE_SESSION,
+          "%s does not cover position %d",
+          answer,
+          plan.position());
+      requirePromise(
+          answer.verdict() == null
+              || (plan.verdict().equals(answer.verdict()) && plan.position() == answer.position()),
+          Kind.CHANGED_VERDICT,
+          "%s is listed as %s",
+          answer,
+          plan);
     }
     for (DecidedPlan plan : listing) {
       requirePromise(possiblySavedIds.contains(plan.getId()), Kind.REFUSED_BUT_SAVED, "%s", plan);
     }
   }
 
-  /** Applies the listing, and checks each read at the moment when the replay reaches its position. */
+  /**
+   * Applies the listing, and checks each read at the moment when the replay reaches its position.
+   */
   private void replayListing() {
     List<History.Exchange<? extends Query<?>, ? extends ReadResult<?>>> reads =
         history.getReads().stream()
@@ -93,10 +113,16 @@ final class PromiseChecker {
     int appliedCount = 0;
     for (History.Exchange<? extends Query<?>, ? extends ReadResult<?>> read : reads) {
       ReadResult<?> result = Objects.requireNonNull(read.result);
-      while (appliedCount < listing.size() && listing.get(appliedCount).position() <= result.through()) {
+      while (appliedCount < listing.size()
+          && listing.get(appliedCount).position() <= result.through()) {
         applyPlan(listing.get(appliedCount++));
       }
-      requirePromise(result.through() >= read.session, Kind.STALE_SESSION, "%s read through %d", read.request, result.through());
+      requirePromise(
+          result.through() >= read.session,
+          Kind.STALE_SESSION,
+          "%s read through %d",
+          read.request,
+          result.through());
       checkRead(read.request, result, listing.subList(0, appliedCount));
     }
     listing.subList(appliedCount, listing.size()).forEach(this::applyPlan);
@@ -106,9 +132,17 @@ final class PromiseChecker {
     Plan plan = decided.plan().decodePlan();
     boolean isAdmitted = decided.verdict().status() == Status.ADMITTED;
     String certificateDefect =
-        isAdmitted ? new CertificateChecker(rule).findDefect(plan, decided.position(), decided.evidence()) : null;
+        isAdmitted
+            ? new CertificateChecker(rule).findDefect(plan, decided.position(), decided.evidence())
+            : null;
     Verdict expected = rule.applyPlan(decided.getId(), plan, decided.position());
-    requirePromise(expected.equals(decided.verdict()), Kind.WRONG_VERDICT, "%s, expected %s for %s", decided, expected, plan);
+    requirePromise(
+        expected.equals(decided.verdict()),
+        Kind.WRONG_VERDICT,
+        "%s, expected %s for %s",
+        decided,
+        expected,
+        plan);
     if (certificateDefect != null) {
       throw new PromiseViolation(Kind.WRONG_CERTIFICATE, "%s: %s", decided, certificateDefect);
     }
@@ -125,12 +159,16 @@ final class PromiseChecker {
           case Query.Occupancy area ->
               result.value() instanceof List<?> entries
                   && Set.copyOf(entries).size() == entries.size()
-                  && Set.copyOf(entries).equals(Set.copyOf(rule.readOccupancy(area.cells(), area.window())));
+                  && Set.copyOf(entries)
+                      .equals(Set.copyOf(rule.readOccupancy(area.cells(), area.window())));
           case Query.Listing page ->
               result.value() instanceof List<?> plans
-                  && listOutcomes(plans).equals(listOutcomes(applied.stream().limit(page.limit()).toList()));
-          case Query.PlanById read -> isPlanStateCorrect(read.id(), (PlanState) result.value(), result.through());
-          case Query.DryRun dryRun -> rule.checkPlan(dryRun.plan().decodePlan()).equals(result.value());
+                  && listOutcomes(plans)
+                      .equals(listOutcomes(applied.stream().limit(page.limit()).toList()));
+          case Query.PlanById read ->
+              isPlanStateCorrect(read.id(), (PlanState) result.value(), result.through());
+          case Query.DryRun dryRun ->
+              rule.checkPlan(dryRun.plan().decodePlan()).equals(result.value());
           default -> throw new IllegalArgumentException("no check for " + query);
         };
     requirePromise(isCorrect, Kind.WRONG_READ, "%s gave %s", query, result);
@@ -162,15 +200,20 @@ final class PromiseChecker {
       long verdictMicros = firstVerdictMicrosById.getOrDefault(decided.getId(), Long.MAX_VALUE);
       long sendMicros = Objects.requireNonNull(firstSendMicrosById.get(decided.getId()));
       List<DecidedPlan> touchingPlans = new ArrayList<>(List.of(decided));
-      decided.plan().decodePlan().replaces().forEach(id -> touchingPlans.add(Objects.requireNonNull(planById.get(id))));
+      decided
+          .plan()
+          .decodePlan()
+          .replaces()
+          .forEach(id -> touchingPlans.add(Objects.requireNonNull(planById.get(id))));
       touchingPlans.stream()
           .flatMapToLong(plan -> listCells(plan.plan().decodePlan()))
-          .forEach(
-              cell ->
-                  requirePromise(
-                      latestSendMicrosByCell.merge(cell, sendMicros, Math::max) <= verdictMicros,
-                      Kind.REAL_TIME_ORDER,
-                      "a plan on cell %x sent after the verdict of %s has a lower position", cell, decided));
+          .forEach(cell ->
+              requirePromise(
+                  latestSendMicrosByCell.merge(cell, sendMicros, Math::max) <= verdictMicros,
+                  Kind.REAL_TIME_ORDER,
+                  "a plan on cell %x sent after the verdict of %s has a lower position",
+                  cell,
+                  decided));
     }
   }
 
@@ -191,7 +234,8 @@ final class PromiseChecker {
         .toList();
   }
 
-  private static void requirePromise(boolean isKept, Kind kind, String format, Object... arguments) {
+  private static void requirePromise(
+      boolean isKept, Kind kind, String format, Object... arguments) {
     if (!isKept) {
       throw new PromiseViolation(kind, format, arguments);
     }

@@ -90,12 +90,23 @@ final class RandomClients {
         switch (random.nextInt(6)) {
           case 0 -> new Query.State();
           case 1 -> new Query.Listing(Positions.ORIGIN, random.nextInt(1, 200));
-          case 2 -> new Query.DryRun(PlanCodec.encodePlan(plans.createPlan(client, acknowledgedIds), cluster.getAirspace().getAirspace()));
-          case 3 -> acknowledgedIds.isEmpty() ? new Query.State() : new Query.PlanById(acknowledgedIds.get(Math.max(0, acknowledgedIds.size() - random.nextInt(1, 10))));
+          case 2 ->
+              new Query.DryRun(
+                  PlanCodec.encodePlan(
+                      plans.createPlan(client, acknowledgedIds),
+                      cluster.getAirspace().getAirspace()));
+          case 3 ->
+              acknowledgedIds.isEmpty()
+                  ? new Query.State()
+                  : new Query.PlanById(
+                      acknowledgedIds.get(
+                          Math.max(0, acknowledgedIds.size() - random.nextInt(1, 10))));
           default -> new Query.Occupancy(plans.createCells(client), plans.createWindow(8));
         };
     history.runQuery(
-        cluster.pickNode(), query, random.nextBoolean() ? sessionByClient[client] : Positions.ORIGIN);
+        cluster.pickNode(),
+        query,
+        random.nextBoolean() ? sessionByClient[client] : Positions.ORIGIN);
   }
 
   private SimulatedNode pickLocalNode(int region) {

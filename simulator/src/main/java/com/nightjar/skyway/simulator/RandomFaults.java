@@ -81,7 +81,9 @@ final class RandomFaults {
     switch (fault) {
       case CRASH -> crashNode(node);
       case CRASH_REGION ->
-          cluster.getNodes().stream().filter(other -> getRegion(other) == getRegion(node)).forEach(this::crashNode);
+          cluster.getNodes().stream()
+              .filter(other -> getRegion(other) == getRegion(node))
+              .forEach(this::crashNode);
       case CRASH_ALL -> {
         if (random.nextInt(3) == 0) {
           cluster.getNodes().forEach(this::crashNode);
@@ -126,7 +128,8 @@ final class RandomFaults {
     Topology topology = cluster.getTopology();
     long damagedCount =
         cluster.getNodes().stream()
-            .filter(other -> topology.getShard(other.getIndex()) == topology.getShard(node.getIndex()))
+            .filter(
+                other -> topology.getShard(other.getIndex()) == topology.getShard(node.getIndex()))
             .filter(other -> other.getIndex() == node.getIndex() || other.hasDamagedDisk())
             .count();
     if (damagedCount <= (topology.regions().size() - 1) / 2) {
@@ -139,11 +142,10 @@ final class RandomFaults {
     SimulatedProcess process = node.getProcess();
     if (process != null) {
       process.postToSequencer(Sequencer::startHandover);
-      scheduleRepair(
-          () -> {
-            node.crashNode();
-            node.startNode();
-          });
+      scheduleRepair(() -> {
+        node.crashNode();
+        node.startNode();
+      });
     }
   }
 
@@ -163,10 +165,9 @@ final class RandomFaults {
     long sides = random.nextLong();
     IntPredicate isOnFirstSide =
         node -> (sides >>> (isByRegion ? cluster.getTopology().getRegion(node) : node) & 1) == 1;
-    cutLinks(
-        (sender, receiver) ->
-            isOnFirstSide.test(sender) != isOnFirstSide.test(receiver)
-                && (!isOneWay || isOnFirstSide.test(sender)));
+    cutLinks((sender, receiver) ->
+        isOnFirstSide.test(sender) != isOnFirstSide.test(receiver)
+            && (!isOneWay || isOnFirstSide.test(sender)));
   }
 
   private void cutLinks(BiFunction<Integer, Integer, Boolean> isCut) {
@@ -179,7 +180,8 @@ final class RandomFaults {
       }
     }
     links.forEach(link -> cluster.getNetwork().changeCut(link[0], link[1], 1));
-    scheduleRepair(() -> links.forEach(link -> cluster.getNetwork().changeCut(link[0], link[1], -1)));
+    scheduleRepair(
+        () -> links.forEach(link -> cluster.getNetwork().changeCut(link[0], link[1], -1)));
   }
 
   private void scheduleRepair(Runnable repair) {

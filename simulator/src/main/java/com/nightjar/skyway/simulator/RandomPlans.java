@@ -14,7 +14,8 @@ import java.util.stream.LongStream;
 
 /** Draws plans of every kind in a {@link SmallAirspace}. */
 final class RandomPlans {
-  private static final long FIRST_SLOT_SECONDS = SimulatedCluster.START_UNIX_MICROS / 1_000_000 + 600;
+  private static final long FIRST_SLOT_SECONDS =
+      SimulatedCluster.START_UNIX_MICROS / 1_000_000 + 600;
 
   private final SmallAirspace airspace;
   private final SplittableRandom random;
@@ -29,7 +30,9 @@ final class RandomPlans {
     remoteShare = random.nextBoolean() ? 0.02 : 0.5;
   }
 
-  /** Draws a plan, mostly in the metro of {@code region}, that may replace some of {@code targets}. */
+  /**
+   * Draws a plan, mostly in the metro of {@code region}, that may replace some of {@code targets}.
+   */
   Plan createPlan(int region, List<PlanId> targets) {
     List<Reservation> reservations = new ArrayList<>();
     List<Constraint> constraints = new ArrayList<>();
@@ -46,7 +49,8 @@ final class RandomPlans {
     }
     if ((kind >= 15 && kind < 90) || (replaces.isEmpty() && constraints.isEmpty())) {
       for (int count = random.nextInt(1, 3); count > 0; count--) {
-        reservations.add(new Reservation(createCells(region), random.nextInt(1, 4), createWindow(2)));
+        reservations.add(
+            new Reservation(createCells(region), random.nextInt(1, 4), createWindow(2)));
       }
     }
     return new Plan(
@@ -63,7 +67,8 @@ final class RandomPlans {
   CellSet createCells(int region) {
     return CellSet.of(
         LongStream.range(0, random.nextInt(1, 3))
-            .map(_ -> airspace.getCell(pickMetro(region), random.nextInt(SmallAirspace.CELLS_PER_METRO)))
+            .map(_ ->
+                airspace.getCell(pickMetro(region), random.nextInt(SmallAirspace.CELLS_PER_METRO)))
             .toArray());
   }
 
@@ -81,7 +86,9 @@ final class RandomPlans {
   private Constraint createConstraint(int region) {
     Window window = createWindow(3);
     return switch (random.nextInt(6)) {
-      case 0 -> new Constraint.CapacityCap(window, createCells(region), random.nextInt(1, 4), random.nextInt(3));
+      case 0 ->
+          new Constraint.CapacityCap(
+              window, createCells(region), random.nextInt(1, 4), random.nextInt(3));
       case 1 -> new Constraint.NoiseCap(window, createCells(region), 61);
       case 2 -> new Constraint.Freeze(window, createCells(region));
       default -> {

@@ -89,7 +89,8 @@ final class SimulatedCluster {
     for (SimulatedNode node : nodes) {
       SimulatedProcess process = node.getProcess();
       text.append(
-          "%n  node %d: %s".formatted(node.getIndex(), process == null ? "down" : process.getStatus()));
+          "%n  node %d: %s"
+              .formatted(node.getIndex(), process == null ? "down" : process.getStatus()));
     }
     return text.toString();
   }
@@ -108,7 +109,9 @@ final class SimulatedCluster {
       String name = "region-" + region;
       regions.add(new Topology.Region(name, 30 + region % 3 * 7, -120 + 4 * region));
       for (int shard = 0; shard < config.shardCount(); shard++) {
-        nodes.add(new Topology.Node(name + "-" + shard, name, shard, name, 7000 + shard, 8000 + shard, 0));
+        nodes.add(
+            new Topology.Node(
+                name + "-" + shard, name, shard, name, 7000 + shard, 8000 + shard, 0));
       }
     }
     return new Topology(regions, nodes);

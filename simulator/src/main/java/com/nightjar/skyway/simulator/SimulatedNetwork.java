@@ -60,7 +60,8 @@ final class SimulatedNetwork {
     boolean mayDuplicate = lane == Lane.LIVE || lane == Lane.BULK;
     int copyCount = mayDuplicate && random.nextDouble() < reorderShare ? 2 : 1;
     for (int copy = 0; copy < copyCount; copy++) {
-      long delayMicros = delayMicrosByRegions[topology.getRegion(sender)][topology.getRegion(target)];
+      long delayMicros =
+          delayMicrosByRegions[topology.getRegion(sender)][topology.getRegion(target)];
       if (random.nextDouble() < reorderShare) {
         delayMicros += random.nextLong(random.nextInt(20) == 0 ? 3_000_000 : 40_000);
       }

@@ -29,11 +29,10 @@ final class SimulatedThread {
 
   /** Runs {@code task} now and again {@code intervalMicros} after each run. */
   void repeatTask(long intervalMicros, Runnable task) {
-    postTask(
-        () -> {
-          task.run();
-          loop.scheduleTask(intervalMicros, () -> repeatTask(intervalMicros, task));
-        });
+    postTask(() -> {
+      task.run();
+      loop.scheduleTask(intervalMicros, () -> repeatTask(intervalMicros, task));
+    });
   }
 
   void stallFor(long durationMicros) {

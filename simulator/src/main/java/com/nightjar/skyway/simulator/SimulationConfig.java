@@ -17,7 +17,9 @@ public record SimulationConfig(
     long faultMicros,
     PlantedBug bug) {
 
-  /** Derives the shape from the seed. Small clusters are likelier, as they run far more schedules. */
+  /**
+   * Derives the shape from the seed. Small clusters are likelier, as they run far more schedules.
+   */
   public static SimulationConfig createRandom(long seed, PlantedBug bug) {
     SplittableRandom random = new SplittableRandom(seed);
     int[] regionCounts = {1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 7, 12};

@@ -10,6 +10,7 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.simulator.PromiseViolation.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,9 +20,9 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-import com.nightjar.skyway.simulator.PromiseViolation.Kind;
-
-/** Runs one seed: faults under load, then a repair, then the checks of progress and of each promise. */
+/**
+ * Runs one seed: faults under load, then a repair, then the checks of progress and of each promise.
+ */
 public final class Simulator {
   private static final long PROGRESS_TIMEOUT_MICROS = 40_000_000;
 
@@ -64,18 +65,22 @@ public final class Simulator {
     cluster.startAllNodes(PROGRESS_TIMEOUT_MICROS);
   }
 
-  /** Requires a verdict through every node and the same listing from each, then checks the history. */
+  /**
+   * Requires a verdict through every node and the same listing from each, then checks the history.
+   */
   Result finishSimulation() {
     startCluster();
     RandomPlans plans = new RandomPlans(cluster.getAirspace(), cluster.getRandom());
-    requireOnEachNode("a verdict", node -> fileProbe(node, plans), answer -> answer.verdict() != null);
+    requireOnEachNode(
+        "a verdict", node -> fileProbe(node, plans), answer -> answer.verdict() != null);
     history.abandonOpenRequests();
     long session =
         history.getSubmissions().stream()
             .mapToLong(exchange -> exchange.result == null ? 0 : exchange.result.session())
             .max()
             .orElseThrow();
-    requireOnEachNode("its state", node -> history.runQuery(node, new Query.State(), session), _ -> true);
+    requireOnEachNode(
+        "its state", node -> history.runQuery(node, new Query.State(), session), _ -> true);
     // Reading last makes this listing cover every position that an earlier read reflects.
     long latest =
         history.getReads().stream()
@@ -84,29 +89,45 @@ public final class Simulator {
             .orElseThrow();
     Query.Listing query = new Query.Listing(Positions.ORIGIN, Integer.MAX_VALUE);
     ReadResult<List<DecidedPlan>> listing =
-        requireOnEachNode("its listing", node -> history.runQuery(node, query, latest), _ -> true).stream()
+        requireOnEachNode("its listing", node -> history.runQuery(node, query, latest), _ -> true)
+            .stream()
             .max(Comparator.comparingLong(ReadResult::through))
             .orElseThrow();
-    new PromiseChecker(history, cluster.getAirspace().getAirspace(), listing.value()).checkPromises();
+    new PromiseChecker(history, cluster.getAirspace().getAirspace(), listing.value())
+        .checkPromises();
     return createResult(listing.value());
   }
 
-  private History.Exchange<Submission, Acknowledgement> fileProbe(SimulatedNode node, RandomPlans plans) {
-    Reservation reservation = new Reservation(plans.createCells(node.getIndex()), 1, plans.createWindow(1));
+  private History.Exchange<Submission, Acknowledgement> fileProbe(
+      SimulatedNode node, RandomPlans plans) {
+    Reservation reservation =
+        new Reservation(plans.createCells(node.getIndex()), 1, plans.createWindow(1));
     Plan probe =
-        new Plan("probe", "node-" + node.getIndex(), 1, Noise.SILENT, false, List.of(reservation), List.of(), List.of());
+        new Plan(
+            "probe",
+            "node-" + node.getIndex(),
+            1,
+            Noise.SILENT,
+            false,
+            List.of(reservation),
+            List.of(),
+            List.of());
     return history.submitPlan(node, probe, Positions.ORIGIN, 2000, _ -> {});
   }
 
   /** Repeats a request on each node until its result is accepted, and returns the results. */
   private <T> List<T> requireOnEachNode(
-      String description, Function<SimulatedNode, History.Exchange<?, T>> sendRequest, Predicate<T> isAccepted) {
+      String description,
+      Function<SimulatedNode, History.Exchange<?, T>> sendRequest,
+      Predicate<T> isAccepted) {
     long deadlineMicros = loop.getNowMicros() + PROGRESS_TIMEOUT_MICROS;
     List<T> results = new ArrayList<>();
     List<SimulatedNode> nodes = cluster.getNodes();
     while (!nodes.isEmpty()) {
       List<History.Exchange<?, T>> exchanges = nodes.stream().map(sendRequest).toList();
-      loop.runUntil(() -> exchanges.stream().allMatch(History.Exchange::isAnswered), deadlineMicros - loop.getNowMicros());
+      loop.runUntil(
+          () -> exchanges.stream().allMatch(History.Exchange::isAnswered),
+          deadlineMicros - loop.getNowMicros());
       List<SimulatedNode> failedNodes = new ArrayList<>();
       for (int index = 0; index < nodes.size(); index++) {
         T result = exchanges.get(index).result;
@@ -116,8 +137,12 @@ public final class Simulator {
           failedNodes.add(nodes.get(index));
         } else {
           throw new PromiseViolation(
-              Kind.NO_PROGRESS, "node %d did not give %s (%s):%s",
-              nodes.get(index).getIndex(), description, String.valueOf(exchanges.get(index).error), cluster.describeNodes());
+              Kind.NO_PROGRESS,
+              "node %d did not give %s (%s):%s",
+              nodes.get(index).getIndex(),
+              description,
+              String.valueOf(exchanges.get(index).error),
+              cluster.describeNodes());
         }
       }
       nodes = failedNodes;
@@ -133,7 +158,10 @@ public final class Simulator {
     }
     Map<String, Long> counters = new TreeMap<>();
     for (SimulatedNode node : cluster.getNodes()) {
-      Objects.requireNonNull(node.getProcess()).getStatus().counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
+      Objects.requireNonNull(node.getProcess())
+          .getStatus()
+          .counters()
+          .forEach((name, value) -> counters.merge(name, value, Long::sum));
     }
     return new Result(summary, loop.getEventCount(), counters);
   }

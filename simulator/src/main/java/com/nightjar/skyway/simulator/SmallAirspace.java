@@ -73,10 +73,9 @@ final class SmallAirspace {
     return new AirspaceConfig.CorridorNetwork(
         "network-" + metro,
         IntStream.range(0, CORRIDORS_PER_NETWORK)
-            .mapToObj(
-                index ->
-                    new AirspaceConfig.Corridor(
-                        getCorridorName(metro, index), CellSet.of(cellsByMetro[metro][1 + index % 2])))
+            .mapToObj(index ->
+                new AirspaceConfig.Corridor(
+                    getCorridorName(metro, index), CellSet.of(cellsByMetro[metro][1 + index % 2])))
             .toList());
   }
 }

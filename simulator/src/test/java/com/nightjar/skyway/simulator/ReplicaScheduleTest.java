@@ -1,0 +1,121 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.ZonePolicy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Schedules within one shard that give a wrong answer under a simpler design. */
+final class ReplicaScheduleTest {
+  private final ScriptedCluster script = new ScriptedCluster(5, 1, ZonePolicy.ALWAYS_QUIET);
+  private final long cell = script.getCell(0);
+
+  @Test
+  void ordersCancellationFromQuietRegionAgainstHigherPlans() {
+    PlanId target = script.filePlan(script.getNode(0, 0), script.createFlight(3, cell)).id();
+    History.Exchange<Submission, Acknowledgement> cancellation = script.sendPlan(script.getNode(0, 4), script.createCancellation(target));
+    List<History.Exchange<Submission, Acknowledgement>> flights = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      flights.add(script.sendPlan(script.getNode(0, 0), script.createFlight(3, cell)));
+      script.loop.runFor(10_000);
+    }
+
+    assertThat(script.awaitStatus(cancellation)).isEqualTo(Status.ADMITTED);
+    assertThat(flights.stream().map(script::awaitStatus).filter(Status.ADMITTED::equals)).hasSize(1);
+    assertThat(script.checkPromises().get("forwarded_plans")).isPositive();
+  }
+
+  @Test
+  void stampsCancellationAboveTargetThatIsStampedAhead() {
+    // No stream is active in the zone yet, so the target is stamped above a promise.
+    Acknowledgement target =
+        script.awaitResult(script.simulator.getHistory().submitPlan(script.getNode(0, 0), script.createFlight(1, cell), Positions.ORIGIN, 0, _ -> {}));
+    assertThat(target.verdict()).isNull();
+
+    assertThat(script.awaitStatus(script.sendPlan(script.getNode(0, 0), script.createCancellation(target.id())))).isEqualTo(Status.ADMITTED);
+    script.checkPromises();
+  }
+
+  @Test
+  void answersUnknownOutcomeWhenSurrogateMayCommitTheTail() {
+    script.filePlan(script.getNode(0, 0), script.createFlight(1, cell));
+    script.loop.runFor(SECOND_MICROS);
+    History.Exchange<Submission, Acknowledgement> exchange = script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
+    script.loop.runFor(5_000);
+    script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 0 || receiver == 0);
+    script.loop.runFor(3 * SECOND_MICROS);
+    History.Exchange<Submission, Acknowledgement> refused = script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
+    script.loop.runFor(SECOND_MICROS);
+
+    assertThat(exchange.error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(refused.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(readState(1, Positions.ORIGIN).admittedCount()).isEqualTo(2);
+    assertThat(readState(0, Positions.ORIGIN).admittedCount()).isEqualTo(1);
+    script.checkPromises();
+  }
+
+  @Test
+  void decidesPlanInOwnAirspaceWithoutWaitingForFailedRegions() {
+    script.filePlan(script.getNode(0, 0), script.createFlight(1, cell));
+    script.loop.runFor(SECOND_MICROS);
+    script.getNode(0, 3).crashNode();
+    script.getNode(0, 4).crashNode();
+    script.loop.runFor(60_000);
+    History.Exchange<Submission, Acknowledgement> exchange = script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
+
+    assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
+    assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(135_000);
+    script.checkPromises();
+  }
+
+  /** etcd issue 20418 and Ratis pull request 1311: a paused node answers below the session. */
+  @Test
+  void waitsForSessionAfterPause() {
+    script.getNode(0, 4).getProcess().listThreads().forEach(thread -> thread.stallFor(3 * SECOND_MICROS));
+    Acknowledgement answer = script.filePlan(script.getNode(0, 0), script.createFlight(1, cell));
+
+    assertThat(readState(4, answer.session()).admittedCount()).isEqualTo(1);
+    script.checkPromises();
+  }
+
+  /** etcd issues 14370 and 13766: an answer or an applied index gets ahead of the durable data. */
+  @Test
+  void keepsAcknowledgedPlansOfSingleNodeThroughPowerCuts() {
+    ScriptedCluster single = new ScriptedCluster(1, 1, ZonePolicy.ADAPTIVE);
+    List<Status> statuses = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      History.Exchange<Submission, Acknowledgement> exchange =
+          single.simulator.getHistory().submitPlan(single.getNode(0, 0), single.createFlight(1, cell), Positions.ORIGIN, 10_000, _ -> single.getNode(0, 0).crashNode());
+      statuses.add(single.awaitStatus(exchange));
+      single.simulator.startCluster();
+    }
+
+    assertThat(statuses).containsExactly(Status.ADMITTED, Status.ADMITTED, Status.ADMITTED, Status.EXCLUDED);
+    single.checkPromises();
+  }
+
+  @Test
+  void stopsServingAfterDivergence() {
+    ScriptedCluster diverging = new ScriptedCluster(5, 1, ZonePolicy.ADAPTIVE, PlantedBug.CORRUPT_VERDICT);
+    diverging.filePlan(diverging.getNode(0, 1), diverging.createFlight(1, cell));
+    diverging.loop.runFor(5 * SECOND_MICROS);
+
+    assertThat(diverging.getNode(0, 0).getProcess().getStatus().detail()).startsWith("diverged");
+    assertThat(diverging.cluster.getNodes()).map(SimulatedNode::isServing).containsExactly(false, true, true, true, true);
+  }
+
+  private StateSummary readState(int region, long session) {
+    return script.awaitResult(script.simulator.getHistory().runQuery(script.getNode(0, region), new Query.State(), session)).value();
+  }
+}

@@ -1,0 +1,101 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.ZonePolicy;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A started simulation without random faults, for tests that script a schedule. */
+final class ScriptedCluster {
+  static final long SECOND_MICROS = 1_000_000;
+  static final Window WINDOW =
+      Window.ofSeconds(
+          SimulatedCluster.START_UNIX_MICROS / SECOND_MICROS + 600,
+          SimulatedCluster.START_UNIX_MICROS / SECOND_MICROS + 660);
+
+  final Simulator simulator;
+  final SimulatedCluster cluster;
+  final EventLoop loop;
+  private int planCount;
+
+  ScriptedCluster(int regionCount, int shardCount, ZonePolicy policy, PlantedBug bug) {
+    simulator =
+        new Simulator(new SimulationConfig(1, regionCount, shardCount, policy, 2000, 0, bug));
+    cluster = simulator.getCluster();
+    loop = cluster.getLoop();
+    simulator.startCluster();
+    loop.runFor(3 * SECOND_MICROS);
+  }
+
+  ScriptedCluster(int regionCount, int shardCount, ZonePolicy policy) {
+    this(regionCount, shardCount, policy, PlantedBug.NONE);
+  }
+
+  SimulatedNode getNode(int shard, int region) {
+    return cluster.getNodes().get(cluster.getTopology().getNodeIndex(shard, region));
+  }
+
+  /** Returns a cell of capacity 3 in {@code shard}. */
+  long getCell(int shard) {
+    SmallAirspace airspace = cluster.getAirspace();
+    return IntStream.range(SmallAirspace.NETWORK_COUNT - 1, SmallAirspace.METRO_COUNT + 1)
+        .mapToLong(metro -> airspace.getCell(metro % SmallAirspace.METRO_COUNT, 2))
+        .filter(cell -> airspace.getShardMap().getShard(Zones.getCellZone(cell)) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  Plan createFlight(int units, long... cells) {
+    return createPlan(units, List.of(new Reservation(CellSet.of(cells), 1, WINDOW)), List.of());
+  }
+
+  Plan createCancellation(PlanId target) {
+    return createPlan(1, List.of(), List.of(target));
+  }
+
+  History.Exchange<Submission, Acknowledgement> sendPlan(SimulatedNode node, Plan plan) {
+    return simulator.getHistory().submitPlan(node, plan, Positions.ORIGIN, 10_000, _ -> {});
+  }
+
+  <T> T awaitResult(History.Exchange<?, T> exchange) {
+    loop.runUntil(exchange::isAnswered, 15 * SECOND_MICROS);
+    assertThat(exchange.error).isNull();
+    return Objects.requireNonNull(exchange.result, "no answer");
+  }
+
+  Status awaitStatus(History.Exchange<Submission, Acknowledgement> exchange) {
+    return Objects.requireNonNull(awaitResult(exchange).verdict(), "pending").status();
+  }
+
+  /** Files a plan, and waits until every region has had time to decide it. */
+  Acknowledgement filePlan(SimulatedNode node, Plan plan) {
+    Acknowledgement answer = awaitResult(sendPlan(node, plan));
+    loop.runFor(SECOND_MICROS / 4);
+    return answer;
+  }
+
+  /** Removes the message filter and checks every promise. Returns the nodes' summed counters. */
+  Map<String, Long> checkPromises() {
+    cluster.getNetwork().setFilter((_, _, _) -> false);
+    return simulator.finishSimulation().counters();
+  }
+
+  private Plan createPlan(int units, List<Reservation> reservations, List<PlanId> replaces) {
+    return new Plan(
+        "operator", "plan-" + planCount++, units, Noise.SILENT, false, reservations, List.of(), replaces);
+  }
+}

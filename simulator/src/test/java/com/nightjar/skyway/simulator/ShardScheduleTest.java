@@ -1,0 +1,97 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Lane;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.ZonePolicy;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Schedules across shards that give a wrong answer under a simpler design. */
+final class ShardScheduleTest {
+  private final ScriptedCluster script = new ScriptedCluster(5, 2, ZonePolicy.ALWAYS_ACTIVE);
+  private final long firstCell = script.getCell(0);
+  private final long secondCell = script.getCell(1);
+
+  @Test
+  void doesNotVoidPartWhoseWatermarkArrivesBeforeItsCommit() {
+    // Region 4's second shard hears the part's owner, but none of the votes that commit the part.
+    int lateNode = script.getNode(1, 4).getIndex();
+    int owner = script.getNode(1, 0).getIndex();
+    script.cluster.getNetwork().setFilter((sender, receiver, lane) -> receiver == lateNode && sender != owner && lane.isForSequencer());
+    Acknowledgement answer = script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell));
+
+    script.checkPromises();
+    PlanState state =
+        script.awaitResult(script.simulator.getHistory().runQuery(script.getNode(0, 4), new Query.PlanById(answer.id()), answer.session())).value();
+    assertThat(state.decided().verdict()).isEqualTo(Verdict.ADMITTED);
+  }
+
+  @Test
+  void reportsOneConflictWhenTwoShardsFail() {
+    script.filePlan(script.getNode(0, 0), script.createFlight(3, firstCell));
+    script.filePlan(script.getNode(0, 1), script.createFlight(3, secondCell));
+    Plan plan = script.createFlight(1, firstCell, secondCell);
+
+    for (SimulatedNode node : script.cluster.getNodes()) {
+      assertThat(script.filePlan(node, plan).verdict().conflict().cell()).isEqualTo(Math.min(firstCell, secondCell));
+    }
+    script.checkPromises();
+  }
+
+  @Test
+  void decidesSecondAttemptAfterFirstIsVoidInOneShard() {
+    script.cluster.getNetwork().setFilter((_, _, lane) -> lane == Lane.PROPOSAL);
+    History.Exchange<Submission, Acknowledgement> exchange = script.sendPlan(script.getNode(0, 0), script.createFlight(3, firstCell, secondCell));
+    script.loop.runFor(10_000);
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+
+    assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
+    assertThat(script.checkPromises().get("dropped_attempts")).isPositive();
+  }
+
+  @Test
+  void usesAnotherRegionWhileLocalShardIsDown() {
+    script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell));
+    script.getNode(1, 0).crashNode();
+
+    assertThat(script.awaitStatus(script.sendPlan(script.getNode(0, 0), script.createFlight(2, firstCell, secondCell)))).isEqualTo(Status.ADMITTED);
+    assertThat(script.awaitStatus(script.sendPlan(script.getNode(0, 0), script.createFlight(1, secondCell)))).isEqualTo(Status.EXCLUDED);
+    StateSummary summary = script.awaitResult(script.simulator.getHistory().runQuery(script.getNode(0, 0), new Query.State(), Positions.ORIGIN)).value();
+    assertThat(summary.admittedCount()).isEqualTo(2);
+    script.checkPromises();
+  }
+
+  @Test
+  void admitsOneOfTwoReplacementsOfBareCancellation() {
+    PlanId flight = script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell)).id();
+    PlanId cancellation = script.filePlan(script.getNode(0, 0), script.createCancellation(flight)).id();
+    History.Exchange<Submission, Acknowledgement> first = script.sendPlan(script.getNode(0, 1), script.createCancellation(cancellation));
+    History.Exchange<Submission, Acknowledgement> second = script.sendPlan(script.getNode(1, 3), script.createCancellation(cancellation));
+
+    assertThat(List.of(script.awaitStatus(first), script.awaitStatus(second))).containsExactlyInAnyOrder(Status.ADMITTED, Status.EXCLUDED);
+    script.checkPromises();
+  }
+
+  @Test
+  void restampsPartAboveItsStreamsPromise() {
+    ScriptedCluster quiet = new ScriptedCluster(3, 2, ZonePolicy.ALWAYS_QUIET);
+    long homeCell = Math.min(firstCell, secondCell);
+    quiet.filePlan(quiet.getNode(0, 0), quiet.createFlight(1, homeCell));
+    quiet.loop.runFor(2 * SECOND_MICROS);
+
+    assertThat(quiet.awaitStatus(quiet.sendPlan(quiet.getNode(0, 0), quiet.createFlight(1, firstCell, secondCell)))).isEqualTo(Status.ADMITTED);
+    assertThat(quiet.checkPromises().get("rejected_parts")).isPositive();
+  }
+}

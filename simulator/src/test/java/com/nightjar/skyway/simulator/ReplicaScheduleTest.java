@@ -1,5 +1,8 @@
 package com.nightjar.skyway.simulator;
 
+import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
@@ -13,9 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
-import static org.assertj.core.api.Assertions.assertThat;
-
 /** Schedules within one shard that give a wrong answer under a simpler design. */
 final class ReplicaScheduleTest {
   private final ScriptedCluster script = new ScriptedCluster(5, 1, ZonePolicy.ALWAYS_QUIET);
@@ -24,7 +24,8 @@ final class ReplicaScheduleTest {
   @Test
   void ordersCancellationFromQuietRegionAgainstHigherPlans() {
     PlanId target = script.filePlan(script.getNode(0, 0), script.createFlight(3, cell)).id();
-    History.Exchange<Submission, Acknowledgement> cancellation = script.sendPlan(script.getNode(0, 4), script.createCancellation(target));
+    History.Exchange<Submission, Acknowledgement> cancellation =
+        script.sendPlan(script.getNode(0, 4), script.createCancellation(target));
     List<History.Exchange<Submission, Acknowledgement>> flights = new ArrayList<>();
     for (int index = 0; index < 30; index++) {
       flights.add(script.sendPlan(script.getNode(0, 0), script.createFlight(3, cell)));
@@ -32,7 +33,8 @@ final class ReplicaScheduleTest {
     }
 
     assertThat(script.awaitStatus(cancellation)).isEqualTo(Status.ADMITTED);
-    assertThat(flights.stream().map(script::awaitStatus).filter(Status.ADMITTED::equals)).hasSize(1);
+    assertThat(flights.stream().map(script::awaitStatus).filter(Status.ADMITTED::equals))
+        .hasSize(1);
     assertThat(script.checkPromises().get("forwarded_plans")).isPositive();
   }
 
@@ -40,10 +42,22 @@ final class ReplicaScheduleTest {
   void stampsCancellationAboveTargetThatIsStampedAhead() {
     // No stream is active in the zone yet, so the target is stamped above a promise.
     Acknowledgement target =
-        script.awaitResult(script.simulator.getHistory().submitPlan(script.getNode(0, 0), script.createFlight(1, cell), Positions.ORIGIN, 0, _ -> {}));
+        script.awaitResult(
+            script
+                .simulator
+                .getHistory()
+                .submitPlan(
+                    script.getNode(0, 0),
+                    script.createFlight(1, cell),
+                    Positions.ORIGIN,
+                    0,
+                    _ -> {}));
     assertThat(target.verdict()).isNull();
 
-    assertThat(script.awaitStatus(script.sendPlan(script.getNode(0, 0), script.createCancellation(target.id())))).isEqualTo(Status.ADMITTED);
+    assertThat(
+            script.awaitStatus(
+                script.sendPlan(script.getNode(0, 0), script.createCancellation(target.id()))))
+        .isEqualTo(Status.ADMITTED);
     script.checkPromises();
   }
 
@@ -51,11 +65,13 @@ final class ReplicaScheduleTest {
   void answersUnknownOutcomeWhenSurrogateMayCommitTheTail() {
     script.filePlan(script.getNode(0, 0), script.createFlight(1, cell));
     script.loop.runFor(SECOND_MICROS);
-    History.Exchange<Submission, Acknowledgement> exchange = script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
+    History.Exchange<Submission, Acknowledgement> exchange =
+        script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
     script.loop.runFor(5_000);
     script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 0 || receiver == 0);
     script.loop.runFor(3 * SECOND_MICROS);
-    History.Exchange<Submission, Acknowledgement> refused = script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
+    History.Exchange<Submission, Acknowledgement> refused =
+        script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
     script.loop.runFor(SECOND_MICROS);
 
     assertThat(exchange.error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
@@ -72,7 +88,8 @@ final class ReplicaScheduleTest {
     script.getNode(0, 3).crashNode();
     script.getNode(0, 4).crashNode();
     script.loop.runFor(60_000);
-    History.Exchange<Submission, Acknowledgement> exchange = script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
+    History.Exchange<Submission, Acknowledgement> exchange =
+        script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
 
     assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
     assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(135_000);
@@ -82,7 +99,11 @@ final class ReplicaScheduleTest {
   /** etcd issue 20418 and Ratis pull request 1311: a paused node answers below the session. */
   @Test
   void waitsForSessionAfterPause() {
-    script.getNode(0, 4).getProcess().listThreads().forEach(thread -> thread.stallFor(3 * SECOND_MICROS));
+    script
+        .getNode(0, 4)
+        .getProcess()
+        .listThreads()
+        .forEach(thread -> thread.stallFor(3 * SECOND_MICROS));
     Acknowledgement answer = script.filePlan(script.getNode(0, 0), script.createFlight(1, cell));
 
     assertThat(readState(4, answer.session()).admittedCount()).isEqualTo(1);
@@ -96,26 +117,44 @@ final class ReplicaScheduleTest {
     List<Status> statuses = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
       History.Exchange<Submission, Acknowledgement> exchange =
-          single.simulator.getHistory().submitPlan(single.getNode(0, 0), single.createFlight(1, cell), Positions.ORIGIN, 10_000, _ -> single.getNode(0, 0).crashNode());
+          single
+              .simulator
+              .getHistory()
+              .submitPlan(
+                  single.getNode(0, 0),
+                  single.createFlight(1, cell),
+                  Positions.ORIGIN,
+                  10_000,
+                  _ -> single.getNode(0, 0).crashNode());
       statuses.add(single.awaitStatus(exchange));
       single.simulator.startCluster();
     }
 
-    assertThat(statuses).containsExactly(Status.ADMITTED, Status.ADMITTED, Status.ADMITTED, Status.EXCLUDED);
+    assertThat(statuses)
+        .containsExactly(Status.ADMITTED, Status.ADMITTED, Status.ADMITTED, Status.EXCLUDED);
     single.checkPromises();
   }
 
   @Test
   void stopsServingAfterDivergence() {
-    ScriptedCluster diverging = new ScriptedCluster(5, 1, ZonePolicy.ADAPTIVE, PlantedBug.CORRUPT_VERDICT);
+    ScriptedCluster diverging =
+        new ScriptedCluster(5, 1, ZonePolicy.ADAPTIVE, PlantedBug.CORRUPT_VERDICT);
     diverging.filePlan(diverging.getNode(0, 1), diverging.createFlight(1, cell));
     diverging.loop.runFor(5 * SECOND_MICROS);
 
     assertThat(diverging.getNode(0, 0).getProcess().getStatus().detail()).startsWith("diverged");
-    assertThat(diverging.cluster.getNodes()).map(SimulatedNode::isServing).containsExactly(false, true, true, true, true);
+    assertThat(diverging.cluster.getNodes())
+        .map(SimulatedNode::isServing)
+        .containsExactly(false, true, true, true, true);
   }
 
   private StateSummary readState(int region, long session) {
-    return script.awaitResult(script.simulator.getHistory().runQuery(script.getNode(0, region), new Query.State(), session)).value();
+    return script
+        .awaitResult(
+            script
+                .simulator
+                .getHistory()
+                .runQuery(script.getNode(0, region), new Query.State(), session))
+        .value();
   }
 }

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
@@ -16,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A started simulation without random faults, for tests that script a schedule. */
 final class ScriptedCluster {
@@ -96,6 +96,13 @@ final class ScriptedCluster {
 
   private Plan createPlan(int units, List<Reservation> reservations, List<PlanId> replaces) {
     return new Plan(
-        "operator", "plan-" + planCount++, units, Noise.SILENT, false, reservations, List.of(), replaces);
+        "operator",
+        "plan-" + planCount++,
+        units,
+        Noise.SILENT,
+        false,
+        reservations,
+        List.of(),
+        replaces);
   }
 }

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.simulator;
 
+import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
@@ -15,9 +18,6 @@ import com.nightjar.skyway.replica.ZonePolicy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
-import static org.assertj.core.api.Assertions.assertThat;
-
 /** Schedules across shards that give a wrong answer under a simpler design. */
 final class ShardScheduleTest {
   private final ScriptedCluster script = new ScriptedCluster(5, 2, ZonePolicy.ALWAYS_ACTIVE);
@@ -29,12 +29,24 @@ final class ShardScheduleTest {
     // Region 4's second shard hears the part's owner, but none of the votes that commit the part.
     int lateNode = script.getNode(1, 4).getIndex();
     int owner = script.getNode(1, 0).getIndex();
-    script.cluster.getNetwork().setFilter((sender, receiver, lane) -> receiver == lateNode && sender != owner && lane.isForSequencer());
-    Acknowledgement answer = script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell));
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, lane) ->
+            receiver == lateNode && sender != owner && lane.isForSequencer());
+    Acknowledgement answer =
+        script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell));
 
     script.checkPromises();
     PlanState state =
-        script.awaitResult(script.simulator.getHistory().runQuery(script.getNode(0, 4), new Query.PlanById(answer.id()), answer.session())).value();
+        script
+            .awaitResult(
+                script
+                    .simulator
+                    .getHistory()
+                    .runQuery(
+                        script.getNode(0, 4), new Query.PlanById(answer.id()), answer.session()))
+            .value();
     assertThat(state.decided().verdict()).isEqualTo(Verdict.ADMITTED);
   }
 
@@ -45,7 +57,8 @@ final class ShardScheduleTest {
     Plan plan = script.createFlight(1, firstCell, secondCell);
 
     for (SimulatedNode node : script.cluster.getNodes()) {
-      assertThat(script.filePlan(node, plan).verdict().conflict().cell()).isEqualTo(Math.min(firstCell, secondCell));
+      assertThat(script.filePlan(node, plan).verdict().conflict().cell())
+          .isEqualTo(Math.min(firstCell, secondCell));
     }
     script.checkPromises();
   }
@@ -53,7 +66,8 @@ final class ShardScheduleTest {
   @Test
   void decidesSecondAttemptAfterFirstIsVoidInOneShard() {
     script.cluster.getNetwork().setFilter((_, _, lane) -> lane == Lane.PROPOSAL);
-    History.Exchange<Submission, Acknowledgement> exchange = script.sendPlan(script.getNode(0, 0), script.createFlight(3, firstCell, secondCell));
+    History.Exchange<Submission, Acknowledgement> exchange =
+        script.sendPlan(script.getNode(0, 0), script.createFlight(3, firstCell, secondCell));
     script.loop.runFor(10_000);
     script.cluster.getNetwork().setFilter((_, _, _) -> false);
 
@@ -66,21 +80,40 @@ final class ShardScheduleTest {
     script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell));
     script.getNode(1, 0).crashNode();
 
-    assertThat(script.awaitStatus(script.sendPlan(script.getNode(0, 0), script.createFlight(2, firstCell, secondCell)))).isEqualTo(Status.ADMITTED);
-    assertThat(script.awaitStatus(script.sendPlan(script.getNode(0, 0), script.createFlight(1, secondCell)))).isEqualTo(Status.EXCLUDED);
-    StateSummary summary = script.awaitResult(script.simulator.getHistory().runQuery(script.getNode(0, 0), new Query.State(), Positions.ORIGIN)).value();
+    assertThat(
+            script.awaitStatus(
+                script.sendPlan(
+                    script.getNode(0, 0), script.createFlight(2, firstCell, secondCell))))
+        .isEqualTo(Status.ADMITTED);
+    assertThat(
+            script.awaitStatus(
+                script.sendPlan(script.getNode(0, 0), script.createFlight(1, secondCell))))
+        .isEqualTo(Status.EXCLUDED);
+    StateSummary summary =
+        script
+            .awaitResult(
+                script
+                    .simulator
+                    .getHistory()
+                    .runQuery(script.getNode(0, 0), new Query.State(), Positions.ORIGIN))
+            .value();
     assertThat(summary.admittedCount()).isEqualTo(2);
     script.checkPromises();
   }
 
   @Test
   void admitsOneOfTwoReplacementsOfBareCancellation() {
-    PlanId flight = script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell)).id();
-    PlanId cancellation = script.filePlan(script.getNode(0, 0), script.createCancellation(flight)).id();
-    History.Exchange<Submission, Acknowledgement> first = script.sendPlan(script.getNode(0, 1), script.createCancellation(cancellation));
-    History.Exchange<Submission, Acknowledgement> second = script.sendPlan(script.getNode(1, 3), script.createCancellation(cancellation));
+    PlanId flight =
+        script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell)).id();
+    PlanId cancellation =
+        script.filePlan(script.getNode(0, 0), script.createCancellation(flight)).id();
+    History.Exchange<Submission, Acknowledgement> first =
+        script.sendPlan(script.getNode(0, 1), script.createCancellation(cancellation));
+    History.Exchange<Submission, Acknowledgement> second =
+        script.sendPlan(script.getNode(1, 3), script.createCancellation(cancellation));
 
-    assertThat(List.of(script.awaitStatus(first), script.awaitStatus(second))).containsExactlyInAnyOrder(Status.ADMITTED, Status.EXCLUDED);
+    assertThat(List.of(script.awaitStatus(first), script.awaitStatus(second)))
+        .containsExactlyInAnyOrder(Status.ADMITTED, Status.EXCLUDED);
     script.checkPromises();
   }
 
@@ -91,7 +124,10 @@ final class ShardScheduleTest {
     quiet.filePlan(quiet.getNode(0, 0), quiet.createFlight(1, homeCell));
     quiet.loop.runFor(2 * SECOND_MICROS);
 
-    assertThat(quiet.awaitStatus(quiet.sendPlan(quiet.getNode(0, 0), quiet.createFlight(1, firstCell, secondCell)))).isEqualTo(Status.ADMITTED);
+    assertThat(
+            quiet.awaitStatus(
+                quiet.sendPlan(quiet.getNode(0, 0), quiet.createFlight(1, firstCell, secondCell))))
+        .isEqualTo(Status.ADMITTED);
     assertThat(quiet.checkPromises().get("rejected_parts")).isPositive();
   }
 }

@@ -1,12 +1,11 @@
 package com.nightjar.skyway.simulator;
 
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,11 +17,10 @@ final class SimulatorTest {
     LongStream.rangeClosed(1, SEED_COUNT)
         .parallel()
         .mapToObj(seed -> SimulationConfig.createRandom(seed, PlantedBug.NONE))
-        .forEach(
-            config ->
-                assertThatCode(() -> Simulator.runSimulation(config))
-                    .as("%s", config)
-                    .doesNotThrowAnyException());
+        .forEach(config ->
+            assertThatCode(() -> Simulator.runSimulation(config))
+                .as("%s", config)
+                .doesNotThrowAnyException());
   }
 
   @Test
@@ -42,7 +40,10 @@ final class SimulatorTest {
     "EARLY_COMMIT, LOST_PLAN"
   })
   void findsPlantedBug(PlantedBug bug, PromiseViolation.Kind expectedKind) {
-    assertThat(LongStream.rangeClosed(1, SEED_COUNT).parallel().anyMatch(seed -> findViolation(seed, bug) == expectedKind))
+    assertThat(
+            LongStream.rangeClosed(1, SEED_COUNT)
+                .parallel()
+                .anyMatch(seed -> findViolation(seed, bug) == expectedKind))
         .isTrue();
   }
 

@@ -12,11 +12,4 @@
 
   <artifactId>skyway-replication</artifactId>
   <description>Replicated streams with watermarks, horizons, takeover and recovery.</description>
-
-  <dependencies>
-    <dependency>
-      <groupId>org.agrona</groupId>
-      <artifactId>agrona</artifactId>
-    </dependency>
-  </dependencies>
 </project>

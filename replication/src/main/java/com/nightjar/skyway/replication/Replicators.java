@@ -1,13 +1,31 @@
 package com.nightjar.skyway.replication;
 
-/** Creates replicators. */
+/** Creates {@link Replicator} instances. */
 public final class Replicators {
+  /** The largest payload that {@link Replicator#appendEntry} accepts. */
+  public static final int MAX_PAYLOAD_BYTES = 4 << 20;
+
+  /** The largest group. Frames describe sets of members as 32-bit masks. */
+  public static final int MAX_MEMBER_COUNT = 32;
+
   private Replicators() {}
 
-  /** Creates the state machine of one member. */
-  @SuppressWarnings("DoNotCallSuggester")
+  /** Returns a member with an empty log. {@code listener} may call back into the member. */
   public static <H> Replicator createReplicator(
-      ReplicationConfig config, ReplicationEnvironment environment, ReplicationListener<H> listener) {
-    throw new UnsupportedOperationException("replication is not implemented yet");
+      ReplicationConfig config,
+      ReplicationEnvironment environment,
+      ReplicationListener<H> listener) {
+    requireRange("memberCount", config.memberCount(), 1, MAX_MEMBER_COUNT);
+    requireRange("memberIndex", config.memberIndex(), 0, config.memberCount() - 1);
+    requireRange(
+        "flushIntervalMicros", config.flushIntervalMicros(), 1, Timing.MAX_FLUSH_INTERVAL_MICROS);
+    return new GroupReplicator(config, environment, listener);
+  }
+
+  private static void requireRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          name + " is " + value + ", expected " + minimum + " to " + maximum);
+    }
   }
 }

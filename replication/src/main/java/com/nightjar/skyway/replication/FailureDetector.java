@@ -1,0 +1,124 @@
+package com.nightjar.skyway.replication;
+
+import java.util.List;
+
+/** Decides which streams need another leader. A wrong decision costs time, never safety. */
+final class FailureDetector {
+  /** Lets a member that was itself paused read its queued frames before it suspects anyone. */
+  private static final long CONFIRMATION_MICROS = 8_000;
+
+  private static final long MIN_ELECTION_TIMEOUT_MICROS = 250_000;
+  private static final int MAX_BACKOFF_SHIFT = 3;
+
+  private final MemberState member;
+  private final MemberClock clock;
+  private final PeerGroup peers;
+  private final List<StreamReplica> streams;
+  private final long[] observedBallots;
+  private final long[] ballotSinceMicros;
+  private final long[] lateSinceMicros;
+  private int suspectMask;
+  private int lateMask;
+
+  FailureDetector(
+      MemberState member, MemberClock clock, PeerGroup peers, List<StreamReplica> streams) {
+    this.member = member;
+    this.clock = clock;
+    this.peers = peers;
+    this.streams = streams;
+    this.observedBallots = new long[member.memberCount];
+    this.ballotSinceMicros = new long[member.memberCount];
+    this.lateSinceMicros = new long[member.memberCount];
+  }
+
+  void refreshSuspicion() {
+    long now = clock.getNowMicros();
+    int previousSuspectMask = suspectMask;
+    int previousLateMask = lateMask;
+    suspectMask = 0;
+    lateMask = 0;
+    for (StreamReplica stream : streams) {
+      int index = stream.stream;
+      if (observedBallots[index] != stream.getPromisedBallot() || !member.isVoting) {
+        observedBallots[index] = stream.getPromisedBallot();
+        ballotSinceMicros[index] = now;
+      }
+      if (member.isVoting && isLeaderLate(stream)) {
+        lateMask = MemberMasks.addMember(lateMask, index);
+        if (!MemberMasks.containsMember(previousLateMask, index)) {
+          lateSinceMicros[index] = now;
+        } else if (now - lateSinceMicros[index] >= CONFIRMATION_MICROS) {
+          suspectMask = MemberMasks.addMember(suspectMask, index);
+        }
+      }
+    }
+    if (suspectMask != previousSuspectMask) {
+      member.changeCount++;
+    }
+  }
+
+  /** Returns whether this member suspects the ballot that it currently reports for the stream. */
+  boolean isSuspected(StreamReplica stream) {
+    return MemberMasks.containsMember(suspectMask, stream.stream)
+        && observedBallots[stream.stream] == stream.getPromisedBallot()
+        && stream.getDurableReport().promisedBallot() == stream.getPromisedBallot();
+  }
+
+  boolean isSuspectedByMajority(StreamReplica stream) {
+    if (!isSuspected(stream)) {
+      return false;
+    }
+    int count = 1;
+    for (PeerLink link : peers.getLinks()) {
+      if (link.isReachable(clock.getNowMicros())
+          && MemberMasks.containsMember(link.getReport().suspectMask(), stream.stream)
+          && link.getStreamReport(stream.stream).promisedBallot() == stream.getPromisedBallot()) {
+        count++;
+      }
+    }
+    return count >= member.majority;
+  }
+
+  boolean isFoundTimelyByMajority() {
+    int count = 1;
+    for (PeerLink link : peers.getLinks()) {
+      if (peers.isTimely(link.peer)
+          && MemberMasks.containsMember(link.getReport().timelyMask(), member.memberIndex)) {
+        count++;
+      }
+    }
+    return count >= member.majority;
+  }
+
+  private boolean isLeaderLate(StreamReplica stream) {
+    int leader = stream.getLeader();
+    PeerLink link = peers.getLink(leader);
+    if (leader == member.memberIndex ? member.isLeaving : link.getReport().isLeaving()) {
+      return true;
+    }
+    long now = clock.getNowMicros();
+    // A leader whose clock is behind this member's is slow to steer, not late.
+    long clockMicros = clock.getSteeredMicros();
+    if (link.delay.hasSample()) {
+      clockMicros = Math.min(clockMicros, now + link.getSteeredOffsetMicros());
+    }
+    long lagMicros = clockMicros - Positions.getMicros(stream.getWatermark());
+    if (lagMicros <= peers.getAllowedLagMicros(leader)) {
+      return false;
+    }
+    boolean isElectionRunning =
+        now - ballotSinceMicros[stream.stream] < getElectionTimeoutMicros(stream);
+    boolean isStarting = stream.getWatermark() == 0;
+    return !(isElectionRunning && (peers.isTimely(leader) || isStarting));
+  }
+
+  /** Returns a timeout that doubles with each round that committed nothing. */
+  private long getElectionTimeoutMicros(StreamReplica stream) {
+    long failedRoundCount =
+        Ballots.getRound(stream.getPromisedBallot())
+            - Ballots.getRound(stream.getCommittedBallot())
+            - 1;
+    return (MIN_ELECTION_TIMEOUT_MICROS + 4 * peers.getQuorumRoundTripMicros())
+        << Math.clamp(failedRoundCount, 0, MAX_BACKOFF_SHIFT);
+  }
+}

@@ -1,0 +1,205 @@
+package com.nightjar.skyway.replication;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The wire format of a {@link Frame}: a version, big-endian fields and a CRC-32C. */
+final class FrameCodec {
+  static final int MAX_FRAME_BYTES = 8 << 20;
+
+  private static final int VERSION = 1;
+  private static final int FETCH_RESPONSE_FLAG = 1;
+  private static final int VOTING_FLAG = 2;
+  private static final int LEAVING_FLAG = 4;
+  private static final int VOTE_URGENT_FLAG = 8;
+
+  /** Exceeds the size of everything but the segments, for the largest group. */
+  private static final int MAX_FIXED_BYTES = 64 << 10;
+
+  private static final long MAX_CLOCK_MICROS = 1L << 60;
+
+  private final int memberCount;
+  private final FieldCodec fields;
+  private final CRC32C checksum = new CRC32C();
+  private ByteBuffer output = ByteBuffer.allocate(2 * MAX_FIXED_BYTES);
+
+  FrameCodec(int memberCount) {
+    this.memberCount = memberCount;
+    this.fields = new FieldCodec(memberCount);
+  }
+
+  /** Returns a buffer that is valid until the next call. */
+  ByteBuffer encodeFrame(Frame frame) {
+    int byteCount = MAX_FIXED_BYTES;
+    for (Segment segment : frame.segments()) {
+      byteCount += segment.getByteCount();
+    }
+    output = FieldCodec.ensureRemaining(output.clear(), byteCount);
+    output.put((byte) VERSION).put((byte) memberCount).put(getFlags(frame));
+    output.putLong(frame.sequence());
+    FieldCodec.writeIncarnations(output, frame.incarnations());
+    writeClocks(frame.clocks());
+    writeReport(frame.report());
+    output.put((byte) frame.segments().size());
+    for (Segment segment : frame.segments()) {
+      FieldCodec.writeSegment(output, segment);
+    }
+    output.put((byte) frame.requests().size());
+    for (FetchRequest request : frame.requests()) {
+      writeRequest(request);
+    }
+    output.put((byte) frame.offers().size());
+    for (BaseOffer offer : frame.offers()) {
+      FieldCodec.writeBase(output.put((byte) offer.stream()), offer.base());
+    }
+    return output.putInt(computeChecksum(output.slice(0, output.position()))).flip();
+  }
+
+  /** Decodes a whole frame, allocating in proportion to its size, or throws. */
+  Frame decodeFrame(ByteBuffer frame) {
+    FieldCodec.requireRange("frame length", frame.remaining(), Long.BYTES, MAX_FRAME_BYTES);
+    ByteBuffer input = frame.slice();
+    FieldCodec.requireRange("frame version", input.get(0), VERSION, VERSION);
+    int bodyLength = input.limit() - Integer.BYTES;
+    int expected = computeChecksum(input.slice(0, bodyLength));
+    FieldCodec.requireRange("frame checksum", input.getInt(bodyLength), expected, expected);
+    try {
+      Frame decoded = readFrame(input.limit(bodyLength).position(1));
+      FieldCodec.requireRange("trailing byte count", input.remaining(), 0, 0);
+      return decoded;
+    } catch (BufferUnderflowException e) {
+      throw new MalformedDataException("frame of " + bodyLength + " bytes ends in a field", e);
+    }
+  }
+
+  private int computeChecksum(ByteBuffer body) {
+    checksum.reset();
+    checksum.update(body);
+    return (int) checksum.getValue();
+  }
+
+  private static byte getFlags(Frame frame) {
+    PeerReport report = frame.report();
+    return (byte)
+        ((frame.isFetchResponse() ? FETCH_RESPONSE_FLAG : 0)
+            | (report.isVoting() ? VOTING_FLAG : 0)
+            | (report.isLeaving() ? LEAVING_FLAG : 0)
+            | (report.isVoteUrgent() ? VOTE_URGENT_FLAG : 0));
+  }
+
+  private void writeClocks(ClockSample clocks) {
+    output.putLong(clocks.monotonicMicros());
+    output.putLong(clocks.wallMicros()).putLong(clocks.steeredMicros());
+    output.putLong(clocks.echoedMicros()).putLong(clocks.echoDelayMicros());
+  }
+
+  private void writeReport(PeerReport report) {
+    output.putLong(report.storedIncarnation());
+    output.putLong(report.originPosition()).putLong(report.releasedPosition());
+    output.putInt(report.promptMask()).putInt(report.timelyMask());
+    output.putInt(report.suspectMask()).putInt(report.relayMask());
+    for (StreamReport stream : report.streams()) {
+      LogTail tail = stream.tail();
+      long uncommittedCount = Math.min(tail.index() - stream.commitIndex(), Integer.MAX_VALUE);
+      boolean hasOlderTail = tail.ballot() != stream.promisedBallot();
+      // The sign bit of the count announces a tail ballot that differs from the promise.
+      output.putLong(stream.promisedBallot()).putLong(tail.index());
+      output.putInt((int) uncommittedCount | (hasOlderTail ? Integer.MIN_VALUE : 0));
+      if (hasOlderTail) {
+        output.putLong(tail.ballot());
+      }
+    }
+  }
+
+  private void writeRequest(FetchRequest request) {
+    output.put((byte) request.stream()).putLong(request.commitIndex());
+    output.put((byte) request.tails().size());
+    for (LogTail tail : request.tails()) {
+      output.putLong(tail.ballot()).putLong(tail.index());
+    }
+  }
+
+  private Frame readFrame(ByteBuffer input) {
+    FieldCodec.requireRange("memberCount", input.get(), memberCount, memberCount);
+    int flags = input.get();
+    long sequence = FieldCodec.readUnsigned(input, "sequence");
+    long[] incarnations = fields.readIncarnations(input);
+    ClockSample clocks =
+        new ClockSample(
+            readClock(input),
+            readClock(input),
+            readClock(input),
+            readClock(input),
+            readClock(input));
+    PeerReport report = readReport(input, flags);
+    List<Segment> segments = new ArrayList<>();
+    for (int count = readCount(input, "segment count", memberCount); count > 0; count--) {
+      segments.add(fields.readSegment(input));
+    }
+    List<FetchRequest> requests = new ArrayList<>();
+    for (int count = readCount(input, "request count", memberCount); count > 0; count--) {
+      requests.add(readRequest(input));
+    }
+    List<BaseOffer> offers = new ArrayList<>();
+    for (int count = readCount(input, "offer count", memberCount); count > 0; count--) {
+      offers.add(new BaseOffer(fields.readStream(input), fields.readBase(input)));
+    }
+    boolean isFetchResponse = (flags & FETCH_RESPONSE_FLAG) != 0;
+    return new Frame(
+        sequence, isFetchResponse, incarnations, clocks, report, segments, requests, offers);
+  }
+
+  private static long readClock(ByteBuffer input) {
+    return FieldCodec.requireRange("clock", input.getLong(), -MAX_CLOCK_MICROS, MAX_CLOCK_MICROS);
+  }
+
+  private static int readCount(ByteBuffer input, String field, int maximum) {
+    return (int) FieldCodec.requireRange(field, input.get(), 0, maximum);
+  }
+
+  private PeerReport readReport(ByteBuffer input, int flags) {
+    return new PeerReport(
+        (flags & VOTING_FLAG) != 0,
+        (flags & LEAVING_FLAG) != 0,
+        (flags & VOTE_URGENT_FLAG) != 0,
+        FieldCodec.readUnsigned(input, "storedIncarnation"),
+        FieldCodec.readUnsigned(input, "originPosition"),
+        FieldCodec.readUnsigned(input, "releasedPosition"),
+        input.getInt(),
+        input.getInt(),
+        input.getInt(),
+        input.getInt(),
+        readStreamReports(input));
+  }
+
+  private List<StreamReport> readStreamReports(ByteBuffer input) {
+    List<StreamReport> streams = new ArrayList<>(memberCount);
+    for (int stream = 0; stream < memberCount; stream++) {
+      long promisedBallot = fields.readBallot(input);
+      long index = FieldCodec.readIndex(input, "tail index");
+      int countAndFlag = input.getInt();
+      long ballot = countAndFlag < 0 ? fields.readBallot(input) : promisedBallot;
+      FieldCodec.requireRange("tail ballot", ballot, 0, promisedBallot);
+      int uncommittedCount = countAndFlag & Integer.MAX_VALUE;
+      FieldCodec.requireRange("uncommitted count", uncommittedCount, 0, index);
+      long commitIndex = uncommittedCount == Integer.MAX_VALUE ? 0 : index - uncommittedCount;
+      streams.add(new StreamReport(promisedBallot, new LogTail(ballot, index), commitIndex));
+    }
+    return streams;
+  }
+
+  private FetchRequest readRequest(ByteBuffer input) {
+    int stream = fields.readStream(input);
+    long commitIndex = FieldCodec.readIndex(input, "commitIndex");
+    List<LogTail> tails = new ArrayList<>();
+    for (int count = readCount(input, "tail count", FetchRequest.MAX_TAIL_COUNT);
+        count > 0;
+        count--) {
+      tails.add(new LogTail(fields.readBallot(input), FieldCodec.readIndex(input, "tail index")));
+    }
+    return new FetchRequest(stream, commitIndex, tails);
+  }
+}

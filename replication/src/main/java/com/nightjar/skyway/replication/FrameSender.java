@@ -1,0 +1,204 @@
+package com.nightjar.skyway.replication;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds the frames for each peer, and decides when one is due. */
+final class FrameSender {
+  private static final int MAX_LIVE_ENTRY_BYTES = 1 << 20;
+  private static final int MAX_FETCH_ENTRY_BYTES = 512 << 10;
+
+  /** A larger fetch response would delay the watermarks on the live connection. */
+  private static final int MAX_LIVE_RESPONSE_BYTES = 32 << 10;
+
+  /** The sending state for one peer. */
+  private static final class Outbox {
+    final List<PushCursor> cursors = new ArrayList<>();
+    final List<FetchRequest> requests = new ArrayList<>();
+    long sentAtMicros = Timing.DISTANT_PAST_MICROS;
+    long sentChangeCount;
+    boolean hasSentEarlyVote;
+  }
+
+  private final ReplicationEnvironment environment;
+  private final MemberState member;
+  private final MemberClock clock;
+  private final PeerGroup peers;
+  private final List<StreamLeader> leaders;
+  private final FailureDetector detector;
+  private final RelaySelector relays;
+  private final FrameCodec codec;
+  private final List<Outbox> outboxes = new ArrayList<>();
+  private long sequence;
+
+  FrameSender(
+      ReplicationEnvironment environment,
+      MemberState member,
+      MemberClock clock,
+      PeerGroup peers,
+      List<StreamLeader> leaders,
+      FailureDetector detector,
+      RelaySelector relays) {
+    this.environment = environment;
+    this.member = member;
+    this.clock = clock;
+    this.peers = peers;
+    this.leaders = leaders;
+    this.detector = detector;
+    this.relays = relays;
+    this.codec = new FrameCodec(member.memberCount);
+    for (int peer = 0; peer < member.memberCount; peer++) {
+      Outbox outbox = new Outbox();
+      leaders.forEach(_ -> outbox.cursors.add(new PushCursor()));
+      outboxes.add(outbox);
+    }
+  }
+
+  void queueRequest(int peer, FetchRequest request) {
+    outboxes.get(peer).requests.add(request);
+  }
+
+  /** Sends a frame to each peer that has something new to learn or is due a heartbeat. */
+  void sendDueFrames() {
+    SharedFields shared = createSharedFields();
+    // The last flush within the interval sends the heartbeat.
+    long idleMicros = Timing.HEARTBEAT_INTERVAL_MICROS - member.flushIntervalMicros / 2;
+    for (PeerLink link : peers.getLinks()) {
+      if (link.peer == member.memberIndex) {
+        continue;
+      }
+      Outbox outbox = outboxes.get(link.peer);
+      outbox.hasSentEarlyVote = false;
+      if (updateCursors(link, outbox)
+          || !outbox.requests.isEmpty()
+          || outbox.sentChangeCount != member.changeCount
+          || clock.getNowMicros() - outbox.sentAtMicros >= idleMicros) {
+        sendLiveFrame(link, outbox, shared);
+      }
+    }
+  }
+
+  /** Sends a vote ahead of the flush, once in an interval, if it completes the peer's majority. */
+  void sendEarlyVote(int peer) {
+    PeerLink link = peers.getLink(peer);
+    Outbox outbox = outboxes.get(peer);
+    if (member.isVoting && link.getReport().isVoteUrgent() && !outbox.hasSentEarlyVote) {
+      outbox.hasSentEarlyVote = true;
+      outbox.sentChangeCount = member.changeCount;
+      Frame frame = createFrame(link, createSharedFields(), false, List.of(), List.of(), List.of());
+      environment.sendFrame(peer, codec.encodeFrame(frame));
+    }
+  }
+
+  /** Answers with the entries after the part that both logs share, or with the log's base. */
+  void sendFetchResponse(int peer, FetchRequest request) {
+    StreamReplica stream = leaders.get(request.stream()).stream;
+    StreamLog log = stream.log;
+    long commonIndex = Math.min(request.commitIndex(), log.getLastIndex());
+    for (LogTail tail : request.tails()) {
+      commonIndex = Math.max(commonIndex, log.findCommonIndex(tail));
+    }
+    boolean isDropped = commonIndex < log.getBase().index();
+    List<Segment> segments =
+        isDropped ? List.of() : List.of(stream.createSegment(commonIndex, MAX_FETCH_ENTRY_BYTES));
+    List<BaseOffer> offers =
+        isDropped ? List.of(new BaseOffer(stream.stream, log.getBase())) : List.of();
+    ByteBuffer encoded =
+        codec.encodeFrame(
+            createFrame(
+                peers.getLink(peer), createSharedFields(), true, segments, List.of(), offers));
+    if (encoded.remaining() > MAX_LIVE_RESPONSE_BYTES) {
+      environment.sendBulkFrame(peer, encoded);
+    } else {
+      environment.sendFrame(peer, encoded);
+    }
+  }
+
+  private boolean isPushed(PeerLink link, StreamLeader leader) {
+    return leader.isLeader()
+        || MemberMasks.containsMember(link.getReport().relayMask(), leader.stream.stream);
+  }
+
+  /** Stops the cursors that the peer no longer needs, and returns whether any has an update. */
+  private boolean updateCursors(PeerLink link, Outbox outbox) {
+    boolean hasUpdate = false;
+    for (StreamLeader leader : leaders) {
+      PushCursor cursor = outbox.cursors.get(leader.stream.stream);
+      if (isPushed(link, leader)) {
+        hasUpdate |= cursor.hasUpdate(leader.stream, !leader.isLeader());
+      } else {
+        cursor.stopPushing();
+      }
+    }
+    return hasUpdate;
+  }
+
+  private void sendLiveFrame(PeerLink link, Outbox outbox, SharedFields shared) {
+    List<Segment> segments = new ArrayList<>(2);
+    int remainingBytes = MAX_LIVE_ENTRY_BYTES;
+    for (StreamLeader leader : leaders) {
+      if (remainingBytes > 0 && isPushed(link, leader)) {
+        int stream = leader.stream.stream;
+        Segment segment =
+            outbox
+                .cursors
+                .get(stream)
+                .createNextSegment(leader.stream, link.getStreamReport(stream), remainingBytes);
+        segments.add(segment);
+        remainingBytes -= segment.getByteCount();
+      }
+    }
+    Frame frame = createFrame(link, shared, false, segments, outbox.requests, List.of());
+    environment.sendFrame(link.peer, codec.encodeFrame(frame));
+    outbox.requests.clear();
+    outbox.sentAtMicros = clock.getNowMicros();
+    outbox.sentChangeCount = member.changeCount;
+  }
+
+  /** The fields that the frames of one call have in common. */
+  private record SharedFields(long wallMicros, int suspectMask, List<StreamReport> streams) {}
+
+  private SharedFields createSharedFields() {
+    List<StreamReport> reports = new ArrayList<>(leaders.size());
+    int suspectMask = 0;
+    for (StreamLeader leader : leaders) {
+      reports.add(leader.stream.createReport());
+      if (detector.isSuspected(leader.stream)) {
+        suspectMask = MemberMasks.addMember(suspectMask, leader.stream.stream);
+      }
+    }
+    return new SharedFields(clock.getWallMicros(), suspectMask, reports);
+  }
+
+  private Frame createFrame(
+      PeerLink link,
+      SharedFields shared,
+      boolean isFetchResponse,
+      List<Segment> segments,
+      List<FetchRequest> requests,
+      List<BaseOffer> offers) {
+    PeerReport report =
+        new PeerReport(
+            member.isVoting,
+            member.isLeaving,
+            peers.isVoteUrgent(link.peer),
+            member.durableIncarnations[link.peer],
+            member.originPosition,
+            member.releasedPosition,
+            peers.getPromptMask(),
+            peers.getTimelyMask(),
+            shared.suspectMask(),
+            relays.getRelayMask(link.peer),
+            shared.streams());
+    return new Frame(
+        sequence++,
+        isFetchResponse,
+        member.incarnations,
+        link.createClockSample(clock, shared.wallMicros()),
+        report,
+        segments,
+        requests,
+        offers);
+  }
+}

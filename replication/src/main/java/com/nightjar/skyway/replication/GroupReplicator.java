@@ -1,0 +1,272 @@
+package com.nightjar.skyway.replication;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Connects the parts of one member, and fixes the order in which they run. */
+final class GroupReplicator implements Replicator {
+  private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
+
+  private final MemberState member;
+  private final MemberClock clock;
+  private final ListenerQueue events;
+  private final List<StreamReplica> streams = new ArrayList<>();
+  private final List<StreamLeader> leaders = new ArrayList<>();
+  private final StreamLeader ownLeader;
+  private final PeerGroup peers;
+  private final VoteCounter votes;
+  private final LogReplay replay;
+  private final LogWriter writer;
+  private final LogRetention retention;
+  private final Recovery recovery;
+  private final CatchUp catchUp;
+  private final FailureDetector detector;
+  private final LeadershipPolicy policy;
+  private final RelaySelector relays;
+  private final FrameCodec decoder;
+  private final FrameSender sender;
+  private boolean isStarted;
+
+  GroupReplicator(
+      ReplicationConfig config,
+      ReplicationEnvironment environment,
+      ReplicationListener<?> listener) {
+    member = new MemberState(config);
+    clock = new MemberClock(environment);
+    events = new ListenerQueue(listener, member);
+    for (int index = 0; index < member.memberCount; index++) {
+      StreamReplica stream = new StreamReplica(index, events);
+      streams.add(stream);
+      leaders.add(new StreamLeader(stream, member, clock, listener));
+    }
+    ownLeader = leaders.get(member.memberIndex);
+    peers = new PeerGroup(member, clock);
+    votes = new VoteCounter(member, peers);
+    replay = new LogReplay(member, streams);
+    writer = new LogWriter(environment, member, streams);
+    retention = new LogRetention(member, clock, streams, writer);
+    recovery = new Recovery(member, clock, peers, streams, events, config.isRecoveryForced());
+    catchUp = new CatchUp(member, clock, peers, streams, events, listener);
+    detector = new FailureDetector(member, clock, peers, streams);
+    policy = new LeadershipPolicy(member, clock, peers, detector, catchUp);
+    relays = new RelaySelector(member, peers, streams);
+    decoder = new FrameCodec(member.memberCount);
+    sender = new FrameSender(environment, member, clock, peers, leaders, detector, relays);
+  }
+
+  @Override
+  public void replayRecord(long sequence, ByteBuffer record) {
+    requireStarted(false, "replayRecord");
+    replay.replayRecord(sequence, record);
+  }
+
+  @Override
+  public void startRecovery(long storedPosition) {
+    requireStarted(false, "startRecovery");
+    isStarted = true;
+    clock.updateNow();
+    member.releasedPosition = Math.max(0, storedPosition);
+    replay.finishReplay();
+    recovery.startIncarnation();
+    publishChanges();
+  }
+
+  @Override
+  public void receiveFrame(int peer, ByteBuffer buffer) {
+    requireStarted(true, "receiveFrame");
+    if (peer < 0 || peer >= member.memberCount || peer == member.memberIndex) {
+      throw new IllegalArgumentException(
+          "peer " + peer + " is not another member of a group of " + member.memberCount);
+    }
+    Frame frame = decoder.decodeFrame(buffer);
+    clock.updateNow();
+    // Votes of older incarnations must be gone before this frame's votes join them.
+    peers.mergeIncarnations(frame.incarnations());
+    if (member.incarnations[member.memberIndex] != member.ownIncarnation) {
+      recovery.startIncarnation();
+    }
+    if (frame.incarnations()[peer] == member.incarnations[peer]) {
+      applyFrame(peers.getLink(peer), frame);
+    }
+    publishChanges();
+  }
+
+  @Override
+  public void handleLogSynced(long sequence) {
+    clock.updateNow();
+    int urgentMask = writer.handleSynced(sequence);
+    for (StreamReplica stream : streams) {
+      votes.countVotes(stream);
+      if (MemberMasks.containsMember(urgentMask, stream.stream)) {
+        sender.sendEarlyVote(stream.getLeader());
+      }
+    }
+    events.deliverEvents();
+  }
+
+  @Override
+  public void flushOutput() {
+    requireStarted(true, "flushOutput");
+    clock.updateNow();
+    peers.refreshLinks();
+    recovery.advanceRecovery();
+    detector.refreshSuspicion();
+    relays.refreshRelays();
+    requestEntries();
+    policy.startElections(leaders);
+    for (StreamLeader leader : leaders) {
+      leader.advanceStream(votes, peers.hasMajority() && !writer.isBacklogFull());
+    }
+    writer.writeChanges();
+    sender.sendDueFrames();
+    retention.dropReleasedEntries();
+    events.deliverEvents();
+    catchUp.requestSnapshot();
+  }
+
+  @Override
+  public long getClockMicros() {
+    clock.updateNow();
+    return clock.getSteeredMicros();
+  }
+
+  @Override
+  public boolean canAppend() {
+    clock.updateNow();
+    return isOwnStreamOpen()
+        && peers.hasMajority()
+        && !writer.isBacklogFull()
+        && ownLeader.stream.getUncommittedBytes() < MAX_UNCOMMITTED_BYTES;
+  }
+
+  @Override
+  public long getLowestAppendPosition() {
+    return ownLeader.getLowestAppendPosition();
+  }
+
+  @Override
+  public void appendEntry(long position, byte[] payload) {
+    // The timeouts and limits of canAppend may pass between the caller's check and this call.
+    if (!isOwnStreamOpen()) {
+      throw new IllegalStateException("member " + member.memberIndex + " does not lead its stream");
+    }
+    if (position < getLowestAppendPosition()) {
+      throw new IllegalArgumentException(
+          "position is " + position + ", expected at least " + getLowestAppendPosition());
+    }
+    if (payload.length > Replicators.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "payload has " + payload.length + " bytes, limit is " + Replicators.MAX_PAYLOAD_BYTES);
+    }
+    events.deliverSeen(member.memberIndex, ownLeader.appendPayload(position, payload));
+  }
+
+  @Override
+  public void releaseThrough(long storedPosition) {
+    requireStarted(true, "releaseThrough");
+    boolean wasStoreComplete = events.isStoreComplete();
+    member.releasedPosition = Math.max(member.releasedPosition, storedPosition);
+    if (!wasStoreComplete) {
+      streams.forEach(stream -> events.addWatermark(stream.stream, stream.getWatermark()));
+    }
+    catchUp.installOfferedBases();
+    publishChanges();
+  }
+
+  @Override
+  public void startHandover() {
+    member.isLeaving = true;
+    member.changeCount++;
+  }
+
+  @Override
+  public boolean isVoting() {
+    return member.isVoting;
+  }
+
+  @Override
+  public boolean isPeerTimely(int peer) {
+    return peers.isTimely(peer);
+  }
+
+  @Override
+  public long getRoundTripMicros(int peer) {
+    return peers.getLink(peer).delay.getSmoothedRoundTripMicros();
+  }
+
+  @Override
+  public ReplicationStatus getStatus() {
+    long clockMicros = getClockMicros();
+    List<ReplicationStatus.StreamStatus> statuses = new ArrayList<>();
+    for (StreamReplica stream : streams) {
+      statuses.add(
+          new ReplicationStatus.StreamStatus(
+              stream.getLeader(),
+              stream.getPromisedBallot(),
+              stream.getCommitIndex(),
+              Math.max(0, clockMicros - Positions.getMicros(stream.getWatermark())),
+              getRoundTripMicros(stream.stream),
+              isPeerTimely(stream.stream)));
+    }
+    return new ReplicationStatus(
+        member.isVoting,
+        peers.hasMajority(),
+        member.getIncarnationCounter(),
+        recovery.describeProgress(),
+        List.copyOf(statuses));
+  }
+
+  private boolean isOwnStreamOpen() {
+    return ownLeader.isLeader() && !member.isLeaving;
+  }
+
+  private void applyFrame(PeerLink link, Frame frame) {
+    PeerReport report = frame.report();
+    member.originPosition = Math.max(member.originPosition, report.originPosition());
+    if (!writer.isBacklogFull()) {
+      for (Segment segment : frame.segments()) {
+        if (frame.isFetchResponse()) {
+          catchUp.acceptFetchedSegment(segment);
+        } else {
+          streams.get(segment.stream()).acceptSegment(segment);
+        }
+      }
+    }
+    frame.offers().forEach(catchUp::acceptOffer);
+    boolean isEchoValid = frame.incarnations()[member.memberIndex] == member.ownIncarnation;
+    if (link.recordFrame(frame, clock.getNowMicros(), isEchoValid)) {
+      for (StreamReplica stream : streams) {
+        StreamReport streamReport = report.streams().get(stream.stream);
+        stream.raisePromise(streamReport.promisedBallot());
+        votes.applyReport(stream, streamReport);
+      }
+      recovery.recordAnswer(link);
+    }
+    for (FetchRequest request : frame.requests()) {
+      sender.sendFetchResponse(link.peer, request);
+    }
+  }
+
+  private void requestEntries() {
+    catchUp.installOfferedBases();
+    for (StreamFetcher fetcher : catchUp.getFetchers()) {
+      int source = fetcher.selectSource(writer.canAcceptCatchUp());
+      if (source >= 0) {
+        sender.queueRequest(source, fetcher.createRequest());
+      }
+    }
+  }
+
+  private void publishChanges() {
+    writer.writeChanges();
+    events.deliverEvents();
+  }
+
+  private void requireStarted(boolean expected, String method) {
+    if (isStarted != expected) {
+      throw new IllegalStateException(
+          method + " was called " + (isStarted ? "after" : "before") + " startRecovery");
+    }
+  }
+}

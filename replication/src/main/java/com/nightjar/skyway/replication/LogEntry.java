@@ -1,0 +1,58 @@
+package com.nightjar.skyway.replication;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One entry of a stream. Index and ballot identify it. */
+final class LogEntry {
+  /** The approximate memory of an entry without its payload. */
+  private static final int OVERHEAD_BYTES = 64;
+
+  private static final byte[] EMPTY_PAYLOAD = new byte[0];
+
+  final long ballot;
+  final EntryKind kind;
+  final long position;
+  final byte[] payload;
+
+  /** The listener's handle while the entry is seen and undecided. */
+  @Nullable Object handle;
+
+  /** A lower bound on the sequence number of the log record that holds the entry. */
+  long recordSequence;
+
+  LogEntry(long ballot, EntryKind kind, long position, byte[] payload) {
+    this.ballot = ballot;
+    this.kind = kind;
+    this.position = position;
+    this.payload = payload;
+  }
+
+  static LogEntry createHorizon(long ballot, long position, long watermark, byte[] annotation) {
+    ByteBuffer payload = ByteBuffer.allocate(Long.BYTES + annotation.length);
+    payload.putLong(watermark).put(annotation);
+    return new LogEntry(ballot, EntryKind.HORIZON, position, payload.array());
+  }
+
+  static LogEntry createSeal(long ballot, long position) {
+    return new LogEntry(ballot, EntryKind.SEAL, position, EMPTY_PAYLOAD);
+  }
+
+  /** Returns the watermark that holds once this entry is committed, or 0. */
+  long getWatermark() {
+    return switch (kind) {
+      case PAYLOAD -> 0;
+      case HORIZON -> ByteBuffer.wrap(payload).getLong();
+      case SEAL -> position;
+    };
+  }
+
+  byte[] getAnnotation() {
+    return Arrays.copyOfRange(payload, Long.BYTES, payload.length);
+  }
+
+  int getByteCount() {
+    return OVERHEAD_BYTES + payload.length;
+  }
+}

@@ -1,0 +1,105 @@
+package com.nightjar.skyway.replication;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Rebuilds the member's state from log records. The write-ahead log may have dropped any prefix
+ * that a checkpoint allowed, so a stream's first segment can start anywhere. Its base is then
+ * provisional until a later checkpoint describes the dropped entries.
+ */
+final class LogReplay {
+  private final MemberState member;
+  private final List<StreamReplica> streams;
+  private final FieldCodec fields;
+  private final long[] commitIndexes;
+  private final boolean[] isBaseProvisional;
+
+  LogReplay(MemberState member, List<StreamReplica> streams) {
+    this.member = member;
+    this.streams = streams;
+    this.fields = new FieldCodec(member.memberCount);
+    this.commitIndexes = new long[member.memberCount];
+    this.isBaseProvisional = new boolean[member.memberCount];
+  }
+
+  void replayRecord(long sequence, ByteBuffer record) {
+    ByteBuffer input = record.slice();
+    try {
+      FieldCodec.requireRange(
+          "record version", input.get(), RecordFormat.VERSION, RecordFormat.VERSION);
+      while (input.hasRemaining()) {
+        replayOperation(sequence, input);
+      }
+    } catch (BufferUnderflowException e) {
+      throw new MalformedDataException("log record " + sequence + " ends in a field", e);
+    }
+  }
+
+  /** Reports the logs to the listener. A log that lost its checkpoint counts as an empty one. */
+  void finishReplay() {
+    for (StreamReplica stream : streams) {
+      boolean isDamaged = isBaseProvisional[stream.stream];
+      if (isDamaged) {
+        resetLog(stream, LogBase.EMPTY, false);
+      }
+      stream.finishReplay(commitIndexes[stream.stream], isDamaged);
+    }
+  }
+
+  private void replayOperation(long sequence, ByteBuffer input) {
+    byte code = input.get();
+    switch (code) {
+      case RecordFormat.MEMBER -> replayMember(input);
+      case RecordFormat.PROMISE -> readStream(input).raisePromise(fields.readBallot(input));
+      case RecordFormat.SEGMENT -> replaySegment(sequence, fields.readSegment(input));
+      case RecordFormat.RESET -> resetLog(readStream(input), fields.readBase(input), false);
+      case RecordFormat.BASE -> replayBase(readStream(input), fields.readBase(input));
+      default ->
+          throw new MalformedDataException(
+              "log record " + sequence + " has unknown operation code " + code);
+    }
+  }
+
+  private StreamReplica readStream(ByteBuffer input) {
+    return streams.get(fields.readStream(input));
+  }
+
+  private void replayMember(ByteBuffer input) {
+    FieldCodec.requireRange("memberCount", input.get(), member.memberCount, member.memberCount);
+    System.arraycopy(fields.readIncarnations(input), 0, member.incarnations, 0, member.memberCount);
+    member.originPosition = FieldCodec.readUnsigned(input, "originPosition");
+  }
+
+  private void replaySegment(long sequence, Segment segment) {
+    StreamReplica stream = streams.get(segment.stream());
+    stream.raisePromise(segment.sourceBallot());
+    if (stream.log.containsEntry(segment.previousIndex(), segment.previousBallot())) {
+      stream.log.truncateAfter(segment.previousIndex());
+    } else {
+      LogBase base = new LogBase(segment.previousIndex(), segment.previousBallot(), 0, 0);
+      resetLog(stream, base, base.index() > 0);
+    }
+    for (LogEntry entry : segment.entries()) {
+      entry.recordSequence = sequence;
+      stream.log.appendEntry(entry);
+    }
+    long commitIndex = Math.min(segment.commitIndex(), segment.getLastIndex());
+    commitIndexes[stream.stream] = Math.max(commitIndexes[stream.stream], commitIndex);
+  }
+
+  private void replayBase(StreamReplica stream, LogBase base) {
+    if (base.index() >= stream.log.getBase().index()) {
+      stream.log.setBase(base);
+      isBaseProvisional[stream.stream] = false;
+    }
+  }
+
+  private void resetLog(StreamReplica stream, LogBase base, boolean isProvisional) {
+    stream.log.resetLog(base);
+    stream.raisePromise(base.ballot());
+    commitIndexes[stream.stream] = 0;
+    isBaseProvisional[stream.stream] = isProvisional;
+  }
+}

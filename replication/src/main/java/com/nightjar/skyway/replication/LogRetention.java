@@ -1,0 +1,67 @@
+package com.nightjar.skyway.replication;
+
+import java.util.List;
+
+/** Drops the log prefixes that the plan store covers and that peers are unlikely to ask for. */
+final class LogRetention {
+  private static final long MAX_RETAINED_BYTES_PER_STREAM = 32 << 20;
+  private static final long DROP_INTERVAL_MICROS = 50_000;
+  private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
+
+  private final MemberState member;
+  private final MemberClock clock;
+  private final List<StreamReplica> streams;
+  private final LogWriter writer;
+  private long droppedAtMicros;
+  private long checkpointedAtMicros;
+  private boolean hasDroppedEntries;
+
+  LogRetention(
+      MemberState member, MemberClock clock, List<StreamReplica> streams, LogWriter writer) {
+    this.member = member;
+    this.clock = clock;
+    this.streams = streams;
+    this.writer = writer;
+  }
+
+  /** Requires that the writer has logged every entry. */
+  void dropReleasedEntries() {
+    long now = clock.getNowMicros();
+    if (now - droppedAtMicros < DROP_INTERVAL_MICROS) {
+      return;
+    }
+    droppedAtMicros = now;
+    long expiredPosition =
+        Positions.getPositionBefore(clock.getSteeredMicros() - Timing.RETENTION_MICROS);
+    for (StreamReplica stream : streams) {
+      dropPrefix(stream, expiredPosition);
+    }
+    if (hasDroppedEntries && now - checkpointedAtMicros >= CHECKPOINT_INTERVAL_MICROS) {
+      hasDroppedEntries = false;
+      checkpointedAtMicros = now;
+      writer.writeCheckpoint();
+    }
+  }
+
+  private void dropPrefix(StreamReplica stream, long expiredPosition) {
+    StreamLog log = stream.log;
+    long index = log.getBase().index();
+    long retainedBytes = log.getByteCount();
+    while (index < stream.getCommitIndex()) {
+      LogEntry entry = log.getEntry(index + 1);
+      boolean isCovered =
+          entry.kind != EntryKind.PAYLOAD || entry.position <= member.releasedPosition;
+      boolean isExpired =
+          entry.position <= expiredPosition || retainedBytes > MAX_RETAINED_BYTES_PER_STREAM;
+      if (!isCovered || !isExpired) {
+        break;
+      }
+      retainedBytes -= entry.getByteCount();
+      index++;
+    }
+    if (index > log.getBase().index()) {
+      log.dropThrough(index);
+      hasDroppedEntries = true;
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package com.nightjar.skyway.replication;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the changes of all streams to the write-ahead log, and tracks which are durable. A crash
+ * keeps a prefix of the records, so the durable state is always a state that the member once had.
+ */
+final class LogWriter {
+  private static final int MAX_SEGMENT_BYTES = 1 << 20;
+  private static final int MAX_FIXED_BYTES = 4 << 10;
+  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+  private static final int PENDING_RECORD_OVERHEAD_BYTES = 256;
+
+  /** The effects of one record, which apply when it is synced. */
+  private static final class PendingRecord {
+    final List<StreamChange> changes = new ArrayList<>(2);
+    long sequence;
+    int byteCount;
+    long @Nullable [] incarnations;
+    long truncationSequence = Long.MIN_VALUE;
+  }
+
+  private record StreamChange(StreamReplica stream, StreamReport report, boolean isUrgent) {}
+
+  private final ReplicationEnvironment environment;
+  private final MemberState member;
+  private final List<StreamReplica> streams;
+  private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>();
+  private final StreamReport[] loggedReports;
+  private long[] loggedIncarnations;
+  private long loggedOriginPosition;
+  private ByteBuffer output = ByteBuffer.allocate(64 << 10);
+  private PendingRecord openRecord = new PendingRecord();
+  private long lastSequence = Long.MIN_VALUE;
+  private long unsyncedBytes;
+
+  LogWriter(ReplicationEnvironment environment, MemberState member, List<StreamReplica> streams) {
+    this.environment = environment;
+    this.member = member;
+    this.streams = streams;
+    this.loggedIncarnations = new long[member.memberCount];
+    this.loggedReports = new StreamReport[member.memberCount];
+    Arrays.fill(loggedReports, StreamReport.EMPTY);
+  }
+
+  /** Returns whether the disk is so far behind that no more entries should be accepted. */
+  boolean isBacklogFull() {
+    return unsyncedBytes > MAX_UNSYNCED_BYTES;
+  }
+
+  boolean canAcceptCatchUp() {
+    return unsyncedBytes < MAX_UNSYNCED_BYTES / 8;
+  }
+
+  /** Appends everything that changed since the last call: usually one record, or none. */
+  void writeChanges() {
+    if (loggedOriginPosition != member.originPosition
+        || !Arrays.equals(loggedIncarnations, member.incarnations)) {
+      writeMember();
+    }
+    for (StreamReplica stream : streams) {
+      if (stream.getLoggedIndex() != stream.log.getLastIndex()
+          || stream.getPromisedBallot() != loggedReports[stream.stream].promisedBallot()
+          || stream.hasUnloggedReset()) {
+        writeStream(stream);
+      }
+    }
+    appendOpenRecord();
+  }
+
+  /**
+   * Appends a record that, with the records of the retained entries, holds the whole state. The log
+   * is truncated when that record is durable.
+   */
+  void writeCheckpoint() {
+    writeChanges();
+    writeMember();
+    long firstSequence = lastSequence;
+    for (StreamReplica stream : streams) {
+      StreamLog log = stream.log;
+      writePromise(stream);
+      writeBase(RecordFormat.BASE, stream);
+      if (log.getLastIndex() > log.getBase().index()) {
+        long sequence = log.getEntry(log.getBase().index() + 1).recordSequence;
+        firstSequence = Math.min(firstSequence, sequence);
+      }
+    }
+    openRecord.truncationSequence = firstSequence;
+    appendOpenRecord();
+  }
+
+  /** Applies the synced records, and returns the streams whose leader awaits the new vote. */
+  int handleSynced(long sequence) {
+    int urgentMask = 0;
+    while (!pendingRecords.isEmpty() && pendingRecords.element().sequence <= sequence) {
+      PendingRecord record = pendingRecords.remove();
+      unsyncedBytes -= record.byteCount;
+      if (record.incarnations != null) {
+        member.durableIncarnations = record.incarnations;
+        member.changeCount++;
+      }
+      for (StreamChange change : record.changes) {
+        change.stream().setDurableReport(change.report());
+        if (change.isUrgent()) {
+          urgentMask = MemberMasks.addMember(urgentMask, change.stream().stream);
+          member.changeCount++;
+        }
+      }
+      if (record.truncationSequence != Long.MIN_VALUE) {
+        environment.truncateLogBefore(record.truncationSequence);
+      }
+    }
+    return urgentMask;
+  }
+
+  private void writeMember() {
+    loggedIncarnations = member.incarnations.clone();
+    loggedOriginPosition = member.originPosition;
+    openRecord.incarnations = loggedIncarnations;
+    startOperation(RecordFormat.MEMBER, 0).put((byte) member.memberCount);
+    FieldCodec.writeIncarnations(output, loggedIncarnations);
+    output.putLong(loggedOriginPosition);
+  }
+
+  private void writeStream(StreamReplica stream) {
+    StreamReport previous = loggedReports[stream.stream];
+    StreamLog log = stream.log;
+    boolean isUrgent = previous.tail().ballot() != log.getLastBallot();
+    if (stream.getPromisedBallot() != previous.promisedBallot()) {
+      writePromise(stream);
+      isUrgent = true;
+    }
+    if (stream.hasUnloggedReset()) {
+      writeBase(RecordFormat.RESET, stream);
+    }
+    long index = stream.getLoggedIndex();
+    while (index < log.getLastIndex()) {
+      if (output.position() >= MAX_SEGMENT_BYTES) {
+        appendOpenRecord();
+      }
+      Segment segment = stream.createSegment(index, MAX_SEGMENT_BYTES);
+      FieldCodec.writeSegment(
+          startOperation(RecordFormat.SEGMENT, segment.getByteCount()), segment);
+      for (LogEntry entry : segment.entries()) {
+        entry.recordSequence = lastSequence;
+        isUrgent |= entry.kind == EntryKind.PAYLOAD;
+      }
+      index = segment.getLastIndex();
+    }
+    stream.markLoggedThrough(index);
+    StreamReport report = new StreamReport(stream.getPromisedBallot(), log.getTail(), 0);
+    loggedReports[stream.stream] = report;
+    openRecord.changes.add(new StreamChange(stream, report, isUrgent));
+  }
+
+  private void writePromise(StreamReplica stream) {
+    startOperation(RecordFormat.PROMISE, 0).put((byte) stream.stream);
+    output.putLong(stream.getPromisedBallot());
+  }
+
+  private void writeBase(byte code, StreamReplica stream) {
+    FieldCodec.writeBase(startOperation(code, 0).put((byte) stream.stream), stream.log.getBase());
+  }
+
+  private ByteBuffer startOperation(byte code, int variableBytes) {
+    output = FieldCodec.ensureRemaining(output, MAX_FIXED_BYTES + variableBytes);
+    if (output.position() == 0) {
+      output.put(RecordFormat.VERSION);
+    }
+    return output.put(code);
+  }
+
+  private void appendOpenRecord() {
+    if (output.position() == 0) {
+      return;
+    }
+    PendingRecord record = openRecord;
+    openRecord = new PendingRecord();
+    record.byteCount = output.position() + PENDING_RECORD_OVERHEAD_BYTES;
+    lastSequence = environment.appendRecord(output.flip());
+    output.clear();
+    record.sequence = lastSequence;
+    unsyncedBytes += record.byteCount;
+    pendingRecords.add(record);
+  }
+}

@@ -1,0 +1,170 @@
+package com.nightjar.skyway.replication;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The links to all peers, and the conclusions that this member draws from them at each flush. */
+final class PeerGroup {
+  /** A one-way delay up to this is accepted from any peer; a longer one only if it is typical. */
+  private static final long ACCEPTED_DELAY_MICROS = 100_000;
+
+  private static final long CLOCK_SAMPLE_LIFETIME_MICROS = 2_000_000;
+
+  private final MemberState member;
+  private final MemberClock clock;
+
+  /** One link for each member. The link at this member's own index never receives a frame. */
+  private final List<PeerLink> links = new ArrayList<>();
+
+  private final long[] sortBuffer;
+  private int promptMask;
+  private int timelyMask;
+  private int urgentVoterMask;
+  private long quorumRoundTripMicros;
+  private long majorityUntilMicros = Timing.DISTANT_PAST_MICROS;
+
+  PeerGroup(MemberState member, MemberClock clock) {
+    this.member = member;
+    this.clock = clock;
+    this.sortBuffer = new long[member.memberCount];
+    for (int peer = 0; peer < member.memberCount; peer++) {
+      links.add(new PeerLink(peer, member.memberCount));
+    }
+  }
+
+  List<PeerLink> getLinks() {
+    return links;
+  }
+
+  PeerLink getLink(int peer) {
+    return links.get(peer);
+  }
+
+  /** Adopts every higher incarnation, and forgets what the older one reported. */
+  void mergeIncarnations(long[] incarnations) {
+    for (int peer = 0; peer < incarnations.length; peer++) {
+      if (incarnations[peer] > member.incarnations[peer]) {
+        member.incarnations[peer] = incarnations[peer];
+        links.set(peer, new PeerLink(peer, member.memberCount));
+      }
+    }
+  }
+
+  void refreshLinks() {
+    long now = clock.getNowMicros();
+    steerClock(now);
+    updateQuorumRoundTrip(now);
+    promptMask = 0;
+    timelyMask = 0;
+    int voterCount = 0;
+    for (PeerLink link : links) {
+      long latenessMicros = link.getLatenessMicros(now);
+      if (latenessMicros <= Timing.RELAY_LATENESS_MICROS + 2 * member.flushIntervalMicros) {
+        promptMask = MemberMasks.addMember(promptMask, link.peer);
+      }
+      if (link.getReport().isVoting()) {
+        sortBuffer[voterCount++] = link.getReachableUntilMicros();
+        long ageMicros = latenessMicros + link.delay.getMinRoundTripMicros() / 2;
+        if (ageMicros <= getAllowedLagMicros(link.peer)) {
+          timelyMask = MemberMasks.addMember(timelyMask, link.peer);
+        }
+      }
+    }
+    sortBuffer[voterCount++] = Long.MAX_VALUE;
+    Arrays.sort(sortBuffer, 0, voterCount);
+    majorityUntilMicros =
+        voterCount < member.majority
+            ? Timing.DISTANT_PAST_MICROS
+            : sortBuffer[voterCount - member.majority];
+  }
+
+  /** Returns whether this member votes and exchanges frames with a voting majority. */
+  boolean hasMajority() {
+    return member.isVoting && clock.getNowMicros() < majorityUntilMicros;
+  }
+
+  int getPromptMask() {
+    return promptMask;
+  }
+
+  int getTimelyMask() {
+    return timelyMask;
+  }
+
+  boolean isTimely(int peer) {
+    return peer == member.memberIndex
+        ? member.isVoting
+        : MemberMasks.containsMember(timelyMask, peer);
+  }
+
+  /** Returns whether the vote of {@code peer} is one of the last two that a local commit needs. */
+  boolean isVoteUrgent(int peer) {
+    return MemberMasks.containsMember(urgentVoterMask, peer);
+  }
+
+  /** Returns the round-trip time to the farthest member of the nearest live majority. */
+  long getQuorumRoundTripMicros() {
+    return quorumRoundTripMicros;
+  }
+
+  /** Returns how old a frame or watermark from {@code peer} may be before it counts as missing. */
+  long getAllowedLagMicros(int peer) {
+    PeerLink link = links.get(peer);
+    long maxDelayMicros = Math.max(ACCEPTED_DELAY_MICROS, quorumRoundTripMicros);
+    return Math.min(link.delay.getMinRoundTripMicros() / 2, maxDelayMicros)
+        + link.getSuspicionTimeoutMicros()
+        + member.flushIntervalMicros;
+  }
+
+  /** Returns the nearest reachable peer in {@code candidateMask}, or -1. */
+  int findNearestPeer(int candidateMask) {
+    int nearest = -1;
+    long nearestMicros = Long.MAX_VALUE;
+    for (PeerLink link : links) {
+      if (MemberMasks.containsMember(candidateMask, link.peer)
+          && link.isReachable(clock.getNowMicros())
+          && link.delay.getMinRoundTripMicros() < nearestMicros) {
+        nearest = link.peer;
+        nearestMicros = link.delay.getMinRoundTripMicros();
+      }
+    }
+    return nearest;
+  }
+
+  private void steerClock(long now) {
+    int count = 0;
+    sortBuffer[count++] = clock.getWallMicros() - now;
+    for (PeerLink link : links) {
+      if (link.getLatenessMicros(now) < CLOCK_SAMPLE_LIFETIME_MICROS) {
+        sortBuffer[count++] = link.getWallOffsetMicros();
+      }
+    }
+    // A minority's median may be a wrong clock, and a voter could not step back from it.
+    if (count >= member.majority || !member.isVoting) {
+      clock.steerClock(sortBuffer, count, !member.isVoting);
+    }
+  }
+
+  private void updateQuorumRoundTrip(long now) {
+    int count = 0;
+    for (PeerLink link : links) {
+      if (link.getReport().isVoting()
+          && link.getLatenessMicros(now) <= link.getSuspicionTimeoutMicros()) {
+        sortBuffer[count++] =
+            link.delay.getMinRoundTripMicros() * Replicators.MAX_MEMBER_COUNT + link.peer;
+      }
+    }
+    int neededCount = member.majority - 1;
+    if (neededCount == 0 || count < neededCount) {
+      return;
+    }
+    Arrays.sort(sortBuffer, 0, count);
+    quorumRoundTripMicros = sortBuffer[neededCount - 1] / Replicators.MAX_MEMBER_COUNT;
+    urgentVoterMask = 0;
+    for (int rank = Math.max(0, neededCount - 2); rank < neededCount; rank++) {
+      int peer = (int) (sortBuffer[rank] % Replicators.MAX_MEMBER_COUNT);
+      urgentVoterMask = MemberMasks.addMember(urgentVoterMask, peer);
+    }
+  }
+}

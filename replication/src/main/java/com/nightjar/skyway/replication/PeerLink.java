@@ -1,0 +1,115 @@
+package com.nightjar.skyway.replication;
+
+import java.util.Arrays;
+
+/**
+ * What this member knows of one incarnation of one peer. A higher incarnation gets a new link,
+ * which discards the votes and promises of the old one, also those already counted.
+ */
+final class PeerLink {
+  final int peer;
+  final DelayEstimator delay = new DelayEstimator();
+
+  private final SuspicionTimeout suspicionTimeout = new SuspicionTimeout();
+
+  /** The lowest tail reported with the current promise. Any such tail completes the promise. */
+  private final LogTail[] promiseTails;
+
+  private PeerReport report;
+  private ClockSample clocks = new ClockSample(0, 0, 0, 0, 0);
+  private long sequence = -1;
+  private long receivedAtMicros = Timing.DISTANT_PAST_MICROS;
+  private long reachableUntilMicros = Timing.DISTANT_PAST_MICROS;
+
+  PeerLink(int peer, int memberCount) {
+    this.peer = peer;
+    this.report = PeerReport.createEmptyReport(memberCount);
+    this.promiseTails = new LogTail[memberCount];
+    Arrays.fill(promiseTails, LogTail.EMPTY);
+  }
+
+  /** Adopts the frame's report and clocks, and returns false if a later frame came first. */
+  boolean recordFrame(Frame frame, long nowMicros, boolean isEchoValid) {
+    if (frame.sequence() <= sequence) {
+      return false;
+    }
+    suspicionTimeout.recordLateness(nowMicros, getLatenessMicros(nowMicros));
+    sequence = frame.sequence();
+    clocks = frame.clocks();
+    receivedAtMicros = nowMicros;
+    if (isEchoValid && clocks.echoedMicros() > 0) {
+      long roundTripMicros = nowMicros - clocks.echoedMicros() - clocks.echoDelayMicros();
+      delay.addSample(nowMicros, Math.max(0, roundTripMicros), clocks.monotonicMicros());
+      long delayMicros =
+          Math.min(delay.getMinRoundTripMicros(), Timing.MAX_SUSPICION_TIMEOUT_MICROS);
+      reachableUntilMicros =
+          clocks.echoedMicros() + delayMicros + Timing.REACHABILITY_TIMEOUT_MICROS;
+    }
+    PeerReport previous = report;
+    report = frame.report();
+    for (int stream = 0; stream < promiseTails.length; stream++) {
+      StreamReport current = getStreamReport(stream);
+      boolean isSamePromise =
+          previous.isVoting()
+              && previous.streams().get(stream).promisedBallot() == current.promisedBallot();
+      if (!isSamePromise || promiseTails[stream].isAbove(current.tail())) {
+        promiseTails[stream] = current.tail();
+      }
+    }
+    return true;
+  }
+
+  PeerReport getReport() {
+    return report;
+  }
+
+  StreamReport getStreamReport(int stream) {
+    return report.streams().get(stream);
+  }
+
+  LogTail getPromiseTail(int stream) {
+    return promiseTails[stream];
+  }
+
+  ClockSample createClockSample(MemberClock clock, long wallMicros) {
+    long now = clock.getNowMicros();
+    return new ClockSample(
+        now,
+        wallMicros,
+        clock.getSteeredMicros(),
+        clocks.monotonicMicros(),
+        sequence < 0 ? 0 : now - receivedAtMicros);
+  }
+
+  /** Returns the time until which frames are known to have passed in both directions recently. */
+  long getReachableUntilMicros() {
+    return reachableUntilMicros;
+  }
+
+  boolean isReachable(long nowMicros) {
+    return nowMicros < reachableUntilMicros;
+  }
+
+  /** Returns the age of the peer's latest frame, less the link's usual delay. */
+  long getLatenessMicros(long nowMicros) {
+    if (!delay.hasSample()) {
+      return nowMicros - Timing.DISTANT_PAST_MICROS;
+    }
+    long ageMicros = nowMicros + delay.getOffsetMicros() - clocks.monotonicMicros();
+    return Math.max(ageMicros - delay.getMinRoundTripMicros() / 2, nowMicros - receivedAtMicros);
+  }
+
+  long getSuspicionTimeoutMicros() {
+    return suspicionTimeout.getTimeoutMicros();
+  }
+
+  /** Returns the peer's wall clock minus the local monotonic clock. */
+  long getWallOffsetMicros() {
+    return clocks.wallMicros() - clocks.monotonicMicros() + delay.getOffsetMicros();
+  }
+
+  /** Returns the peer's steered clock minus the local monotonic clock. */
+  long getSteeredOffsetMicros() {
+    return clocks.steeredMicros() - clocks.monotonicMicros() + delay.getOffsetMicros();
+  }
+}

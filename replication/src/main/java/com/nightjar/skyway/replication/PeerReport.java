@@ -1,0 +1,34 @@
+package com.nightjar.skyway.replication;
+
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * What a member tells one peer about itself in every frame.
+ *
+ * @param isVoteUrgent the recipient's vote usually completes the sender's majority
+ * @param storedIncarnation the recipient's incarnation in the sender's durable log
+ * @param promptMask the members whose frames arrive on schedule, so that the sender can relay them
+ * @param timelyMask the members that the sender finds fit to lead
+ * @param suspectMask the streams whose reported ballot the sender wants replaced
+ * @param relayMask the streams that the recipient is asked to relay
+ */
+record PeerReport(
+    boolean isVoting,
+    boolean isLeaving,
+    boolean isVoteUrgent,
+    long storedIncarnation,
+    long originPosition,
+    long releasedPosition,
+    int promptMask,
+    int timelyMask,
+    int suspectMask,
+    int relayMask,
+    List<StreamReport> streams) {
+
+  /** Returns the report that stands for a peer that has not been heard. */
+  static PeerReport createEmptyReport(int memberCount) {
+    List<StreamReport> streams = Collections.nCopies(memberCount, StreamReport.EMPTY);
+    return new PeerReport(false, false, false, 0, 0, 0, 0, 0, 0, 0, streams);
+  }
+}

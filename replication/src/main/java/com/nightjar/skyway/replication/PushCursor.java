@@ -1,0 +1,40 @@
+package com.nightjar.skyway.replication;
+
+/** How far one stream has been pushed to one peer, by its leader or by a relay. */
+final class PushCursor {
+  /** A peer that starts further behind fetches the rest on the bulk connection. */
+  private static final long MAX_BACKLOG_ENTRIES = 2_048;
+
+  private boolean isActive;
+  private long sentIndex;
+  private long sentBallot;
+  private long sentWatermark;
+
+  void stopPushing() {
+    isActive = false;
+  }
+
+  /** Returns whether the peer needs a segment before the next heartbeat. */
+  boolean hasUpdate(StreamReplica stream, boolean isRelay) {
+    return !isActive
+        || sentIndex != stream.log.getLastIndex()
+        || (isRelay && sentWatermark != stream.getWatermark());
+  }
+
+  Segment createNextSegment(StreamReplica stream, StreamReport peerReport, int maxBytes) {
+    StreamLog log = stream.log;
+    if (!isActive || !log.containsEntry(sentIndex, sentBallot)) {
+      long commonIndex = log.findCommonIndex(peerReport.tail());
+      sentIndex = commonIndex >= 0 ? commonIndex : stream.getCommitIndex();
+      if (log.getLastIndex() - sentIndex > MAX_BACKLOG_ENTRIES) {
+        sentIndex = log.getLastIndex();
+      }
+      isActive = true;
+    }
+    Segment segment = stream.createSegment(sentIndex, maxBytes);
+    sentIndex = segment.getLastIndex();
+    sentBallot = log.getBallot(sentIndex);
+    sentWatermark = stream.getWatermark();
+    return segment;
+  }
+}

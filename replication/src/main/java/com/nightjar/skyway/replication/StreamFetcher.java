@@ -1,0 +1,111 @@
+package com.nightjar.skyway.replication;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the entries of one stream from a peer whose log is ahead. This one mechanism repairs lost
+ * frames, completes a candidate's log and catches up after a restart. One request is in flight at a
+ * time, which is the flow control.
+ */
+final class StreamFetcher {
+  /** Lets frames that are merely reordered arrive. */
+  private static final long FETCH_DELAY_MICROS = 6_000;
+
+  private static final long LAG_LIMIT_MICROS = 200_000;
+  private static final long MIN_TIMEOUT_MICROS = 100_000;
+  private static final int MAX_BACKOFF_SHIFT = 4;
+
+  final StreamReplica stream;
+
+  private final MemberClock clock;
+  private final PeerGroup peers;
+
+  /** The highest tail that a peer reported when this log was first found to be behind. */
+  private @Nullable LogTail targetTail;
+
+  private long behindSinceMicros;
+  private int requestedPeer = -1;
+  private long timeoutAtMicros;
+  private int failedPeerMask;
+  private int failureCount;
+
+  StreamFetcher(StreamReplica stream, MemberClock clock, PeerGroup peers) {
+    this.stream = stream;
+    this.clock = clock;
+    this.peers = peers;
+  }
+
+  boolean isLagging() {
+    return targetTail != null && clock.getNowMicros() - behindSinceMicros > LAG_LIMIT_MICROS;
+  }
+
+  /** Returns the peer that should get a request now, or -1. */
+  int selectSource(boolean canRequest) {
+    long now = clock.getNowMicros();
+    int aheadMask = findPeersAhead(now);
+    if (aheadMask == 0) {
+      recordProgress();
+      return -1;
+    }
+    if (requestedPeer >= 0 && now >= timeoutAtMicros) {
+      failedPeerMask = MemberMasks.addMember(failedPeerMask, requestedPeer);
+      failureCount++;
+      requestedPeer = -1;
+    }
+    if (requestedPeer >= 0 || !canRequest || now - behindSinceMicros < FETCH_DELAY_MICROS) {
+      return -1;
+    }
+    if ((aheadMask & ~failedPeerMask) == 0) {
+      failedPeerMask = 0;
+    }
+    int candidateMask = aheadMask & ~failedPeerMask;
+    int promptMask = candidateMask & peers.getPromptMask();
+    requestedPeer = peers.findNearestPeer(promptMask != 0 ? promptMask : candidateMask);
+    long roundTripMicros = peers.getLink(requestedPeer).delay.getSmoothedRoundTripMicros();
+    timeoutAtMicros =
+        now + roundTripMicros + (MIN_TIMEOUT_MICROS << Math.min(failureCount, MAX_BACKOFF_SHIFT));
+    return requestedPeer;
+  }
+
+  /** Allows the next request. A response that changed nothing is left to time out instead. */
+  void recordProgress() {
+    requestedPeer = -1;
+    failedPeerMask = 0;
+    failureCount = 0;
+  }
+
+  FetchRequest createRequest() {
+    StreamLog log = stream.log;
+    List<LogTail> tails = new ArrayList<>();
+    long index = log.getLastIndex();
+    while (index > stream.getCommitIndex() && tails.size() < FetchRequest.MAX_TAIL_COUNT) {
+      long ballot = log.getBallot(index);
+      tails.add(new LogTail(ballot, index));
+      index = log.findLastIndex(ballot - 1);
+    }
+    return new FetchRequest(stream.stream, stream.getCommitIndex(), tails);
+  }
+
+  /** Returns the reachable peers with a higher tail, and updates the target. */
+  private int findPeersAhead(long now) {
+    LogTail ownTail = stream.log.getTail();
+    LogTail highestTail = ownTail;
+    int aheadMask = 0;
+    for (PeerLink link : peers.getLinks()) {
+      LogTail tail = link.getStreamReport(stream.stream).tail();
+      if (tail.isAbove(ownTail) && link.isReachable(now)) {
+        aheadMask = MemberMasks.addMember(aheadMask, link.peer);
+        highestTail = tail.isAbove(highestTail) ? tail : highestTail;
+      }
+    }
+    if (aheadMask == 0) {
+      targetTail = null;
+    } else if (targetTail == null || !targetTail.isAbove(ownTail)) {
+      targetTail = highestTail;
+      behindSinceMicros = now;
+    }
+    return aheadMask;
+  }
+}

@@ -1,0 +1,41 @@
+package com.nightjar.skyway.replication;
+
+/** The intervals and timeouts of the protocol. docs/protocol.md explains how they relate. */
+final class Timing {
+  static final long MAX_FLUSH_INTERVAL_MICROS = 50_000;
+
+  /** The longest gap between two frames to a peer. It bounds the age of an idle watermark. */
+  static final long HEARTBEAT_INTERVAL_MICROS = 10_000;
+
+  /** A link that is this late is bypassed through a relay. */
+  static final long RELAY_LATENESS_MICROS = 25_000;
+
+  /** The lateness, beyond the link's delay, at which a peer or a watermark counts as missing. */
+  static final long MIN_SUSPICION_TIMEOUT_MICROS = 90_000;
+
+  static final long MAX_SUSPICION_TIMEOUT_MICROS = 1_000_000;
+
+  /** A peer is reachable until this long after the echo of a frame was due. */
+  static final long REACHABILITY_TIMEOUT_MICROS = 400_000;
+
+  static final long HORIZON_INTERVAL_MICROS = 100_000;
+
+  /** Quiet-zone promises end at the horizon, so the lead must outlast a takeover. */
+  static final long HORIZON_LEAD_MICROS = 800_000;
+
+  static final long SEAL_INTERVAL_MICROS = 50_000;
+
+  /** Covers a commit and one interval. The owner stamps above it after the hand-back. */
+  static final long SEAL_LEAD_MICROS = 220_000;
+
+  /** How long a majority must find an owner timely before it displaces a surrogate. */
+  static final long HAND_BACK_DELAY_MICROS = 250_000;
+
+  /** How long released entries stay in the log, so that a short gap needs no snapshot. */
+  static final long RETENTION_MICROS = 8_000_000;
+
+  /** A monotonic time that is longer ago than any timeout. */
+  static final long DISTANT_PAST_MICROS = Long.MIN_VALUE / 4;
+
+  private Timing() {}
+}

@@ -1,0 +1,307 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.engine.index.TileConstraint;
+import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Moves attempts through the steps that {@link TrackedAttempt} lists, up to their verdicts. */
+final class AttemptScheduler {
+  private final EngineState state;
+  private final EngineListener listener;
+  private final Retention retention;
+  private final StatisticsRecorder statistics;
+  private final LoadGuard guard;
+  private final Evaluator evaluator;
+
+  /** Attempts to evaluate again. Position order lets one pass settle a chain of any length. */
+  private final AttemptHeap wokenAttempts = new AttemptHeap();
+
+  /** Attempts with a vote whose commit or lower sibling has just been reported. */
+  private final ArrayDeque<TrackedAttempt> readyAttempts = new ArrayDeque<>();
+
+  private final ArrayDeque<TrackedAttempt> duplicateAttempts = new ArrayDeque<>();
+
+  AttemptScheduler(
+      EngineState state,
+      EngineListener listener,
+      Retention retention,
+      StatisticsRecorder statistics,
+      LoadGuard guard,
+      Evaluator evaluator) {
+    this.state = state;
+    this.listener = listener;
+    this.retention = retention;
+    this.statistics = statistics;
+    this.guard = guard;
+    this.evaluator = evaluator;
+  }
+
+  /** Creates an attempt, and links it to the other attempts of its plan and to its targets. */
+  TrackedAttempt registerAttempt(
+      long position, EncodedPlan plan, int[] coarseZones, boolean isShared) {
+    int[] siblings = state.plans.listHandles(plan.id());
+    int handle = state.plans.addRow(plan.id(), position);
+    TileFootprint footprint = state.footprints.buildFootprint(plan, handle);
+    TrackedAttempt attempt =
+        new TrackedAttempt(position, plan, handle, footprint, coarseZones, isShared);
+    state.attemptByHandle.put(handle, attempt);
+    statistics.recordAdded();
+    if (state.replacements.isTargeted(plan.id())) {
+      state.plans.setFlag(handle, PlanTable.Flag.TARGETED);
+    }
+    for (TileConstraint constraint : footprint.constraints()) {
+      attempt.suspectRuleMask |= LoadGuard.getRuleBit(constraint.rule());
+    }
+    if (!footprint.targets().isEmpty()) {
+      attempt.suspectRuleMask |= LoadGuard.getRuleBit(Rule.TARGET_INACTIVE);
+      state.replacements.addUndecided(attempt);
+      for (PlanId target : footprint.targets()) {
+        for (int targetHandle : state.plans.listHandles(target)) {
+          state.plans.setFlag(targetHandle, PlanTable.Flag.TARGETED);
+        }
+      }
+    }
+    if (linkSiblings(attempt, siblings)
+        || (!retention.isRowRetained(footprint) && state.history.findPlanById(plan.id()) != null)) {
+      // The caller has no handle yet, so the listener hears of the drop later.
+      stopCounting(attempt);
+      attempt.isDuplicate = true;
+      duplicateAttempts.add(attempt);
+    }
+    return attempt;
+  }
+
+  /** Adds the attempt's part of one closed zone to the index, and evaluates it after the last. */
+  void indexAttempt(TrackedAttempt attempt, int coarseZone) {
+    attempt.closeZone(coarseZone);
+    if (attempt.isDoomed) {
+      attempt.suspectRuleMask = Evaluator.ALL_RULES;
+    } else {
+      addToIndex(attempt, coarseZone);
+    }
+    if (attempt.openZoneCount == 0 && attempt.isUndecided()) {
+      evaluateAttempt(attempt);
+    }
+  }
+
+  void commitAttempt(TrackedAttempt attempt) {
+    requireTimely(attempt);
+    attempt.isCommitted = true;
+    if (attempt.vote != null) {
+      readyAttempts.add(attempt);
+    }
+  }
+
+  /** Runs every step that earlier steps have enabled. */
+  void runPendingSteps() {
+    while (!duplicateAttempts.isEmpty()) {
+      TrackedAttempt attempt = duplicateAttempts.removeFirst();
+      if (attempt.isUndecided()) {
+        dropAttempt(attempt);
+      }
+    }
+    while (!readyAttempts.isEmpty() || !wokenAttempts.isEmpty()) {
+      if (!readyAttempts.isEmpty()) {
+        finishAttempt(readyAttempts.removeFirst());
+      } else {
+        TrackedAttempt attempt = wokenAttempts.removeFirst();
+        attempt.isQueued = false;
+        if (attempt.isUndecided() && attempt.vote == null) {
+          evaluateAttempt(attempt);
+        }
+      }
+    }
+  }
+
+  /** Takes an attempt that cannot be admitted out of every later attempt's worst case. */
+  void stopCounting(TrackedAttempt attempt) {
+    if (!attempt.isDoomed) {
+      attempt.isDoomed = true;
+      state.removeFromIndex(attempt.handle, attempt.footprint, attempt::isZoneOpen);
+      state.replacements.removeAttempt(attempt);
+      wakeWaiters(attempt);
+    }
+  }
+
+  void dropAttempt(TrackedAttempt attempt) {
+    stopCounting(attempt);
+    attempt.isDropped = true;
+    state.plans.dropRow(attempt.handle);
+    state.attemptByHandle.remove(attempt.handle);
+    retention.scheduleExpiry(attempt.handle, attempt.footprint.latestEndSeconds());
+    statistics.recordDropped();
+    if (attempt.hasSibling) {
+      readyAttempts.addAll(state.listUndecidedAttempts(attempt.plan.id()));
+    }
+    listener.onDropped(attempt);
+  }
+
+  /** Gives an attempt its verdict, with the evidence that this engine gathered. */
+  void decideAttempt(TrackedAttempt attempt, Verdict verdict) {
+    Evidence.Path path = attempt.path;
+    if (path == Evidence.Path.CERTIFIED && verdict.status() != Status.ADMITTED) {
+      attempt.path = Evidence.Path.DOOMED;
+      path = Evidence.Path.DOOMED;
+    } else if (path == Evidence.Path.CERTIFIED && attempt.isShared) {
+      // An instance certificate covers a whole plan, and this shard has evaluated only a part.
+      path = Evidence.Path.RESIDUE;
+    }
+    long worstCaseUnits = path == Evidence.Path.CERTIFIED ? attempt.worstCaseUnits : 0;
+    Evidence evidence = new Evidence(path, state.through, worstCaseUnits);
+    recordDecision(
+        attempt, new DecidedPlan(attempt.plan, attempt.position, verdict, evidence), true);
+  }
+
+  /** Records a decision, and tells the listener if {@code isReported}. */
+  void recordDecision(TrackedAttempt attempt, DecidedPlan plan, boolean isReported) {
+    requireTimely(attempt);
+    if (plan.verdict().status() != Status.ADMITTED) {
+      stopCounting(attempt);
+    } else if (attempt.isDoomed) {
+      throw new IllegalStateException(
+          "plan %s is admitted, but was doomed".formatted(plan.getId()));
+    } else {
+      state.plans.setFlag(attempt.handle, PlanTable.Flag.ADMITTED);
+      state.replacements.markAdmitted(attempt);
+      wakeWaiters(attempt);
+    }
+    attempt.decidedPlan = plan;
+    state.plans.setFlag(attempt.handle, PlanTable.Flag.DECIDED);
+    statistics.recordDecided(attempt, plan.verdict());
+    if (isReported) {
+      listener.onDecided(attempt, plan);
+    }
+    if (attempt.hasSibling) {
+      for (TrackedAttempt sibling : state.listUndecidedAttempts(plan.getId())) {
+        if (sibling.position >= attempt.position) {
+          dropAttempt(sibling);
+        }
+      }
+    }
+  }
+
+  /** Returns whether a sibling at or below the attempt is decided. */
+  private boolean linkSiblings(TrackedAttempt attempt, int[] siblings) {
+    boolean isDuplicate = false;
+    for (int sibling : siblings) {
+      attempt.hasSibling = true;
+      if (state.plans.hasFlag(sibling, PlanTable.Flag.DECIDED)) {
+        isDuplicate |= state.plans.getPosition(sibling) <= attempt.position;
+      } else {
+        state.getAttempt(sibling).hasSibling = true;
+      }
+    }
+    return isDuplicate;
+  }
+
+  private void addToIndex(TrackedAttempt attempt, int coarseZone) {
+    List<Area> areas = attempt.footprint.areas();
+    for (int index = 0; index < areas.size(); index++) {
+      Area area = areas.get(index);
+      if (area.getCoarseZone() == coarseZone) {
+        state.reservations.addEntry(area, attempt.handle, attempt.footprint);
+        if (attempt.isUndecided()) {
+          guard.checkArea(attempt, area);
+        }
+      }
+    }
+    for (TileConstraint constraint : attempt.footprint.constraints()) {
+      if (constraint.coarseZone() == coarseZone) {
+        state.tileTable.addConstraint(constraint);
+      }
+    }
+  }
+
+  private void evaluateAttempt(TrackedAttempt attempt) {
+    if (attempt.isDuplicate) {
+      return;
+    }
+    if (attempt.suspectRuleMask == 0) {
+      attempt.vote = Verdict.ADMITTED;
+      finishAttempt(attempt);
+      return;
+    }
+    PlanView view = new PlanView(state, attempt.position);
+    if (attempt.hasSibling) {
+      // This attempt gets a verdict only if the lower ones are void.
+      view.ignorePlan(attempt.plan.id());
+    }
+    boolean wasDoomed = attempt.isDoomed;
+    Evaluation evaluation = new Evaluation(view, attempt.footprint, attempt.handle, !wasDoomed);
+    if (wasDoomed) {
+      evaluation.reportDoomed();
+    }
+    evaluator.evaluateRules(evaluation, attempt.suspectRuleMask);
+    attempt.vote = evaluation.findVote();
+    attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, evaluation.worstCaseUnits);
+    if (attempt.path == Evidence.Path.CERTIFIED) {
+      if (evaluation.isDoomed()) {
+        attempt.path = Evidence.Path.DOOMED;
+      } else if (attempt.vote == null || view.hasUsedRelease()) {
+        attempt.path = Evidence.Path.RESIDUE;
+      }
+    }
+    evaluation.blockers.forEach(blocker -> blocker.addWaiter(attempt));
+    if (evaluation.isDoomed()) {
+      stopCounting(attempt);
+    }
+    finishAttempt(attempt);
+    if (attempt.isShared && attempt.isDoomed && !wasDoomed && !attempt.hasVoted) {
+      listener.onDoomed(attempt);
+    }
+  }
+
+  /** Publishes the vote of a committed attempt that is its plan's lowest. */
+  private void finishAttempt(TrackedAttempt attempt) {
+    Verdict vote = attempt.vote;
+    if (vote == null || !attempt.isCommitted || attempt.hasVoted || !attempt.isUndecided()) {
+      return;
+    }
+    if (attempt.hasSibling
+        && state.listUndecidedAttempts(attempt.plan.id()).stream()
+            .anyMatch(sibling -> sibling.position < attempt.position)) {
+      attempt.path = attempt.isDoomed ? attempt.path : Evidence.Path.RESIDUE;
+      return;
+    }
+    attempt.hasVoted = true;
+    if (attempt.isShared) {
+      listener.onVote(attempt, vote);
+    } else {
+      decideAttempt(attempt, vote);
+    }
+  }
+
+  private void wakeWaiters(TrackedAttempt attempt) {
+    List<TrackedAttempt> waiters = attempt.waiters;
+    if (waiters == null) {
+      return;
+    }
+    attempt.waiters = null;
+    for (TrackedAttempt waiter : waiters) {
+      waiter.dependencyDepth = Math.max(waiter.dependencyDepth, attempt.dependencyDepth + 1);
+      if (!waiter.isQueued && waiter.vote == null) {
+        waiter.isQueued = true;
+        wokenAttempts.addAttempt(waiter);
+      }
+    }
+  }
+
+  private static void requireTimely(TrackedAttempt attempt) {
+    if (attempt.isLate && !attempt.isDuplicate) {
+      throw new IllegalStateException(
+          "the attempt at position %s is not void, but was added after its zone had closed"
+              .formatted(Positions.formatPosition(attempt.position)));
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.Tile;
+import com.nightjar.skyway.engine.index.TileConstraint;
+import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.Rule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Evaluates the capacity, noise or freeze rule for one plan. It goes through the periods in which
+ * the plan reserves or caps something, lets the guard find the suspects, and passes those to a
+ * {@link ResourceCheck} in {@link Conflict#REPORT_ORDER}.
+ */
+final class CellRuleCheck {
+  /** Suspect cells of one tile. {@code isReserved} is false if they come from the plan's cap. */
+  private record Suspects(long slot, long tile, int layer, long mask, boolean isReserved) {}
+
+  private static final Comparator<Suspects> SUSPECT_ORDER =
+      Comparator.comparingLong(Suspects::slot)
+          .thenComparingLong(Suspects::tile)
+          .thenComparingInt(Suspects::layer)
+          .thenComparing(suspects -> !suspects.isReserved());
+
+  private final EngineState state;
+  private final LoadGuard guard;
+  private final Evaluation evaluation;
+  private final Rule rule;
+  private final ResourceCheck resourceCheck;
+  private final TreeMap<Long, List<Area>> areasByPeriod = new TreeMap<>();
+  private final Long2ObjectHashMap<List<TileConstraint>> ownCapsByTile = new Long2ObjectHashMap<>();
+  private final List<Suspects> suspects = new ArrayList<>();
+
+  CellRuleCheck(
+      EngineState state,
+      LoadGuard guard,
+      RuleCertificates certificates,
+      Evaluation evaluation,
+      Rule rule) {
+    this.state = state;
+    this.guard = guard;
+    this.evaluation = evaluation;
+    this.rule = rule;
+    resourceCheck = new ResourceCheck(state, certificates, evaluation, rule);
+  }
+
+  void checkRule() {
+    if (evaluation.footprint.getLoad(rule) > 0) {
+      for (Area area : evaluation.footprint.areas()) {
+        if (!Tiles.isCorridorTile(area.getTile())) {
+          areasByPeriod.computeIfAbsent(area.getPeriod(), _ -> new ArrayList<>()).add(area);
+        }
+      }
+    }
+    long[] cappedTiles = addOwnCaps();
+    for (Map.Entry<Long, List<Area>> entry : areasByPeriod.entrySet()) {
+      suspects.clear();
+      long extraLoad = evaluation.isCounted ? 0 : evaluation.footprint.getLoad(rule);
+      for (Area area : entry.getValue()) {
+        List<TileConstraint> constraints =
+            listConstraints(area.getTile(), area.getStartSlot(), area.getEndSlot());
+        addSuspects(area, constraints, extraLoad, true);
+        evaluation.worstCaseUnits = Math.max(evaluation.worstCaseUnits, guard.getPeakUnits());
+      }
+      addCappedSuspects(entry.getKey(), cappedTiles);
+      checkSuspects();
+      if (evaluation.isComplete()) {
+        return;
+      }
+    }
+  }
+
+  /** Adds the occupied periods under the plan's caps, and returns the sorted tiles of the caps. */
+  private long[] addOwnCaps() {
+    long startSlot = Long.MAX_VALUE;
+    long endSlot = Long.MIN_VALUE;
+    for (TileConstraint cap : evaluation.footprint.constraints()) {
+      if (cap.rule() == rule && rule != Rule.FREEZE) {
+        ownCapsByTile.computeIfAbsent(cap.tile(), (long _) -> new ArrayList<>(1)).add(cap);
+        startSlot = Math.min(startSlot, cap.startSlot());
+        endSlot = Math.max(endSlot, cap.endSlot());
+      }
+    }
+    if (ownCapsByTile.isEmpty()) {
+      return new long[0];
+    }
+    for (long period : state.reservations.listPeriods(startSlot, endSlot)) {
+      areasByPeriod.putIfAbsent(period, List.of());
+    }
+    return ownCapsByTile.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+  }
+
+  private void addCappedSuspects(long period, long[] cappedTiles) {
+    LongHashSet visitedTiles = new LongHashSet();
+    state.reservations.visitBuckets(
+        period,
+        cappedTiles,
+        (tile, layer) -> {
+          // The noise guard reads all layers of a tile at once.
+          if (rule == Rule.CAPACITY || visitedTiles.add(tile)) {
+            List<TileConstraint> caps = Objects.requireNonNull(ownCapsByTile.get(tile));
+            Area area = new Area(tile, layer, period);
+            for (TileConstraint cap : caps) {
+              area.addResources(cap.getSlotMask(period), cap.containsLayer(layer) ? cap.mask() : 0);
+            }
+            addSuspects(area, caps, 0, false);
+          }
+        });
+  }
+
+  private void addSuspects(
+      Area area, List<TileConstraint> constraints, long extraLoad, boolean isReserved) {
+    Tile tile = state.tileTable.getTile(area.getTile());
+    int layer = rule == Rule.CAPACITY ? area.getLayer() : 0;
+    int slotMask = guard.findSuspects(rule, area, tile, constraints, extraLoad);
+    for (; slotMask != 0; slotMask &= slotMask - 1) {
+      int slotOffset = Integer.numberOfTrailingZeros(slotMask);
+      long slot = Tiles.getStartSlot(area.getPeriod()) + slotOffset;
+      long mask = guard.getSuspectMask(slotOffset);
+      suspects.add(new Suspects(slot, area.getTile(), layer, mask, isReserved));
+    }
+  }
+
+  /** Returns the other plans' constraints of the rule that overlap the slots, and the own caps. */
+  private List<TileConstraint> listConstraints(long tile, long startSlot, long endSlot) {
+    List<TileConstraint> constraints = new ArrayList<>();
+    state.tileTable.getTile(tile).collectConstraints(startSlot, endSlot, constraints);
+    constraints.removeIf(other -> other.rule() != rule || other.handle() == evaluation.handle);
+    List<TileConstraint> ownCaps = ownCapsByTile.get(tile);
+    if (ownCaps != null) {
+      constraints.addAll(ownCaps);
+    }
+    return constraints;
+  }
+
+  private void checkSuspects() {
+    suspects.sort(SUSPECT_ORDER);
+    for (int start = 0, end = 0; start < suspects.size() && !evaluation.isComplete(); start = end) {
+      Suspects first = suspects.get(start);
+      long cellMask = 0;
+      while (end < suspects.size()
+          && suspects.get(end).slot() == first.slot()
+          && suspects.get(end).tile() == first.tile()) {
+        cellMask |= suspects.get(end++).mask();
+      }
+      List<TileConstraint> constraints =
+          listConstraints(first.tile(), first.slot(), first.slot() + 1);
+      for (; cellMask != 0; cellMask &= cellMask - 1) {
+        checkCell(suspects.subList(start, end), Long.lowestOneBit(cellMask), constraints);
+      }
+    }
+  }
+
+  /**
+   * Checks each suspect layer of one cell once. A resource that the plan reserves and that is
+   * suspect under its cap is also a suspect of its reservation, which sorts first.
+   */
+  private void checkCell(List<Suspects> tileSuspects, long bit, List<TileConstraint> constraints) {
+    int checkedLayer = -1;
+    for (Suspects entry : tileSuspects) {
+      if ((entry.mask() & bit) != 0 && entry.layer() != checkedLayer && !evaluation.isComplete()) {
+        checkedLayer = entry.layer();
+        long ownLoad = entry.isReserved() ? evaluation.footprint.getLoad(rule) : 0;
+        resourceCheck.checkResource(
+            new ResourceCheck.Resource(entry.slot(), entry.tile(), bit, entry.layer()),
+            ownLoad,
+            constraints);
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.engine.index.TileTable;
+import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanHistory;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** The indexes that evaluation and reads consult, and the position through which all is applied. */
+final class EngineState {
+  final EngineConfig config;
+  final Airspace airspace;
+  final PlanHistory history;
+  final Tiles tiles;
+  final TileTable tileTable;
+  final FootprintBuilder footprints;
+  final PlanTable plans = new PlanTable();
+  final ReservationIndex reservations;
+  final ReplacementIndex replacements = new ReplacementIndex();
+
+  /** The attempts that are neither applied nor dropped. */
+  final Int2ObjectHashMap<TrackedAttempt> attemptByHandle = new Int2ObjectHashMap<>();
+
+  long through = Positions.ORIGIN;
+
+  EngineState(EngineConfig config, PlanHistory history) {
+    this.config = config;
+    this.history = history;
+    airspace = config.airspace();
+    tiles = new Tiles(airspace.getCellResolution());
+    tileTable = new TileTable(airspace.getConfig(), tiles);
+    footprints =
+        new FootprintBuilder(airspace, config.shardMap(), config.shard(), tiles, tileTable);
+    reservations =
+        new ReservationIndex(
+            airspace.getConfig().layerCount(),
+            handle -> plans.hasFlag(handle, PlanTable.Flag.REMOVED));
+  }
+
+  boolean isOwnZone(int zone) {
+    return config.shardMap().getShard(zone) == config.shard();
+  }
+
+  TrackedAttempt getAttempt(int handle) {
+    return Objects.requireNonNull(attemptByHandle.get(handle));
+  }
+
+  /** Returns the attempts of {@code id} that are neither decided nor dropped. */
+  List<TrackedAttempt> listUndecidedAttempts(PlanId id) {
+    List<TrackedAttempt> attempts = new ArrayList<>(0);
+    for (int handle : plans.listHandles(id)) {
+      if (!plans.hasFlag(handle, PlanTable.Flag.DECIDED)) {
+        attempts.add(getAttempt(handle));
+      }
+    }
+    return attempts;
+  }
+
+  /** Returns the plan of a decided row, from its attempt until that is applied. */
+  DecidedPlan getDecidedPlan(int handle) {
+    TrackedAttempt attempt = attemptByHandle.get(handle);
+    long position = plans.getPosition(handle);
+    DecidedPlan plan = attempt == null ? history.findPlanAtPosition(position) : attempt.decidedPlan;
+    if (plan == null) {
+      throw new IllegalStateException(
+          "the history has no plan at position " + Positions.formatPosition(position));
+    }
+    return plan;
+  }
+
+  /** Removes a plan from the indexes, apart from the coarse zones that it was never added to. */
+  void removeFromIndex(int handle, TileFootprint footprint, IntPredicate isZoneOpen) {
+    plans.setFlag(handle, PlanTable.Flag.REMOVED);
+    for (Area area : footprint.areas()) {
+      if (!isZoneOpen.test(area.getCoarseZone())) {
+        reservations.removeEntry(area, handle, footprint);
+      }
+    }
+    tileTable.removeConstraints(handle);
+  }
+}

@@ -1,0 +1,55 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Rule;
+import java.util.List;
+
+/** Runs the rules of one evaluation in {@link Conflict#REPORT_ORDER}. */
+final class Evaluator {
+  static final int ALL_RULES = -1;
+
+  private static final List<Rule> RULES = List.of(Rule.values());
+
+  private final EngineState state;
+  private final RuleCertificates certificates;
+  private final LoadGuard guard;
+  private final CorridorRuleCheck corridorCheck;
+
+  Evaluator(EngineState state, RuleCertificates certificates, LoadGuard guard) {
+    this.state = state;
+    this.certificates = certificates;
+    this.guard = guard;
+    corridorCheck = new CorridorRuleCheck(state, certificates);
+  }
+
+  /** Evaluates the rules whose bits are set in {@code ruleMask}. The others are known to hold. */
+  void evaluateRules(Evaluation evaluation, int ruleMask) {
+    for (Rule rule : RULES) {
+      if ((ruleMask & LoadGuard.getRuleBit(rule)) != 0 && !evaluation.isComplete()) {
+        switch (rule) {
+          case TARGET_INACTIVE -> checkTargets(evaluation);
+          case CAPACITY, NOISE, FREEZE ->
+              new CellRuleCheck(state, guard, certificates, evaluation, rule).checkRule();
+          case CORRIDOR -> corridorCheck.checkRule(evaluation);
+        }
+      }
+    }
+  }
+
+  /** Only a target's home shard sees all its attempts and replacements, so only it judges. */
+  private void checkTargets(Evaluation evaluation) {
+    for (PlanId target : evaluation.footprint.targets()) {
+      if (!state.isOwnZone(target.getHomeZone()) || evaluation.isComplete()) {
+        continue;
+      }
+      PlanView.Presence presence = evaluation.view.getTargetPresence(target);
+      if (presence == PlanView.Presence.ABSENT) {
+        evaluation.reportFailure(() -> Conflict.createTargetInactive(target));
+      } else if (presence == PlanView.Presence.POSSIBLE
+          && certificates.getPolicy(Rule.TARGET_INACTIVE) != RuleCertificates.Policy.IGNORE) {
+        evaluation.reportBlocker(evaluation.view.getBlocker());
+      }
+    }
+  }
+}

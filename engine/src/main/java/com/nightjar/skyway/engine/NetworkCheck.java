@@ -1,0 +1,289 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.TileConstraint;
+import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.CorridorClause;
+import com.nightjar.skyway.model.CorridorDemand;
+import com.nightjar.skyway.model.CorridorSolver;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Rule;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One plan's {@link CorridorRuleCheck} in one network. */
+final class NetworkCheck {
+  /**
+   * A clause of the plan, or of a lower plan that is possibly active.
+   *
+   * @param blocker the attempt that decides whether it is active, or null if it certainly is
+   */
+  private record Clause(
+      TileConstraint interval, CorridorClause value, @Nullable TrackedAttempt blocker) {}
+
+  private final EngineState state;
+  private final CorridorSolver solver;
+  private final RuleCertificates certificates;
+  private final Evaluation evaluation;
+  private final int networkIndex;
+  private final NetworkReservations reservations;
+  private final List<Area> ownAreas = new ArrayList<>();
+  private final List<Clause> clauses = new ArrayList<>();
+  private long startSlot = Long.MAX_VALUE;
+  private long endSlot = Long.MIN_VALUE;
+
+  NetworkCheck(
+      EngineState state,
+      CorridorSolver solver,
+      RuleCertificates certificates,
+      Evaluation evaluation,
+      int networkIndex) {
+    this.state = state;
+    this.solver = solver;
+    this.certificates = certificates;
+    this.evaluation = evaluation;
+    this.networkIndex = networkIndex;
+    reservations = new NetworkReservations(state, networkIndex);
+  }
+
+  void addArea(Area area) {
+    ownAreas.add(area);
+    startSlot = Math.min(startSlot, area.getStartSlot());
+    endSlot = Math.max(endSlot, area.getEndSlot());
+  }
+
+  void addClause(TileConstraint constraint) {
+    clauses.add(new Clause(constraint, Objects.requireNonNull(constraint.clause()), null));
+    startSlot = Math.min(startSlot, constraint.startSlot());
+    endSlot = Math.max(endSlot, constraint.endSlot());
+  }
+
+  /** Visits, rising, the slots in which the guard fails and the result may first differ. */
+  void visitSuspectSlots(LongConsumer visitor) {
+    addLowerClauses();
+    TreeSet<Long> boundaries = new TreeSet<>();
+    boundaries.add(endSlot);
+    for (Clause clause : clauses) {
+      boundaries.add(Math.max(clause.interval().startSlot(), startSlot));
+      boundaries.add(Math.min(clause.interval().endSlot(), endSlot));
+    }
+    long segmentStart = boundaries.removeFirst();
+    for (long segmentEnd : boundaries) {
+      visitSegment(segmentStart, segmentEnd, visitor);
+      segmentStart = segmentEnd;
+    }
+  }
+
+  /** Reports the result in one suspect slot to the evaluation. */
+  void checkSlot(long slot) {
+    CorridorDemand own = getOwnDemand(slot, slot + 1);
+    BitSet scope = own.listCorridors();
+    List<Clause> related = selectConnected(listClauses(slot), scope);
+    BitSet constrained = listCorridors(related);
+    BitSet reserved = reservations.findReserved(constrained, slot, slot + 1);
+    reserved.or(own.reserved());
+    CorridorSolver.Result supersetResult = solver.solve(listValues(related), reserved, scope);
+    if (supersetResult == CorridorSolver.Result.SATISFIABLE && !isOrdered()) {
+      return;
+    }
+    reserved.andNot(own.reserved());
+    NetworkReservations.Reservers reservers =
+        reservations.findLastReservers(
+            reserved,
+            slot,
+            handle -> certificates.getPresence(Rule.CORRIDOR, evaluation.view, handle),
+            evaluation.view);
+    reservers.possibleCorridors().or(own.reserved());
+    reservers.certainCorridors().or(own.reserved());
+    CorridorSolver.Result worstResult =
+        solver.solve(listValues(related), reservers.possibleCorridors(), scope);
+    TrackedAttempt blocker = reservers.blocker();
+    for (Clause clause : related) {
+      blocker = clause.blocker() == null ? blocker : clause.blocker();
+    }
+    if (worstResult == CorridorSolver.Result.SATISFIABLE && (blocker == null || !isOrdered())) {
+      return;
+    }
+    List<Clause> certain = related.stream().filter(clause -> clause.blocker() == null).toList();
+    if (worstResult == CorridorSolver.Result.OVER_LIMIT && certain.size() == related.size()) {
+      evaluation.reportOverLimit();
+    } else if (blocker == null) {
+      evaluation.reportFailure(() -> createConflict(slot, own, related, reservers));
+    } else {
+      evaluation.reportBlocker(blocker);
+      // More plans can turn unsatisfiable into over the limit, but neither into satisfiable.
+      if (solver.solve(listValues(certain), reservers.certainCorridors(), scope)
+          != CorridorSolver.Result.SATISFIABLE) {
+        evaluation.reportDoomed();
+      }
+    }
+  }
+
+  private boolean isOrdered() {
+    return certificates.getPolicy(Rule.CORRIDOR) == RuleCertificates.Policy.ORDER;
+  }
+
+  private void addLowerClauses() {
+    List<Clause> candidates = new ArrayList<>(clauses);
+    for (TileConstraint constraint : reservations.listConstraints(startSlot, endSlot)) {
+      CorridorClause value = constraint.clause();
+      if (value != null && constraint.handle() != evaluation.handle) {
+        candidates.add(new Clause(constraint, value, null));
+      }
+    }
+    for (Clause clause :
+        selectConnected(candidates, getOwnDemand(startSlot, endSlot).listCorridors())) {
+      if (isOwn(clause)) {
+        continue;
+      }
+      switch (certificates.getPresence(
+          Rule.CORRIDOR, evaluation.view, clause.interval().handle())) {
+        case CERTAIN -> clauses.add(clause);
+        case POSSIBLE ->
+            clauses.add(
+                new Clause(clause.interval(), clause.value(), evaluation.view.getBlocker()));
+        case ABSENT -> {}
+      }
+    }
+  }
+
+  private void visitSegment(long segmentStart, long segmentEnd, LongConsumer visitor) {
+    CorridorDemand own = getOwnDemand(segmentStart, segmentEnd);
+    BitSet scope = own.listCorridors();
+    List<Clause> related = selectConnected(listClauses(segmentStart), scope);
+    if (related.isEmpty()) {
+      return;
+    }
+    BitSet constrained = listCorridors(related);
+    BitSet reserved = reservations.findReserved(constrained, segmentStart, segmentEnd);
+    reserved.or(own.reserved());
+    if (!isOrdered()
+        && solver.solve(listValues(related), reserved, scope)
+            == CorridorSolver.Result.SATISFIABLE) {
+      return;
+    }
+    // A slot without reservations fails only if the first slot of the segment fails too.
+    TreeSet<Long> slots = new TreeSet<>();
+    NetworkReservations.MaskVisitor addSlot = (slot, _, _) -> slots.add(slot);
+    if (!own.clauses().isEmpty()) {
+      slots.add(segmentStart);
+      reservations.visitReserved(constrained, segmentStart, segmentEnd, addSlot);
+    }
+    visitOwnReservations(segmentStart, segmentEnd, addSlot);
+    slots.forEach(visitor::accept);
+  }
+
+  private CorridorDemand getOwnDemand(long firstSlot, long afterSlot) {
+    List<CorridorClause> ownClauses = new ArrayList<>();
+    for (Clause clause : clauses) {
+      if (isOwn(clause)
+          && clause.interval().startSlot() < afterSlot
+          && clause.interval().endSlot() > firstSlot) {
+        ownClauses.add(clause.value());
+      }
+    }
+    BitSet reserved = new BitSet();
+    visitOwnReservations(
+        firstSlot,
+        afterSlot,
+        (_, wordIndex, mask) -> NetworkReservations.addCorridors(reserved, wordIndex, mask));
+    return new CorridorDemand(ownClauses, reserved);
+  }
+
+  private void visitOwnReservations(
+      long firstSlot, long afterSlot, NetworkReservations.MaskVisitor visitor) {
+    for (Area area : ownAreas) {
+      int slots = area.getSlotMask() & Tiles.getSlotMask(area.getPeriod(), firstSlot, afterSlot);
+      for (; slots != 0; slots &= slots - 1) {
+        int slotOffset = Integer.numberOfTrailingZeros(slots);
+        visitor.visitMask(
+            Tiles.getStartSlot(area.getPeriod()) + slotOffset,
+            Tiles.getWordIndex(area.getTile()),
+            area.getMask(slotOffset));
+      }
+    }
+  }
+
+  private boolean isOwn(Clause clause) {
+    return clause.interval().handle() == evaluation.handle;
+  }
+
+  private List<Clause> listClauses(long slot) {
+    List<Clause> slotClauses = new ArrayList<>();
+    for (Clause clause : clauses) {
+      if (clause.interval().containsSlot(slot)) {
+        slotClauses.add(clause);
+      }
+    }
+    return slotClauses;
+  }
+
+  /** Returns the clauses on the components that contain a corridor of {@code scope}. */
+  private static List<Clause> selectConnected(List<Clause> candidates, BitSet scope) {
+    BitSet connected = (BitSet) scope.clone();
+    for (BitSet component : CorridorSolver.listComponents(listValues(candidates))) {
+      if (component.intersects(scope)) {
+        connected.or(component);
+      }
+    }
+    List<Clause> selected = new ArrayList<>();
+    for (Clause clause : candidates) {
+      if (clause.value().corridors().intersects(connected)) {
+        selected.add(clause);
+      }
+    }
+    return selected;
+  }
+
+  private static List<CorridorClause> listValues(List<Clause> clauses) {
+    List<CorridorClause> values = new ArrayList<>(clauses.size());
+    clauses.forEach(clause -> values.add(clause.value()));
+    return values;
+  }
+
+  private static BitSet listCorridors(List<Clause> clauses) {
+    BitSet corridors = new BitSet();
+    clauses.forEach(clause -> corridors.or(clause.value().corridors()));
+    return corridors;
+  }
+
+  /**
+   * Finds the canonical core. It omits the plans that the deletion pass would remove without
+   * changing the formula: those off the plan's components, and all but a corridor's last reserver.
+   */
+  private Conflict createConflict(
+      long slot,
+      CorridorDemand own,
+      List<Clause> related,
+      NetworkReservations.Reservers reservers) {
+    TreeMap<Integer, CorridorDemand> demands =
+        new TreeMap<>(Comparator.comparingLong(state.plans::getPosition));
+    Function<Integer, CorridorDemand> createDemand =
+        handle -> new CorridorDemand(new ArrayList<>(), reservers.getCorridors(handle));
+    reservers.lastHandles().forEach(handle -> demands.computeIfAbsent(handle, createDemand));
+    for (Clause clause : related) {
+      if (!isOwn(clause)) {
+        demands
+            .computeIfAbsent(clause.interval().handle(), createDemand)
+            .clauses()
+            .add(clause.value());
+      }
+    }
+    List<Integer> handles = List.copyOf(demands.keySet());
+    List<PlanId> core =
+        Arrays.stream(solver.findCore(own, List.copyOf(demands.values())))
+            .mapToObj(index -> state.plans.getId(handles.get(index)))
+            .toList();
+    return Conflict.createCorridor(slot, networkIndex, core);
+  }
+}

@@ -1,0 +1,117 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.Status;
+import java.util.Objects;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** Tells which indexed plans are active just below one position, as far as that is known now. */
+final class PlanView {
+  /** Whether a plan is active in the view. */
+  enum Presence {
+    ABSENT,
+    /** It depends on the undecided attempt that {@link #getBlocker} returns. */
+    POSSIBLE,
+    CERTAIN
+  }
+
+  private final EngineState state;
+  private final PlanTable plans;
+  private final long endPosition;
+  private @Nullable IntHashSet ignoredHandles;
+  private @Nullable TrackedAttempt blocker;
+  private boolean hasUsedRelease;
+
+  /** Creates the view of the positions below {@code endPosition}. */
+  PlanView(EngineState state, long endPosition) {
+    this.state = state;
+    this.plans = state.plans;
+    this.endPosition = endPosition;
+  }
+
+  /** Makes every attempt of {@code id} absent. */
+  void ignorePlan(PlanId id) {
+    if (ignoredHandles == null) {
+      ignoredHandles = new IntHashSet();
+    }
+    for (int handle : plans.listHandles(id)) {
+      ignoredHandles.add(handle);
+    }
+  }
+
+  /** Returns whether the row, and so each later entry of its bucket, is above the view. */
+  boolean isAbove(int handle) {
+    return plans.getPosition(handle) >= endPosition;
+  }
+
+  Presence getPresence(int handle) {
+    if (isAbove(handle)
+        || plans.hasFlag(handle, PlanTable.Flag.REMOVED)
+        || plans.getReplacementPosition(handle) < endPosition
+        || (ignoredHandles != null && ignoredHandles.contains(handle))) {
+      return Presence.ABSENT;
+    }
+    Presence presence =
+        plans.hasFlag(handle, PlanTable.Flag.TARGETED)
+            ? getPresenceAfterReplacers(plans.getId(handle))
+            : Presence.CERTAIN;
+    return presence == Presence.ABSENT || plans.hasFlag(handle, PlanTable.Flag.ADMITTED)
+        ? presence
+        : dependOn(state.getAttempt(handle));
+  }
+
+  /** Returns whether the plan is active, also if it has left memory. Its home zone is closed. */
+  Presence getTargetPresence(PlanId id) {
+    int handle = plans.findDecidedHandle(id);
+    if (handle != PlanTable.NO_HANDLE) {
+      boolean isActive =
+          plans.hasFlag(handle, PlanTable.Flag.ADMITTED)
+              && !isAbove(handle)
+              && plans.getReplacementPosition(handle) >= endPosition;
+      return isActive ? getPresenceAfterReplacers(id) : Presence.ABSENT;
+    }
+    for (TrackedAttempt attempt : state.listUndecidedAttempts(id)) {
+      if (attempt.position < endPosition && !attempt.isDoomed) {
+        return dependOn(attempt);
+      }
+    }
+    DecidedPlan plan = state.history.findPlanById(id);
+    if (plan == null
+        || plan.position() >= endPosition
+        || plan.verdict().status() != Status.ADMITTED) {
+      return Presence.ABSENT;
+    }
+    Replacement replacement = state.history.findReplacement(id);
+    return replacement != null && replacement.position() < endPosition
+        ? Presence.ABSENT
+        : getPresenceAfterReplacers(id);
+  }
+
+  /** Returns the attempt behind the last {@link Presence#POSSIBLE}. */
+  TrackedAttempt getBlocker() {
+    return Objects.requireNonNull(blocker);
+  }
+
+  /** Returns whether a plan was absent because of a release above {@code through}. */
+  boolean hasUsedRelease() {
+    return hasUsedRelease;
+  }
+
+  private Presence getPresenceAfterReplacers(PlanId id) {
+    if (state.replacements.findAdmitted(id, endPosition) != null) {
+      hasUsedRelease = true;
+      return Presence.ABSENT;
+    }
+    TrackedAttempt replacer = state.replacements.findUndecided(id, endPosition);
+    return replacer == null ? Presence.CERTAIN : dependOn(replacer);
+  }
+
+  private Presence dependOn(TrackedAttempt attempt) {
+    blocker = attempt;
+    return Presence.POSSIBLE;
+  }
+}

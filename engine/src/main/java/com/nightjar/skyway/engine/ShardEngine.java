@@ -1,0 +1,305 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.engine.certificate.ClassCertificates;
+import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanHistory;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Engine}. It connects the parts, and applies decided plans in position order. */
+final class ShardEngine implements Engine {
+  private final EngineState state;
+  private final EngineListener listener;
+  private final Watermarks watermarks;
+  private final Retention retention;
+  private final StatisticsRecorder statistics = new StatisticsRecorder();
+  private final AttemptScheduler scheduler;
+  private final ZoneSweep sweep;
+  private final SnapshotReader reader;
+  private final AttemptHeap unappliedAttempts = new AttemptHeap();
+  private final IntArrayList coarseZoneBuffer = new IntArrayList();
+
+  /** Whether no attempt has been added yet, so that {@link #skipThrough} ends a load. */
+  private boolean isLoading = true;
+
+  ShardEngine(
+      EngineConfig config,
+      ClassCertificates classCertificates,
+      PlanHistory history,
+      EngineListener listener) {
+    this.listener = listener;
+    state = new EngineState(config, history);
+    watermarks = new Watermarks(config.streamCount());
+    retention = new Retention(state);
+    RuleCertificates certificates = new RuleCertificates(classCertificates);
+    LoadGuard guard = new LoadGuard(state, certificates);
+    Evaluator evaluator = new Evaluator(state, certificates, guard);
+    scheduler = new AttemptScheduler(state, listener, retention, statistics, guard, evaluator);
+    sweep = new ZoneSweep(watermarks, scheduler::indexAttempt);
+    reader = new SnapshotReader(state, sweep, retention, evaluator);
+  }
+
+  @Override
+  public TrackedAttempt addAttempt(long position, EncodedPlan plan, int[] zones, boolean isShared) {
+    requireAboveThrough(position);
+    isLoading = false;
+    TrackedAttempt attempt =
+        scheduler.registerAttempt(position, plan, listOwnCoarseZones(zones), isShared);
+    unappliedAttempts.addAttempt(attempt);
+    if (sweep.isLate(attempt)) {
+      attempt.isLate = true;
+      scheduler.stopCounting(attempt);
+    } else {
+      sweep.addAttempt(attempt);
+    }
+    return attempt;
+  }
+
+  @Override
+  public void commitAttempt(Attempt attempt) {
+    if (attempt instanceof TrackedAttempt tracked && tracked.isUndecided()) {
+      scheduler.commitAttempt(tracked);
+    }
+  }
+
+  @Override
+  public void voidAttempt(Attempt attempt) {
+    if (attempt instanceof TrackedAttempt tracked && tracked.isUndecided()) {
+      scheduler.dropAttempt(tracked);
+    }
+  }
+
+  @Override
+  public void doomAttempt(Attempt attempt) {
+    if (attempt instanceof TrackedAttempt tracked && tracked.isUndecided()) {
+      scheduler.stopCounting(tracked);
+    }
+  }
+
+  @Override
+  public void resolveAttempt(Attempt attempt, Verdict verdict) {
+    if (attempt instanceof TrackedAttempt tracked && tracked.isUndecided()) {
+      if (tracked.isDuplicate) {
+        scheduler.dropAttempt(tracked);
+      } else {
+        scheduler.decideAttempt(tracked, verdict);
+      }
+    }
+  }
+
+  @Override
+  public void advanceWatermark(int stream, long position) {
+    watermarks.advanceWatermark(stream, position);
+  }
+
+  @Override
+  public void addQuietPromise(int stream, long position, int[] activeCoarseZones) {
+    watermarks.addPromise(stream, position, activeCoarseZones);
+  }
+
+  @Override
+  public void evaluateAttempts() {
+    scheduler.runPendingSteps();
+    sweep.sweepZones();
+    scheduler.runPendingSteps();
+    long closedPosition = watermarks.getClosedPosition();
+    int appliedCount = 0;
+    while (!unappliedAttempts.isEmpty()
+        && unappliedAttempts.getFirstPosition() <= closedPosition
+        && !unappliedAttempts.getFirst().isUndecided()) {
+      applyAttempt(unappliedAttempts.removeFirst());
+      appliedCount++;
+    }
+    long decidedPosition = Math.min(closedPosition, unappliedAttempts.getFirstPosition() - 1);
+    state.through = Math.max(state.through, decidedPosition);
+    retention.reclaimMemory(appliedCount);
+  }
+
+  @Override
+  public long getThrough() {
+    return state.through;
+  }
+
+  @Override
+  public void loadPlan(DecidedPlan plan, @Nullable Replacement replacement) {
+    if (!isLoading) {
+      throw new IllegalStateException("loadPlan was called after the first attempt");
+    }
+    int handle = state.plans.addRow(plan.getId(), plan.position());
+    state.plans.setFlag(handle, PlanTable.Flag.DECIDED);
+    boolean isAdmitted = plan.verdict().status() == Status.ADMITTED;
+    if (isAdmitted) {
+      state.plans.setFlag(handle, PlanTable.Flag.ADMITTED);
+    }
+    if (replacement != null) {
+      state.plans.setReplacementPosition(handle, replacement.position());
+    }
+    if (isAdmitted && replacement == null) {
+      TileFootprint footprint = state.footprints.buildFootprint(plan.plan(), handle);
+      for (Area area : footprint.areas()) {
+        state.reservations.addEntry(area, handle, footprint);
+      }
+      footprint.constraints().forEach(state.tileTable::addConstraint);
+      retention.scheduleExpiry(handle, footprint.latestEndSeconds());
+    } else {
+      state.plans.setFlag(handle, PlanTable.Flag.REMOVED);
+      retention.scheduleExpiry(
+          handle, PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds());
+    }
+  }
+
+  @Override
+  public void restorePlan(DecidedPlan plan) {
+    requireAboveThrough(plan.position());
+    dropAttemptsThrough(plan.position() - 1);
+    TrackedAttempt own = null;
+    while (unappliedAttempts.getFirstPosition() == plan.position()) {
+      TrackedAttempt attempt = unappliedAttempts.removeFirst();
+      if (own == null && attempt.plan.equals(plan.plan()) && !attempt.isDropped) {
+        own = attempt;
+      } else {
+        dropSkippedAttempt(attempt);
+      }
+    }
+    boolean isReported = own != null;
+    if (own == null) {
+      int[] zones =
+          Zones.listPlanZones(plan.getId(), plan.plan().decodePlan(), List.of(), state.airspace);
+      addAttempt(plan.position(), plan.plan(), zones, false);
+      own = unappliedAttempts.removeFirst();
+    }
+    DecidedPlan local = own.decidedPlan;
+    if (local == null) {
+      own.path = plan.evidence().path();
+      scheduler.recordDecision(own, plan, isReported);
+    } else if (!local.verdict().equals(plan.verdict())) {
+      throw new IllegalStateException(
+          "plan %s has verdict %s, but the peer's is %s"
+              .formatted(plan.getId(), local.verdict(), plan.verdict()));
+    }
+    watermarks.advanceAllWatermarks(plan.position());
+    sweep.sweepZonesOf(own);
+    applyAttempt(own);
+    retention.reclaimMemory(1);
+  }
+
+  @Override
+  public void skipThrough(long position) {
+    if (position > state.through) {
+      dropAttemptsThrough(position);
+      watermarks.advanceAllWatermarks(position);
+      state.through = position;
+      if (isLoading) {
+        retention.markLoaded(position);
+      }
+    }
+    isLoading = false;
+  }
+
+  @Override
+  public @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {
+    return reader.findDecidedPlan(id, mayBeEvicted);
+  }
+
+  @Override
+  public boolean hasUndecidedAttempt(PlanId id) {
+    return !state.listUndecidedAttempts(id).isEmpty();
+  }
+
+  @Override
+  public @Nullable PlanState readPlan(PlanId id, long position) {
+    return reader.readPlan(id, position);
+  }
+
+  @Override
+  public @Nullable List<OccupancyEntry> readOccupancy(CellSet cells, Window window, long position) {
+    return reader.readOccupancy(cells, window, position);
+  }
+
+  @Override
+  public List<DecidedPlan> listActivePlans(
+      CellSet cells, Window window, long position, long after, int limit) {
+    return reader.listActivePlans(cells, window, position, after, limit);
+  }
+
+  @Override
+  public Verdict checkPlan(EncodedPlan plan, long position) {
+    return reader.checkPlan(plan, position);
+  }
+
+  @Override
+  public EngineStatistics getStatistics() {
+    return statistics.createStatistics(state);
+  }
+
+  /** Passes a decided attempt to the history. A dropped attempt needs nothing. */
+  private void applyAttempt(TrackedAttempt attempt) {
+    DecidedPlan plan = attempt.decidedPlan;
+    if (plan == null) {
+      return;
+    }
+    listener.onApplied(plan);
+    state.attemptByHandle.remove(attempt.handle);
+    retention.scheduleExpiry(attempt.handle, attempt.footprint.latestEndSeconds());
+    if (plan.verdict().status() == Status.ADMITTED) {
+      for (PlanId target : attempt.footprint.targets()) {
+        retention.addRelease(target, attempt.position);
+      }
+      state.replacements.removeAttempt(attempt);
+    }
+    state.through = attempt.position;
+  }
+
+  private void dropAttemptsThrough(long position) {
+    while (!unappliedAttempts.isEmpty() && unappliedAttempts.getFirstPosition() <= position) {
+      dropSkippedAttempt(unappliedAttempts.removeFirst());
+    }
+  }
+
+  private void dropSkippedAttempt(TrackedAttempt attempt) {
+    if (attempt.decidedPlan != null) {
+      throw new IllegalStateException(
+          "plan %s is decided at position %s, but the peer's history omits it"
+              .formatted(attempt.plan.id(), Positions.formatPosition(attempt.position)));
+    }
+    if (!attempt.isDropped) {
+      scheduler.dropAttempt(attempt);
+    }
+  }
+
+  /** Returns the distinct coarse zones of this shard. {@code zones} is sorted. */
+  private int[] listOwnCoarseZones(int[] zones) {
+    coarseZoneBuffer.clear();
+    int previousZone = -1;
+    for (int zone : zones) {
+      if (Zones.getCoarseZone(zone) != previousZone && state.isOwnZone(zone)) {
+        previousZone = Zones.getCoarseZone(zone);
+        coarseZoneBuffer.addInt(previousZone);
+      }
+    }
+    return coarseZoneBuffer.toIntArray();
+  }
+
+  private void requireAboveThrough(long position) {
+    if (position <= state.through) {
+      throw new IllegalArgumentException(
+          "position is %d, expected more than through %d".formatted(position, state.through));
+    }
+  }
+}

@@ -1,0 +1,257 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.EntryCursor;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.engine.index.TileConstraint;
+import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads at a position from the same index that decides plans. It changes nothing. */
+final class SnapshotReader {
+  private static final Comparator<OccupancyEntry> ENTRY_ORDER =
+      Comparator.comparingLong(OccupancyEntry::cell)
+          .thenComparingLong(OccupancyEntry::slot)
+          .thenComparingInt(OccupancyEntry::layer);
+
+  private final EngineState state;
+  private final ZoneSweep sweep;
+  private final Retention retention;
+  private final Evaluator evaluator;
+
+  /** The units of one bucket by slot offset and cell. All are 0 between buckets. */
+  private final long[] units = new long[Tiles.PERIOD_SLOT_COUNT * Long.SIZE];
+
+  SnapshotReader(EngineState state, ZoneSweep sweep, Retention retention, Evaluator evaluator) {
+    this.state = state;
+    this.sweep = sweep;
+    this.retention = retention;
+    this.evaluator = evaluator;
+  }
+
+  @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {
+    int handle = state.plans.findDecidedHandle(id);
+    if (handle != PlanTable.NO_HANDLE) {
+      return state.getDecidedPlan(handle);
+    }
+    return mayBeEvicted ? state.history.findPlanById(id) : null;
+  }
+
+  @Nullable PlanState readPlan(PlanId id, long position) {
+    if (!isSwept(id.getHomeZone(), position)
+        || state.replacements.findUndecided(id, position + 1) != null) {
+      return null;
+    }
+    DecidedPlan plan = findDecidedPlan(id, true);
+    if (plan != null) {
+      return new PlanState(plan, false, findReplacement(id, position));
+    }
+    List<TrackedAttempt> attempts = state.listUndecidedAttempts(id);
+    return attempts.stream().anyMatch(attempt -> attempt.position <= position)
+        ? null
+        : new PlanState(null, attempts.stream().anyMatch(attempt -> attempt.isCommitted), null);
+  }
+
+  @Nullable List<OccupancyEntry> readOccupancy(CellSet cells, Window window, long position) {
+    for (int zone : Zones.listCellZones(cells)) {
+      if (state.isOwnZone(zone) && !isSwept(zone, position)) {
+        return null;
+      }
+    }
+    PlanView view = createView(position);
+    List<OccupancyEntry> entries = new ArrayList<>();
+    for (Area area : listOccupiedAreas(cells, window)) {
+      if (!addEntries(area, view, entries)) {
+        return null;
+      }
+      if (entries.size() > PlanValidator.MAX_QUERY_ENTRY_COUNT) {
+        throw RequestException.createLimitExceeded(
+            "the answer has more than the limit of %d entries",
+            PlanValidator.MAX_QUERY_ENTRY_COUNT);
+      }
+    }
+    entries.sort(ENTRY_ORDER);
+    return entries;
+  }
+
+  List<DecidedPlan> listActivePlans(
+      CellSet cells, Window window, long position, long after, int limit) {
+    PlanView view = createAppliedView(position);
+    TreeMap<Long, Integer> handleByPosition = new TreeMap<>();
+    IntConsumer addPlan =
+        handle -> {
+          long planPosition = state.plans.getPosition(handle);
+          if (planPosition > after && view.getPresence(handle) == PlanView.Presence.CERTAIN) {
+            handleByPosition.put(planPosition, handle);
+            if (handleByPosition.size() > limit) {
+              handleByPosition.pollLastEntry();
+            }
+          }
+        };
+    for (Area area : listOccupiedAreas(cells, window)) {
+      EntryCursor entry =
+          state.reservations.openCursor(area.getTile(), area.getLayer(), area.getPeriod());
+      while (entry.advanceEntry()) {
+        if (entry.overlapsArea(area)) {
+          addPlan.accept(entry.getHandle());
+        }
+      }
+    }
+    long startSlot = state.airspace.getStartSlot(window);
+    long endSlot = state.airspace.getEndSlot(window);
+    state
+        .tiles
+        .groupCells(cells)
+        .forEachLong((tile, mask) ->
+            listConstraints(tile, startSlot, endSlot).stream()
+                .filter(constraint -> (constraint.mask() & mask) != 0)
+                .forEach(constraint -> addPlan.accept(constraint.handle())));
+    return handleByPosition.values().stream().map(state::getDecidedPlan).toList();
+  }
+
+  Verdict checkPlan(EncodedPlan plan, long position) {
+    TileFootprint footprint = state.footprints.buildFootprint(plan, PlanTable.NO_HANDLE);
+    Evaluation evaluation =
+        new Evaluation(createAppliedView(position), footprint, PlanTable.NO_HANDLE, false);
+    evaluator.evaluateRules(evaluation, Evaluator.ALL_RULES);
+    return Objects.requireNonNull(evaluation.findVote());
+  }
+
+  private boolean isSwept(int zone, long position) {
+    return position <= state.through || sweep.isSwept(Zones.getCoarseZone(zone), position);
+  }
+
+  private PlanView createAppliedView(long position) {
+    if (position > state.through) {
+      throw new IllegalArgumentException(
+          "position is %d, expected at most through %d".formatted(position, state.through));
+    }
+    return createView(position);
+  }
+
+  private PlanView createView(long position) {
+    if (position < retention.getMinReadPosition()) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the read's position %s is below the oldest retained position %s"
+              .formatted(
+                  Positions.formatPosition(position),
+                  Positions.formatPosition(retention.getMinReadPosition())));
+    }
+    return new PlanView(state, position + 1);
+  }
+
+  private @Nullable PlanId findReplacement(PlanId id, long position) {
+    TrackedAttempt replacer = state.replacements.findAdmitted(id, position + 1);
+    if (replacer != null) {
+      return replacer.plan.id();
+    }
+    int handle = state.plans.findDecidedHandle(id);
+    if (handle != PlanTable.NO_HANDLE && state.plans.getReplacementPosition(handle) > position) {
+      return null;
+    }
+    Replacement replacement = state.history.findReplacement(id);
+    return replacement == null || replacement.position() > position ? null : replacement.id();
+  }
+
+  /** Returns the query's part of each bucket that exists. */
+  private List<Area> listOccupiedAreas(CellSet cells, Window window) {
+    long startSlot = state.airspace.getStartSlot(window);
+    long endSlot = state.airspace.getEndSlot(window);
+    Long2LongHashMap maskByTile = state.tiles.groupCells(cells);
+    long[] sortedTiles = cells.stream().map(state.tiles::getTile).distinct().toArray();
+    List<Area> areas = new ArrayList<>();
+    for (long period : state.reservations.listPeriods(startSlot, endSlot)) {
+      state.reservations.visitBuckets(
+          period,
+          sortedTiles,
+          (tile, layer) -> {
+            Area area = new Area(tile, layer, period);
+            area.addResources(Tiles.getSlotMask(period, startSlot, endSlot), maskByTile.get(tile));
+            areas.add(area);
+          });
+    }
+    return areas;
+  }
+
+  private List<TileConstraint> listConstraints(long tile, long startSlot, long endSlot) {
+    List<TileConstraint> constraints = new ArrayList<>();
+    state.tileTable.getTile(tile).collectConstraints(startSlot, endSlot, constraints);
+    return constraints;
+  }
+
+  /** Adds the occupied resources of {@code area}. Returns false if one is not yet decided. */
+  private boolean addEntries(Area area, PlanView view, List<OccupancyEntry> entries) {
+    Area occupied = new Area(area.getTile(), area.getLayer(), area.getPeriod());
+    boolean isDecided = sumUnits(area, view, occupied);
+    List<TileConstraint> caps =
+        listConstraints(area.getTile(), area.getStartSlot(), area.getEndSlot());
+    caps.removeIf(cap -> cap.rule() != Rule.CAPACITY);
+    for (int slots = occupied.getSlotMask(); slots != 0; slots &= slots - 1) {
+      int slotOffset = Integer.numberOfTrailingZeros(slots);
+      long slot = Tiles.getStartSlot(area.getPeriod()) + slotOffset;
+      for (long mask = occupied.getMask(slotOffset); mask != 0; mask &= mask - 1) {
+        long cell = state.tiles.getCell(area.getTile(), mask);
+        long capacity = state.airspace.getCapacity(cell);
+        for (TileConstraint cap : caps) {
+          if (cap.containsResource(slot, Long.lowestOneBit(mask), area.getLayer())) {
+            PlanView.Presence presence = view.getPresence(cap.handle());
+            isDecided &= presence != PlanView.Presence.POSSIBLE;
+            capacity =
+                presence == PlanView.Presence.CERTAIN ? Math.min(capacity, cap.limit()) : capacity;
+          }
+        }
+        int index = slotOffset * Long.SIZE + Long.numberOfTrailingZeros(mask);
+        entries.add(new OccupancyEntry(cell, area.getLayer(), slot, units[index], capacity));
+        units[index] = 0;
+      }
+    }
+    return isDecided;
+  }
+
+  private boolean sumUnits(Area area, PlanView view, Area occupied) {
+    EntryCursor entry =
+        state.reservations.openCursor(area.getTile(), area.getLayer(), area.getPeriod());
+    while (entry.advanceEntry()) {
+      PlanView.Presence presence =
+          entry.overlapsArea(area) ? view.getPresence(entry.getHandle()) : PlanView.Presence.ABSENT;
+      if (presence == PlanView.Presence.POSSIBLE) {
+        return false;
+      }
+      int slots =
+          presence == PlanView.Presence.CERTAIN ? entry.getSlotMask() & area.getSlotMask() : 0;
+      for (; slots != 0; slots &= slots - 1) {
+        int slotOffset = Integer.numberOfTrailingZeros(slots);
+        long mask = entry.getMask(slotOffset) & area.getMask(slotOffset);
+        occupied.addResources(1 << slotOffset, mask);
+        for (; mask != 0; mask &= mask - 1) {
+          units[slotOffset * Long.SIZE + Long.numberOfTrailingZeros(mask)] += entry.getUnits();
+        }
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,58 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Verdict;
+import java.util.Arrays;
+import java.util.List;
+
+/** The counters behind {@link EngineStatistics}. */
+final class StatisticsRecorder {
+  private final long[] pathCounts = new long[Evidence.Path.values().length];
+  private final long[] hyperedgeSizes = new long[Integer.SIZE];
+  private final long[] dependencyDepths = new long[Integer.SIZE];
+  private long undecidedCount;
+
+  void recordAdded() {
+    undecidedCount++;
+  }
+
+  void recordDropped() {
+    undecidedCount--;
+  }
+
+  /** Counts the path that the attempt took in this shard. */
+  void recordDecided(TrackedAttempt attempt, Verdict verdict) {
+    undecidedCount--;
+    pathCounts[attempt.path.ordinal()]++;
+    addSample(dependencyDepths, attempt.dependencyDepth);
+    Conflict conflict = verdict.conflict();
+    if (conflict != null) {
+      addSample(hyperedgeSizes, conflict.core().size() + 1);
+    }
+  }
+
+  EngineStatistics createStatistics(EngineState state) {
+    return new EngineStatistics(
+        pathCounts[Evidence.Path.CERTIFIED.ordinal()],
+        pathCounts[Evidence.Path.DOOMED.ordinal()],
+        pathCounts[Evidence.Path.RESIDUE.ordinal()],
+        undecidedCount,
+        state.plans.getRowCount(),
+        state.plans.getByteCount() + state.reservations.getByteCount(),
+        copyHistogram(hyperedgeSizes),
+        copyHistogram(dependencyDepths));
+  }
+
+  private static void addSample(long[] histogram, int value) {
+    histogram[Integer.SIZE - Integer.numberOfLeadingZeros(value)]++;
+  }
+
+  private static List<Long> copyHistogram(long[] histogram) {
+    int length = histogram.length;
+    while (length > 0 && histogram[length - 1] == 0) {
+      length--;
+    }
+    return Arrays.stream(histogram, 0, length).boxed().toList();
+  }
+}

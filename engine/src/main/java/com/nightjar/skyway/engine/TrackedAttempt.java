@@ -1,0 +1,117 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Verdict;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attempt from {@link Engine#addAttempt} until it is applied or dropped.
+ *
+ * <p>It is <em>indexed</em> zone by zone as the zones close at its position, and then
+ * <em>evaluated</em>, again after each wait, until it has a vote. With a vote and a commit it is
+ * decided, unless it is shared or has a lower undecided attempt. It can be doomed, resolved or
+ * dropped at any step.
+ */
+final class TrackedAttempt implements Attempt {
+  static final Comparator<TrackedAttempt> POSITION_ORDER =
+      Comparator.<TrackedAttempt>comparingLong(attempt -> attempt.position)
+          .thenComparingInt(attempt -> attempt.handle);
+
+  final long position;
+  final EncodedPlan plan;
+  final int handle;
+  final TileFootprint footprint;
+  final boolean isShared;
+
+  /** The first {@link #openZoneCount} elements are the coarse zones that are not yet indexed. */
+  final int[] coarseZones;
+
+  int openZoneCount;
+
+  /** One bit for each rule whose guard failed or was not evaluated during indexing. */
+  int suspectRuleMask;
+
+  long worstCaseUnits;
+  int dependencyDepth;
+  Evidence.Path path = Evidence.Path.CERTIFIED;
+  boolean isCommitted;
+  boolean isDoomed;
+  boolean isDropped;
+  boolean isQueued;
+  boolean hasVoted;
+
+  /** Whether the plan has had another attempt in memory at the same time. */
+  boolean hasSibling;
+
+  /** Whether a lower attempt was already decided when this one arrived. */
+  boolean isDuplicate;
+
+  /** Whether the attempt arrived below an indexed position of its zone, so that it is void. */
+  boolean isLate;
+
+  @Nullable Verdict vote;
+  @Nullable DecidedPlan decidedPlan;
+
+  /** The attempts to evaluate again when this one is decided, doomed or dropped. */
+  @Nullable List<TrackedAttempt> waiters;
+
+  TrackedAttempt(
+      long position,
+      EncodedPlan plan,
+      int handle,
+      TileFootprint footprint,
+      int[] coarseZones,
+      boolean isShared) {
+    this.position = position;
+    this.plan = plan;
+    this.handle = handle;
+    this.footprint = footprint;
+    this.coarseZones = coarseZones;
+    this.openZoneCount = coarseZones.length;
+    this.isShared = isShared;
+  }
+
+  @Override
+  public long getPosition() {
+    return position;
+  }
+
+  @Override
+  public EncodedPlan getPlan() {
+    return plan;
+  }
+
+  boolean isUndecided() {
+    return decidedPlan == null && !isDropped;
+  }
+
+  boolean isZoneOpen(int coarseZone) {
+    return findOpenZoneIndex(coarseZone) >= 0;
+  }
+
+  void closeZone(int coarseZone) {
+    int index = findOpenZoneIndex(coarseZone);
+    coarseZones[index] = coarseZones[--openZoneCount];
+  }
+
+  void addWaiter(TrackedAttempt waiter) {
+    if (waiters == null) {
+      waiters = new ArrayList<>(2);
+    }
+    waiters.add(waiter);
+  }
+
+  private int findOpenZoneIndex(int coarseZone) {
+    int index = openZoneCount - 1;
+    while (index >= 0 && coarseZones[index] != coarseZone) {
+      index--;
+    }
+    return index;
+  }
+}

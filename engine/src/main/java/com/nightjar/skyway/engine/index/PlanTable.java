@@ -1,0 +1,178 @@
+package com.nightjar.skyway.engine.index;
+
+import com.nightjar.skyway.model.PlanId;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * One row of primitive words for each attempt in memory, and the index of ids. A <em>handle</em> is
+ * a row's number. It is reused only after the row expires, when no index entry names it any more.
+ */
+public final class PlanTable {
+  public static final int NO_HANDLE = -1;
+  public static final long NOT_REPLACED = Long.MAX_VALUE;
+
+  /** The facts about a row. None becomes false again. */
+  public enum Flag {
+    DECIDED,
+    ADMITTED,
+    /** The row is void or a duplicate, and its id no longer finds it. */
+    DROPPED,
+    /** The row counts nowhere: it cannot be admitted, or its release is applied to the index. */
+    REMOVED,
+    /** An attempt has named the plan in {@code replaces}. */
+    TARGETED
+  }
+
+  private static final int CHUNK_BITS = 9;
+  private static final int CHUNK_ROW_COUNT = 1 << CHUNK_BITS;
+  private static final int EXPIRY_STEP_SECONDS = 256;
+
+  // The words of a row.
+  private static final int POSITION = 0;
+  private static final int FLAGS = 1;
+  private static final int REPLACEMENT_POSITION = 2;
+  private static final int ID_PREFIX = 3;
+  private static final int ID_HASH_HIGH = 4;
+  private static final int ID_HASH_LOW = 5;
+  private static final int ROW_SIZE = 6;
+
+  private final IdTable idTable = new IdTable();
+  private final IntArrayList foundHandles = new IntArrayList();
+  private final SortedLongMap<IntArrayList> handlesByExpiry =
+      new SortedLongMap<>(IntArrayList::new);
+  private long[][] chunks = new long[1][];
+  private int allocatedRowCount;
+  private int rowCount;
+
+  /** The first free row. Its position word holds the next. */
+  private int freeHandle = NO_HANDLE;
+
+  public int addRow(PlanId id, long position) {
+    int handle = allocateRow();
+    setWord(handle, POSITION, position);
+    setWord(handle, FLAGS, 0);
+    setWord(handle, REPLACEMENT_POSITION, NOT_REPLACED);
+    setWord(handle, ID_PREFIX, id.prefix());
+    setWord(handle, ID_HASH_HIGH, id.hashHigh());
+    setWord(handle, ID_HASH_LOW, id.hashLow());
+    idTable.addHandle(id.hashHigh(), handle);
+    rowCount++;
+    return handle;
+  }
+
+  /** Returns the rows of {@code id} that are not dropped. */
+  public int[] listHandles(PlanId id) {
+    foundHandles.clear();
+    idTable.collectHandles(id.hashHigh(), foundHandles);
+    for (int index = foundHandles.size() - 1; index >= 0; index--) {
+      if (!getId(foundHandles.getInt(index)).equals(id)) {
+        foundHandles.fastUnorderedRemove(index);
+      }
+    }
+    return foundHandles.toIntArray();
+  }
+
+  /** Returns the decided row of {@code id}, or {@link #NO_HANDLE}. */
+  public int findDecidedHandle(PlanId id) {
+    for (int handle : listHandles(id)) {
+      if (hasFlag(handle, Flag.DECIDED)) {
+        return handle;
+      }
+    }
+    return NO_HANDLE;
+  }
+
+  public PlanId getId(int handle) {
+    return new PlanId(
+        getWord(handle, ID_PREFIX), getWord(handle, ID_HASH_HIGH), getWord(handle, ID_HASH_LOW));
+  }
+
+  public long getPosition(int handle) {
+    return getWord(handle, POSITION);
+  }
+
+  /** Returns the position of the replacement, once that is applied, or {@link #NOT_REPLACED}. */
+  public long getReplacementPosition(int handle) {
+    return getWord(handle, REPLACEMENT_POSITION);
+  }
+
+  public void setReplacementPosition(int handle, long position) {
+    setWord(handle, REPLACEMENT_POSITION, position);
+  }
+
+  public boolean hasFlag(int handle, Flag flag) {
+    return (getWord(handle, FLAGS) >>> flag.ordinal() & 1) != 0;
+  }
+
+  public void setFlag(int handle, Flag flag) {
+    setWord(handle, FLAGS, getWord(handle, FLAGS) | 1L << flag.ordinal());
+  }
+
+  public void dropRow(int handle) {
+    setFlag(handle, Flag.DROPPED);
+    idTable.removeHandle(getWord(handle, ID_HASH_HIGH), handle);
+  }
+
+  /** Lets {@link #evictRows} free a row at or after {@code expirySeconds}. */
+  public void scheduleExpiry(int handle, long expirySeconds) {
+    handlesByExpiry
+        .getOrCreateValue(Math.ceilDiv(expirySeconds, EXPIRY_STEP_SECONDS))
+        .addInt(handle);
+  }
+
+  /** Frees up to {@code maxCount} rows that expire by {@code nowSeconds}. */
+  public void evictRows(long nowSeconds, int maxCount, IntConsumer onEvicted) {
+    long lastKey = Math.floorDiv(nowSeconds, EXPIRY_STEP_SECONDS);
+    for (int count = 0; count < maxCount && handlesByExpiry.getFirstKey() <= lastKey; count++) {
+      IntArrayList handles = handlesByExpiry.getOrCreateValue(handlesByExpiry.getFirstKey());
+      int handle = handles.removeAt(handles.size() - 1);
+      if (handles.isEmpty()) {
+        handlesByExpiry.removeFirst();
+      }
+      onEvicted.accept(handle);
+      if (!hasFlag(handle, Flag.DROPPED)) {
+        dropRow(handle);
+      }
+      setWord(handle, POSITION, freeHandle);
+      freeHandle = handle;
+      rowCount--;
+    }
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public long getByteCount() {
+    return (long) allocatedRowCount * ROW_SIZE * Long.BYTES
+        + (long) rowCount * Integer.BYTES
+        + idTable.getByteCount();
+  }
+
+  private int allocateRow() {
+    if (freeHandle != NO_HANDLE) {
+      int handle = freeHandle;
+      freeHandle = (int) getWord(handle, POSITION);
+      return handle;
+    }
+    if (allocatedRowCount % CHUNK_ROW_COUNT == 0) {
+      int chunkIndex = allocatedRowCount >>> CHUNK_BITS;
+      if (chunkIndex == chunks.length) {
+        chunks = Arrays.copyOf(chunks, 2 * chunkIndex);
+      }
+      chunks[chunkIndex] = new long[CHUNK_ROW_COUNT * ROW_SIZE];
+    }
+    allocatedRowCount = Math.incrementExact(allocatedRowCount);
+    return allocatedRowCount - 1;
+  }
+
+  private long getWord(int handle, int field) {
+    return chunks[handle >>> CHUNK_BITS][(handle & (CHUNK_ROW_COUNT - 1)) * ROW_SIZE + field];
+  }
+
+  private void setWord(int handle, int field, long value) {
+    chunks[handle >>> CHUNK_BITS][(handle & (CHUNK_ROW_COUNT - 1)) * ROW_SIZE + field] = value;
+  }
+}

@@ -1,0 +1,51 @@
+package com.nightjar.skyway.engine.index;
+
+import java.util.Collection;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A map with hash lookups and ordered keys, for keys that are read often and added rarely. */
+final class SortedLongMap<T> {
+  private final Long2ObjectHashMap<T> valueByKey = new Long2ObjectHashMap<>();
+  private final TreeSet<Long> keys = new TreeSet<>();
+  private final Supplier<T> createValue;
+
+  SortedLongMap(Supplier<T> createValue) {
+    this.createValue = createValue;
+  }
+
+  @Nullable T findValue(long key) {
+    return valueByKey.get(key);
+  }
+
+  T getOrCreateValue(long key) {
+    T value = valueByKey.get(key);
+    if (value == null) {
+      value = createValue.get();
+      valueByKey.put(key, value);
+      keys.add(key);
+    }
+    return value;
+  }
+
+  /** Returns the lowest key, or {@link Long#MAX_VALUE} if the map is empty. */
+  long getFirstKey() {
+    return keys.isEmpty() ? Long.MAX_VALUE : keys.first();
+  }
+
+  void removeFirst() {
+    valueByKey.remove((long) keys.removeFirst());
+  }
+
+  /** Returns a view of the keys from {@code firstKey} to {@code lastKey}, inclusive. */
+  SortedSet<Long> listKeys(long firstKey, long lastKey) {
+    return keys.subSet(firstKey, true, lastKey, true);
+  }
+
+  Collection<T> listValues() {
+    return valueByKey.values();
+  }
+}

@@ -1,0 +1,44 @@
+package com.nightjar.skyway.engine.index;
+
+import com.nightjar.skyway.model.CorridorClause;
+import com.nightjar.skyway.model.Rule;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of one constraint that lies in one tile, over the slots [startSlot, endSlot).
+ *
+ * @param handle the plan's row in the {@link PlanTable}
+ * @param rule the rule that reads the constraint
+ * @param limit the highest allowed units or noise energy; 0 for a freeze
+ * @param clause for a corridor constraint, the whole clause, in the first of its tiles only
+ */
+public record TileConstraint(
+    int handle,
+    Rule rule,
+    long tile,
+    int coarseZone,
+    long mask,
+    long layerMask,
+    long startSlot,
+    long endSlot,
+    long limit,
+    @Nullable CorridorClause clause) {
+
+  public boolean containsSlot(long slot) {
+    return startSlot <= slot && slot < endSlot;
+  }
+
+  public boolean containsLayer(int layer) {
+    return (layerMask >>> layer & 1) != 0;
+  }
+
+  /** Returns whether the constraint applies to the resource of {@code bit}. */
+  public boolean containsResource(long slot, long bit, int layer) {
+    return containsSlot(slot) && (mask & bit) != 0 && containsLayer(layer);
+  }
+
+  /** Returns the slots of {@code period} in which the constraint applies. */
+  public int getSlotMask(long period) {
+    return Tiles.getSlotMask(period, startSlot, endSlot);
+  }
+}

@@ -1,0 +1,33 @@
+package com.nightjar.skyway.engine.index;
+
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Rule;
+import java.util.List;
+
+/**
+ * The effects of one plan in one shard's zones, in the coordinates of the index.
+ *
+ * @param areas the reserved cells and corridors, at most one area for each bucket
+ * @param latestEndSeconds the end of the plan's last window in any shard, or 0 without a window
+ */
+public record TileFootprint(
+    int units,
+    int noiseDb,
+    boolean isEmergency,
+    List<Area> areas,
+    List<TileConstraint> constraints,
+    List<PlanId> targets,
+    long latestEndSeconds) {
+
+  /** Returns what the plan adds to the load that {@code rule} limits, where it reserves. */
+  public long getLoad(Rule rule) {
+    return switch (rule) {
+      case CAPACITY -> units;
+      case NOISE -> Noise.getEnergy(noiseDb);
+      case FREEZE -> isEmergency ? 0 : 1;
+      case CORRIDOR -> 1;
+      case TARGET_INACTIVE -> 0;
+    };
+  }
+}

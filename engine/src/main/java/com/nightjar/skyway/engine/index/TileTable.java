@@ -1,0 +1,64 @@
+package com.nightjar.skyway.engine.index;
+
+import com.nightjar.skyway.model.AirspaceConfig;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The tiles that have their own capacities, corridor cells or constraints. */
+public final class TileTable {
+  private final long defaultCapacity;
+  private final Tile defaultTile;
+  private final Long2ObjectHashMap<Tile> tileByKey = new Long2ObjectHashMap<>();
+  private final Int2ObjectHashMap<List<TileConstraint>> constraintsByHandle =
+      new Int2ObjectHashMap<>();
+
+  public TileTable(AirspaceConfig config, Tiles tiles) {
+    defaultCapacity = config.defaultCapacity();
+    defaultTile = new Tile(defaultCapacity);
+    for (AirspaceConfig.Capacity entry : config.capacities()) {
+      tiles
+          .groupCells(entry.cells())
+          .forEachLong((tile, mask) -> getOrCreateTile(tile).setCapacity(mask, entry.capacity()));
+    }
+    for (AirspaceConfig.CorridorNetwork network : config.corridorNetworks()) {
+      for (AirspaceConfig.Corridor corridor : network.corridors()) {
+        tiles
+            .groupCells(corridor.cells())
+            .forEachLong((tile, mask) -> getOrCreateTile(tile).addCorridorCells(mask));
+      }
+    }
+  }
+
+  public Tile getTile(long tile) {
+    Tile entry = tileByKey.get(tile);
+    return entry == null ? defaultTile : entry;
+  }
+
+  public void addConstraint(TileConstraint constraint) {
+    getOrCreateTile(constraint.tile()).getConstraints().addConstraint(constraint);
+    constraintsByHandle
+        .computeIfAbsent(constraint.handle(), (int _) -> new ArrayList<>(1))
+        .add(constraint);
+  }
+
+  /** Removes the constraints of a plan, if it has any. */
+  public void removeConstraints(int handle) {
+    List<TileConstraint> constraints = constraintsByHandle.remove(handle);
+    if (constraints == null) {
+      return;
+    }
+    for (TileConstraint constraint : constraints) {
+      Tile tile = getTile(constraint.tile());
+      tile.getConstraints().removeConstraint(constraint);
+      if (tile.isDefault()) {
+        tileByKey.remove(constraint.tile());
+      }
+    }
+  }
+
+  private Tile getOrCreateTile(long tile) {
+    return tileByKey.computeIfAbsent(tile, (long _) -> new Tile(defaultCapacity));
+  }
+}

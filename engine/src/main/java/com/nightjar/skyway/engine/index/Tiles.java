@@ -1,0 +1,94 @@
+package com.nightjar.skyway.engine.index;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Zones;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The coordinates of the index. A <em>tile</em> is up to 64 resources that share one bit mask: the
+ * cells under one ancestor two resolutions up, or 64 corridors of one network. A tile lies in one
+ * zone. A <em>period</em> is {@link #PERIOD_SLOT_COUNT} consecutive slots.
+ */
+public final class Tiles {
+  public static final int PERIOD_SLOT_COUNT = 8;
+
+  private static final int MAX_TILE_DEPTH = 2;
+  private static final long CORRIDOR_FLAG = 1L << 52;
+  private static final int NETWORK_TILE_COUNT = Airspace.MAX_NETWORK_CORRIDOR_COUNT / Long.SIZE;
+
+  private final int resolution;
+  private final int offsetBitCount;
+
+  public Tiles(int cellResolution) {
+    resolution = cellResolution;
+    offsetBitCount = Cells.DIGIT_BITS * Math.min(cellResolution, MAX_TILE_DEPTH);
+  }
+
+  /** Returns the tile of {@code cell}. Tiles, and the bits in a tile, sort as their cells do. */
+  public long getTile(long cell) {
+    return Cells.getPath(cell, resolution) >>> offsetBitCount;
+  }
+
+  public long getCellBit(long cell) {
+    return 1L << (Cells.getPath(cell, resolution) & ((1L << offsetBitCount) - 1));
+  }
+
+  /** Returns the cell of the lowest bit of {@code mask}. */
+  public long getCell(long tile, long mask) {
+    return Cells.createCell(tile << offsetBitCount | Long.numberOfTrailingZeros(mask), resolution);
+  }
+
+  /** Returns the mask of each tile that contains one of {@code cells}. */
+  public Long2LongHashMap groupCells(CellSet cells) {
+    Long2LongHashMap maskByTile = new Long2LongHashMap(0);
+    for (int index = 0; index < cells.size(); index++) {
+      long cell = cells.getCell(index);
+      maskByTile.put(getTile(cell), maskByTile.get(getTile(cell)) | getCellBit(cell));
+    }
+    return maskByTile;
+  }
+
+  public int getZone(long tile) {
+    return isCorridorTile(tile)
+        ? Zones.getNetworkZone(getNetworkIndex(tile))
+        : Zones.getCellZone(getCell(tile, 1));
+  }
+
+  /** Returns the tile of the corridors from {@code 64 * wordIndex} of a network. */
+  public static long getCorridorTile(int networkIndex, int wordIndex) {
+    return CORRIDOR_FLAG | ((long) networkIndex * NETWORK_TILE_COUNT + wordIndex);
+  }
+
+  public static boolean isCorridorTile(long tile) {
+    return (tile & CORRIDOR_FLAG) != 0;
+  }
+
+  public static int getNetworkIndex(long corridorTile) {
+    return (int) ((corridorTile & ~CORRIDOR_FLAG) / NETWORK_TILE_COUNT);
+  }
+
+  public static int getWordIndex(long corridorTile) {
+    return (int) (corridorTile % NETWORK_TILE_COUNT);
+  }
+
+  public static long getPeriod(long slot) {
+    return Math.floorDiv(slot, PERIOD_SLOT_COUNT);
+  }
+
+  public static int getSlotOffset(long slot) {
+    return Math.floorMod(slot, PERIOD_SLOT_COUNT);
+  }
+
+  public static long getStartSlot(long period) {
+    return period * PERIOD_SLOT_COUNT;
+  }
+
+  /** Returns one bit for each slot of {@code period} in [startSlot, endSlot). */
+  public static int getSlotMask(long period, long startSlot, long endSlot) {
+    int startOffset = Math.clamp(startSlot - getStartSlot(period), 0, PERIOD_SLOT_COUNT);
+    int endOffset = Math.clamp(endSlot - getStartSlot(period), 0, PERIOD_SLOT_COUNT);
+    return ((1 << endOffset) - 1) & (-1 << startOffset);
+  }
+}

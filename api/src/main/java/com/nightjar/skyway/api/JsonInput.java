@@ -31,7 +31,8 @@ public final class JsonInput {
   private final JsonParser parser;
   private long[] cellBuffer = new long[16];
 
-  JsonInput(JsonParser parser) {
+  /** Reads from the current token of {@code parser}. */
+  public JsonInput(JsonParser parser) {
     this.parser = parser;
   }
 

@@ -1,6 +1,14 @@
 package com.nightjar.skyway.cli;
 
 import com.nightjar.skyway.cli.bench.BenchCommand;
+import com.nightjar.skyway.cli.user.CancelCommand;
+import com.nightjar.skyway.cli.user.CloseAreaCommand;
+import com.nightjar.skyway.cli.user.ClusterCommand;
+import com.nightjar.skyway.cli.user.ImportCommand;
+import com.nightjar.skyway.cli.user.OccupancyCommand;
+import com.nightjar.skyway.cli.user.StatusCommand;
+import com.nightjar.skyway.cli.user.SubmitCommand;
+import com.nightjar.skyway.cli.user.WatchCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -31,6 +39,14 @@ public final class SkywayCommand {
   public static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new SkywayCommand());
     commandLine.addSubcommand(SimulateCommand.class);
+    commandLine.addSubcommand(ImportCommand.class);
+    commandLine.addSubcommand(SubmitCommand.class);
+    commandLine.addSubcommand(StatusCommand.class);
+    commandLine.addSubcommand(CancelCommand.class);
+    commandLine.addSubcommand(OccupancyCommand.class);
+    commandLine.addSubcommand(WatchCommand.class);
+    commandLine.addSubcommand(CloseAreaCommand.class);
+    commandLine.addSubcommand(ClusterCommand.class);
     commandLine.addSubcommand(HelpCommand.class);
     commandLine.addSubcommand(BenchCommand.class);
     return commandLine

@@ -67,7 +67,11 @@ public final class PlanSplitter {
 
   /** Returns {@code name}, numbered if there are several parts and cut to the length limit. */
   static String createReference(String name, int partIndex, int partCount) {
-    String suffix = partCount == 1 ? "" : " (%d/%d)".formatted(partIndex + 1, partCount);
+    return appendSuffix(name, partCount == 1 ? "" : " (%d/%d)".formatted(partIndex + 1, partCount));
+  }
+
+  /** Appends {@code suffix}, and cuts {@code name} so that the result is a valid reference. */
+  public static String appendSuffix(String name, String suffix) {
     int length =
         Math.min(
             name.codePointCount(0, name.length()),

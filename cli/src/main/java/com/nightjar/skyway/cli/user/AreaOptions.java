@@ -1,0 +1,86 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.importer.AreaRole;
+import com.nightjar.skyway.importer.ImportOptions;
+import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.RequestException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that name an area. Add it as a picocli mixin. */
+final class AreaOptions {
+  @Option(
+      names = "--at",
+      paramLabel = "LAT,LNG",
+      description = "A point in degrees, latitude first.")
+  private @Nullable String center;
+
+  @Option(
+      names = "--radius-m",
+      paramLabel = "M",
+      description = "The radius around --at. Default: 0.")
+  private @Nullable Double radiusMeters;
+
+  @Option(
+      names = "--area",
+      paramLabel = "FILE",
+      description = "A file with polygons or circles, in any format of 'skyway import'.")
+  private @Nullable Path areaFile;
+
+  @Option(names = "--cells", split = ",", paramLabel = "CELL", description = "H3 cells.")
+  private @Nullable List<String> cells;
+
+  /** Returns every cell that the area touches. */
+  CellSet coverArea(Airspace airspace, Instant start, Instant end, Output output)
+      throws IOException {
+    if (Stream.of(center, areaFile, cells).filter(Objects::nonNull).count() != 1) {
+      throw RequestException.createInvalid("expected exactly one of --at, --area and --cells");
+    }
+    if (center != null) {
+      return coverCircle(center, airspace);
+    }
+    if (radiusMeters != null) {
+      throw RequestException.createInvalid("--radius-m needs --at");
+    }
+    if (cells != null) {
+      return CellSet.of(cells.stream().mapToLong(AreaOptions::parseCell).toArray());
+    }
+    Importer importer =
+        new Importer(
+            airspace, new ImportOptions(start, end, null, null, null, AreaRole.CLOSURE), start);
+    try (InputStream input = InputFiles.openFile(Objects.requireNonNull(areaFile))) {
+      return importer.coverAreas(input);
+    } finally {
+      importer.listWarnings().forEach(output::printWarning);
+    }
+  }
+
+  private CellSet coverCircle(String point, Airspace airspace) {
+    if (!point.matches("\\s*[+-]?\\d+(\\.\\d+)?\\s*,\\s*[+-]?\\d+(\\.\\d+)?\\s*")) {
+      throw RequestException.createInvalid(
+          "--at is \"%s\", expected latitude,longitude such as 32.777,-96.797", point);
+    }
+    double[] degrees = Arrays.stream(point.split(",")).mapToDouble(Double::parseDouble).toArray();
+    return Importer.coverCircle(
+        degrees[0], degrees[1], Objects.requireNonNullElse(radiusMeters, 0.0), airspace);
+  }
+
+  private static long parseCell(String text) {
+    if (!text.matches("\\p{XDigit}{15}")) {
+      throw RequestException.createInvalid(
+          "--cells has \"%s\", expected an H3 cell such as 8926cb91287ffff", text);
+    }
+    return HexFormat.fromHexDigitsToLong(text);
+  }
+}

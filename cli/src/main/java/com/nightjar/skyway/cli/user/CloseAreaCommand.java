@@ -1,0 +1,153 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Window;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Closes an area in an emergency. */
+@Command(
+    name = "close-area",
+    description = "Freezes an area, lists the flights in it, and on request withdraws them.")
+public final class CloseAreaCommand implements Callable<Integer> {
+  private enum FlightState {
+    ACTIVE,
+    EMERGENCY,
+    WITHDRAWN,
+    REPLACED
+  }
+
+  private record Flight(
+      PlanId id, @Nullable String operator, @Nullable String reference, FlightState state) {}
+
+  private record Report(
+      int cellCount, Instant start, Instant end, List<PlanId> freezes, List<Flight> flights) {}
+
+  @Option(
+      names = "--start",
+      paramLabel = "TIME",
+      defaultValue = "now",
+      converter = TimeConverter.class,
+      description = TimeConverter.FORMATS + ". Default: now.")
+  private Instant start;
+
+  @Option(
+      names = "--end",
+      paramLabel = "TIME",
+      required = true,
+      converter = TimeConverter.class,
+      description = "When the area opens again.")
+  private Instant end;
+
+  @Option(
+      names = "--withdraw",
+      description = "Also withdraw the flights in the area, except emergency flights.")
+  private boolean isWithdrawing;
+
+  @Option(
+      names = "--operator",
+      paramLabel = "NAME",
+      description = "Who files the closure. Default: the token's subject, or else 'authority'.")
+  private @Nullable String operator;
+
+  @Option(
+      names = "--reference",
+      paramLabel = "TEXT",
+      defaultValue = "closure",
+      description = "The label of the closure. Default: ${DEFAULT-VALUE}.")
+  private String reference;
+
+  @Mixin private AreaOptions area;
+  @Mixin private ConnectionOptions connection;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    Window window = TimeConverter.createWindow(start, end);
+    String owner =
+        operator != null
+            ? operator
+            : Objects.requireNonNullElse(connection.findTokenSubject(), "authority");
+    try (SkywayClient client = connection.openClient()) {
+      CellSet cells = area.coverArea(client.getAirspace(), start, end, output);
+      AreaClosure closure = new AreaClosure(client, owner, reference, cells, window);
+      List<PlanId> freezes = closure.freezeArea();
+      try {
+        printReport(new Report(cells.size(), start, end, freezes, processFlights(closure)));
+      } catch (RuntimeException error) {
+        output.printWarning("the area is frozen by " + freezes + ", but its flights may remain");
+        throw error;
+      }
+    }
+    return CommandLine.ExitCode.OK;
+  }
+
+  private List<Flight> processFlights(AreaClosure closure) {
+    List<ListedPlan> flights = closure.listFlights();
+    Set<PlanId> withdrawn =
+        isWithdrawing
+            ? closure.withdrawFlights(
+                flights.stream()
+                    .filter(flight -> !isEmergency(flight))
+                    .map(ListedPlan::id)
+                    .toList())
+            : Set.of();
+    return flights.stream()
+        .map(flight ->
+            new Flight(
+                flight.id(), flight.operator(), flight.reference(), getState(flight, withdrawn)))
+        .toList();
+  }
+
+  private FlightState getState(ListedPlan flight, Set<PlanId> withdrawn) {
+    if (isEmergency(flight)) {
+      return FlightState.EMERGENCY;
+    }
+    if (!isWithdrawing) {
+      return FlightState.ACTIVE;
+    }
+    return withdrawn.contains(flight.id()) ? FlightState.WITHDRAWN : FlightState.REPLACED;
+  }
+
+  private static boolean isEmergency(ListedPlan flight) {
+    return Objects.requireNonNull(flight.plan()).isEmergency();
+  }
+
+  private void printReport(Report report) {
+    List<String> lines = new ArrayList<>();
+    lines.add("%d cell(s) are frozen from %s to %s".formatted(report.cellCount(), start, end));
+    lines.add(
+        "to reopen them: skyway cancel "
+            + report.freezes().stream().map(PlanId::toString).collect(Collectors.joining(" ")));
+    lines.add("flights in the area: " + report.flights().size());
+    report
+        .flights()
+        .forEach(flight ->
+            lines.add(
+                "%-11s %s  %s"
+                    .formatted(
+                        flight.state().name().toLowerCase(Locale.ROOT),
+                        flight.id(),
+                        PlanText.formatLabel(flight.operator(), flight.reference()))));
+    if (report.flights().stream().anyMatch(flight -> flight.state() == FlightState.ACTIVE)) {
+      lines.add("active flights keep their airspace; add --withdraw to withdraw them");
+    }
+    output.printAnswer(report, lines);
+  }
+}

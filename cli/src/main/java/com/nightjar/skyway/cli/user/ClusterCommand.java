@@ -1,0 +1,10 @@
+package com.nightjar.skyway.cli.user;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands about a running cluster. */
+@Command(
+    name = "cluster",
+    description = "Inspects a running cluster.",
+    subcommands = ClusterStatusCommand.class)
+public final class ClusterCommand {}

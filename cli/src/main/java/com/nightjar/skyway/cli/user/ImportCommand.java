@@ -1,0 +1,164 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.AirspaceGrid;
+import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.TimeFormat;
+import com.nightjar.skyway.importer.AreaRole;
+import com.nightjar.skyway.importer.ImportOptions;
+import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanValidator;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Prints the plans for a route or zone file. */
+@Command(
+    name = "import",
+    description = {
+      "Converts a file to plans and prints them as JSON Lines for 'skyway submit'. It needs no cluster.",
+      "Formats: GeoJSON, KML, QGroundControl .plan, ASTM F3548 Volume4D, ED-269, ED-318."
+    })
+public final class ImportCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+
+  @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+  private Path file;
+
+  @Option(
+      names = "--operator",
+      paramLabel = "NAME",
+      required = true,
+      description = "The operator of the plans.")
+  private String operator;
+
+  @Option(
+      names = "--reference",
+      paramLabel = "TEXT",
+      description = "The label of the plans. Default: the names in the file.")
+  private @Nullable String reference;
+
+  @Option(
+      names = "--airspace",
+      paramLabel = "FILE",
+      description = "The cluster's airspace.json. Default: the default airspace.")
+  private @Nullable Path airspaceFile;
+
+  @Option(
+      names = "--start",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description = "The take-off, or the start of a closure: " + TimeConverter.FORMATS + ".")
+  private @Nullable Instant start;
+
+  @Option(
+      names = "--end",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description = "The latest landing, or the end of a closure.")
+  private @Nullable Instant end;
+
+  @Option(
+      names = "--altitude-m",
+      paramLabel = "M",
+      description = "The height above ground of routes that have no heights.")
+  private @Nullable Double altitudeMeters;
+
+  @Option(names = "--speed-mps", paramLabel = "V", description = "The ground speed of routes.")
+  private @Nullable Double speedMetersPerSecond;
+
+  @Option(
+      names = "--ground-elevation-m",
+      paramLabel = "M",
+      description =
+          "The height of the ground above the file's reference: sea level or the WGS84 ellipsoid.")
+  private @Nullable Double groundElevationMeters;
+
+  @Option(
+      names = "--polygons",
+      paramLabel = "ROLE",
+      description = "closure or reservation. Default: closure in GeoJSON, skipped in KML.")
+  private @Nullable AreaRole polygonRole;
+
+  @Option(
+      names = "--noise-db",
+      paramLabel = "DB",
+      description = "The noise of flights, 0 to 120. Default: silent.")
+  private @Nullable Integer noiseDb;
+
+  @Option(
+      names = "--emergency",
+      description = "Marks flights as emergencies, which only the authority may submit.")
+  private boolean isEmergency;
+
+  @Override
+  public Integer call() throws IOException {
+    if (noiseDb != null) {
+      PlanValidator.requireRange("--noise-db", noiseDb, 0, Noise.MAX_DECIBELS);
+    }
+    Airspace airspace =
+        airspaceFile == null
+            ? new Airspace(AirspaceConfig.DEFAULT)
+            : AirspaceJson.readFile(airspaceFile);
+    Importer importer =
+        new Importer(
+            airspace,
+            new ImportOptions(
+                start,
+                end,
+                altitudeMeters,
+                speedMetersPerSecond,
+                groundElevationMeters,
+                polygonRole),
+            Instant.now());
+    List<Plan> plans;
+    try (InputStream input = InputFiles.openFile(file)) {
+      plans = importer.importPlans(input, operator, reference);
+    } finally {
+      importer.listWarnings().forEach(warning -> Output.printWarning(command, warning));
+    }
+    // The grid makes a cluster with other settings refuse the plans.
+    PlanWriter writer = new PlanWriter(TimeFormat.RFC_3339, AirspaceGrid.of(airspace.getConfig()));
+    PrintWriter standardOutput = command.commandLine().getOut();
+    for (Plan plan : plans) {
+      standardOutput.println(
+          Output.formatJson(
+              AnswerJson.MAPPER.readTree(writer.formatPlan(applyFlightOptions(plan)))));
+    }
+    if (standardOutput.checkError()) {
+      throw new IOException("cannot write to standard output");
+    }
+    return CommandLine.ExitCode.OK;
+  }
+
+  private Plan applyFlightOptions(Plan plan) {
+    return plan.reservations().isEmpty()
+        ? plan
+        : new Plan(
+            plan.operator(),
+            plan.reference(),
+            plan.units(),
+            Objects.requireNonNullElse(noiseDb, Noise.SILENT),
+            isEmergency,
+            plan.reservations(),
+            plan.constraints(),
+            plan.replaces());
+  }
+}

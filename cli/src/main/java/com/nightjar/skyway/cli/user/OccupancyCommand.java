@@ -1,0 +1,114 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.OccupancyAnswer;
+import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Window;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Prints the load of an area, or its active plans. */
+@Command(name = "occupancy", description = "Shows the reserved units and the capacity in an area.")
+public final class OccupancyCommand implements Callable<Integer> {
+  private static final Duration DEFAULT_DURATION = Duration.ofHours(1);
+
+  private record ActivePlans(List<ListedPlan> plans) {}
+
+  @Option(
+      names = "--start",
+      paramLabel = "TIME",
+      defaultValue = "now",
+      converter = TimeConverter.class,
+      description = TimeConverter.FORMATS + ". Default: now.")
+  private Instant start;
+
+  @Option(
+      names = "--end",
+      paramLabel = "TIME",
+      converter = TimeConverter.class,
+      description = "Default: 1 hour after --start.")
+  private @Nullable Instant end;
+
+  @Option(names = "--plans", description = "List the active flights and constraints instead.")
+  private boolean isListingPlans;
+
+  @Mixin private AreaOptions area;
+  @Mixin private ConnectionOptions connection;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    Instant endTime = Objects.requireNonNullElse(end, start.plus(DEFAULT_DURATION));
+    Window window = TimeConverter.createWindow(start, endTime);
+    try (SkywayClient client = connection.openClient()) {
+      CellSet cells = area.coverArea(client.getAirspace(), start, endTime, output);
+      String scope = "%d cell(s) from %s to %s".formatted(cells.size(), start, endTime);
+      if (isListingPlans) {
+        List<ListedPlan> plans = client.listActivePlans(cells, window);
+        output.printAnswer(
+            new ActivePlans(plans),
+            plans.isEmpty() ? List.of("no active plan in " + scope) : describePlans(plans));
+      } else {
+        OccupancyAnswer answer = client.readOccupancy(cells, window);
+        output.printAnswer(
+            answer,
+            answer.entries().isEmpty()
+                ? List.of("nothing is reserved in " + scope)
+                : describeEntries(answer, client.getAirspace()));
+      }
+    }
+    return CommandLine.ExitCode.OK;
+  }
+
+  private static List<String> describePlans(List<ListedPlan> plans) {
+    List<String> lines = new ArrayList<>();
+    for (ListedPlan listed : plans) {
+      lines.addAll(
+          PlanText.describeVerdict(
+              listed.id(),
+              PlanText.formatLabel(listed.operator(), listed.reference()),
+              listed.status(),
+              null));
+      if (listed.plan() != null) {
+        lines.addAll(PlanText.describeContent(listed.plan()));
+      }
+    }
+    return lines;
+  }
+
+  private static List<String> describeEntries(OccupancyAnswer answer, Airspace airspace) {
+    double heightMeters = airspace.getConfig().layerHeightMeters();
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("SLOT START", "CELL", "CENTRE", "LAYER", "UNITS", "CAPACITY"));
+    answer.entries().stream()
+        .sorted(Comparator.comparing(OccupancyAnswer.Entry::slotStart))
+        .forEach(entry ->
+            rows.add(
+                List.of(
+                    entry.slotStart().toString(),
+                    entry.cell(),
+                    PlanText.formatCellCenter(entry.cell()),
+                    "%d (%.0f-%.0f m)"
+                        .formatted(
+                            entry.layer(),
+                            entry.layer() * heightMeters,
+                            (entry.layer() + 1) * heightMeters),
+                    Long.toString(entry.units()),
+                    Long.toString(entry.capacity()))));
+    return Output.formatTable(rows);
+  }
+}

@@ -1,0 +1,71 @@
+package com.nightjar.skyway.cli.user;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the input of {@code skyway submit}: one plan, an array of plans, or JSON Lines. */
+final class PlanFileReader {
+  private static final long MAX_FILE_BYTES = 256L << 20;
+
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxDocumentLength(MAX_FILE_BYTES).build())
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .build())
+          .build();
+
+  private PlanFileReader() {}
+
+  /** Validates every plan, so that a mistake anywhere in the file saves nothing. */
+  static List<Plan> readPlans(InputStream input, Airspace airspace) throws IOException {
+    PlanReader reader = new PlanReader(airspace.getConfig());
+    List<Plan> plans = new ArrayList<>();
+    try (JsonParser parser = MAPPER.createParser(input)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token != JsonToken.START_ARRAY && token != JsonToken.END_ARRAY) {
+          plans.add(readPlan(parser, reader, airspace));
+        }
+      }
+    } catch (JsonProcessingException error) {
+      throw RequestException.createInvalid(
+          "invalid JSON%s: %.200s",
+          error.getLocation() == null ? "" : " at line " + error.getLocation().getLineNr(),
+          error.getOriginalMessage());
+    }
+    if (plans.isEmpty()) {
+      throw RequestException.createInvalid("the input has no plan");
+    }
+    return plans;
+  }
+
+  private static Plan readPlan(JsonParser parser, PlanReader reader, Airspace airspace)
+      throws IOException {
+    int lineNumber = parser.currentTokenLocation().getLineNr();
+    try {
+      Plan plan = reader.readPlan(new JsonInput(parser));
+      PlanValidator.validatePlan(plan, airspace);
+      return plan;
+    } catch (RequestException error) {
+      throw new RequestException(
+          error.getCode(), "the plan at line %d: %s".formatted(lineNumber, error.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments that name plans, by id or by label. Add it as a picocli mixin. */
+final class PlanSelector {
+  @Parameters(arity = "0..*", paramLabel = "ID", description = "Plan ids.")
+  private List<String> ids = new ArrayList<>();
+
+  @Option(
+      names = "--reference",
+      paramLabel = "TEXT",
+      description = "Selects the plans with this reference.")
+  private @Nullable String reference;
+
+  @Option(
+      names = "--operator",
+      paramLabel = "NAME",
+      description = "The operator of --reference. Default: the token's subject.")
+  private @Nullable String operator;
+
+  boolean isByReference() {
+    return reference != null;
+  }
+
+  /** Returns at least one plan, or raises {@link RequestException}. */
+  List<PlanAnswer> readPlans(SkywayClient client, ConnectionOptions connection) {
+    if (ids.isEmpty() == (reference == null)) {
+      throw RequestException.createInvalid("expected either plan ids or --reference");
+    }
+    if (reference == null) {
+      return ids.stream().map(PlanId::parseId).distinct().map(client::readPlan).toList();
+    }
+    String owner = operator != null ? operator : connection.findTokenSubject();
+    if (owner == null) {
+      throw RequestException.createInvalid("--reference needs --operator or a token");
+    }
+    List<ListedPlan> plans = client.findPlans(owner, reference);
+    if (plans.isEmpty()) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "operator \"%s\" has no plan with reference \"%s\"".formatted(owner, reference));
+    }
+    return plans.stream().map(plan -> client.readPlan(plan.id())).toList();
+  }
+}

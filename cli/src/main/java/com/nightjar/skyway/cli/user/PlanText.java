@@ -1,0 +1,90 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.ConflictAnswer;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.Rfc3339;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Window;
+import com.uber.h3core.util.LatLng;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Describes plans and verdicts for people. */
+final class PlanText {
+  private PlanText() {}
+
+  /** Returns a line with the status, the id and the label, and then the reason, if any. */
+  static List<String> describeVerdict(
+      PlanId id, String label, PlanStatus status, @Nullable ConflictAnswer conflict) {
+    List<String> lines =
+        new ArrayList<>(
+            List.of("%-11s %s  %s".formatted(status.getApiName(), id, label).stripTrailing()));
+    if (conflict != null) {
+      lines.add("  " + describeConflict(conflict));
+      conflict.core().forEach(member -> lines.add("  conflicts with " + member));
+    } else if (status == PlanStatus.QUARANTINED) {
+      lines.add("  not proved safe: it holds no airspace and awaits the authority's review");
+    } else if (status == PlanStatus.PENDING) {
+      lines.add("  saved, but not decided yet: ask again with 'skyway status'");
+    }
+    return lines;
+  }
+
+  static String formatLabel(@Nullable String operator, @Nullable String reference) {
+    return operator == null ? "" : operator + "/" + reference;
+  }
+
+  static List<String> describeContent(Plan plan) {
+    List<String> lines = new ArrayList<>();
+    Window window = plan.findEnclosingWindow();
+    if (window != null) {
+      lines.add(
+          "  from %s to %s%s"
+              .formatted(
+                  Rfc3339.formatTime(window.startNanos()),
+                  Rfc3339.formatTime(window.endNanos()),
+                  plan.isEmergency() ? ", emergency" : ""));
+      lines.add(
+          "  reserved cells: %d, units: %d, constraints: %d"
+              .formatted(
+                  plan.reservations().stream()
+                      .flatMapToLong(reservation -> reservation.cells().stream())
+                      .distinct()
+                      .count(),
+                  plan.units(),
+                  plan.constraints().size()));
+    }
+    plan.replaces().forEach(target -> lines.add("  replaces " + target));
+    return lines;
+  }
+
+  static String formatCellCenter(String cell) {
+    LatLng center = Cells.H3.cellToLatLng(cell);
+    return String.format(Locale.ROOT, "%.5f,%.5f", center.lat, center.lng);
+  }
+
+  private static String describeConflict(ConflictAnswer conflict) {
+    String location =
+        conflict.cell() == null
+            ? ""
+            : "cell %s (%s)".formatted(conflict.cell(), formatCellCenter(conflict.cell()));
+    return switch (conflict.rule()) {
+      case TARGET_INACTIVE ->
+          "target_inactive: %s was not admitted, or is already replaced"
+              .formatted(conflict.target());
+      case CAPACITY ->
+          "capacity: layer %d of %s is full at %s"
+              .formatted(conflict.layer(), location, conflict.slotStart());
+      case NOISE ->
+          "noise: %s would exceed its noise cap at %s".formatted(location, conflict.slotStart());
+      case FREEZE -> "freeze: %s is frozen at %s".formatted(location, conflict.slotStart());
+      case CORRIDOR ->
+          "corridor: the constraints of network %s cannot all hold at %s"
+              .formatted(conflict.network(), conflict.slotStart());
+    };
+  }
+}

@@ -1,0 +1,48 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Plan;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Prints the verdicts of saved plans. */
+@Command(name = "status", description = "Shows plans and their verdicts, by id or by reference.")
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin private PlanSelector selector;
+  @Mixin private ConnectionOptions connection;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    try (SkywayClient client = connection.openClient()) {
+      selector
+          .readPlans(client, connection)
+          .forEach(answer -> output.printAnswer(answer, describeAnswer(answer)));
+    }
+    return CommandLine.ExitCode.OK;
+  }
+
+  private static List<String> describeAnswer(PlanAnswer answer) {
+    Plan plan = answer.plan();
+    List<String> lines =
+        PlanText.describeVerdict(
+            answer.id(),
+            plan == null ? "" : PlanText.formatLabel(plan.operator(), plan.reference()),
+            answer.status(),
+            answer.conflict());
+    if (answer.replacedBy() != null) {
+      lines.add("  NO LONGER ACTIVE: replaced by " + answer.replacedBy());
+    }
+    if (plan != null) {
+      lines.addAll(PlanText.describeContent(plan));
+      lines.add("  position " + answer.position());
+    }
+    return lines;
+  }
+}

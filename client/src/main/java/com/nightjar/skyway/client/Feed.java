@@ -1,0 +1,131 @@
+package com.nightjar.skyway.client;
+
+import com.nightjar.skyway.api.FeedEvent;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts and replacements after a position, in position order and each once. After a failure
+ * it resumes on another node. One thread reads it; any thread may close it.
+ */
+public final class Feed implements AutoCloseable {
+  private static final String DATA_PREFIX = "data:";
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
+
+  /** A node sends progress events more often than this, so silence means a failure. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+  private record Connection(URI endpoint, InputStream body, BufferedReader lines) {
+    /** Closes the body and not the reader, whose lock a blocked read holds. */
+    void closeBody() {
+      try {
+        body.close();
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+    }
+  }
+
+  private final RequestSender sender;
+  private final List<URI> endpoints;
+  private @Nullable String position;
+  private volatile Connection connection;
+  private volatile boolean isClosed;
+
+  Feed(RequestSender sender, List<URI> endpoints, @Nullable String after) {
+    this.sender = sender;
+    this.endpoints = endpoints;
+    position = after;
+    connection = openConnection(sender, endpoints, after);
+  }
+
+  /**
+   * Blocks until the next event, which may be a progress event. Its position resumes the feed.
+   *
+   * @return null once the feed is closed
+   * @throws RequestException if no node accepts the feed within the timeout
+   */
+  public @Nullable FeedEvent takeEvent() throws InterruptedException {
+    while (!isClosed) {
+      FeedEvent event = readEvent(connection);
+      if (event == null) {
+        reopenConnection();
+      } else if (position == null || event.position().compareTo(position) > 0) {
+        position = event.position();
+        return event;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    connection.closeBody();
+  }
+
+  private void reopenConnection() throws InterruptedException {
+    connection.closeBody();
+    RequestSender.sleepWithJitter(RECONNECT_DELAY);
+    if (!isClosed) {
+      sender.reportFailure(connection.endpoint());
+      connection = openConnection(sender, endpoints, position);
+    }
+    if (isClosed) {
+      connection.closeBody();
+    }
+  }
+
+  private static Connection openConnection(
+      RequestSender sender, List<URI> endpoints, @Nullable String after) {
+    HttpResponse<InputStream> response =
+        sender.openStream(
+            endpoints,
+            new ApiRequest(SkywayClient.createTarget("/v1/feed", "after", after), null, "", false));
+    return new Connection(
+        RequestSender.getEndpoint(response),
+        response.body(),
+        new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8)));
+  }
+
+  /** Returns null when the stream ends, fails or stays silent. A partial event is dropped. */
+  private static @Nullable FeedEvent readEvent(Connection connection) {
+    StringBuilder data = new StringBuilder();
+    try {
+      for (String line = readLine(connection); line != null; line = readLine(connection)) {
+        if (line.startsWith(DATA_PREFIX)) {
+          data.append(line, DATA_PREFIX.length(), line.length());
+        } else if (line.isEmpty() && !data.isEmpty()) {
+          return SkywayClient.parseAnswer(
+              data.toString().getBytes(StandardCharsets.UTF_8), FeedEvent.class);
+        }
+      }
+      return null;
+    } catch (IOException error) {
+      return null;
+    }
+  }
+
+  private static @Nullable String readLine(Connection connection) throws IOException {
+    ScheduledFuture<?> timeout =
+        ForkJoinPool.commonPool()
+            .schedule(connection::closeBody, IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    try {
+      return connection.lines().readLine();
+    } finally {
+      timeout.cancel(false);
+    }
+  }
+}

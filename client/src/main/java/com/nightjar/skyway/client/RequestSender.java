@@ -1,0 +1,236 @@
+package com.nightjar.skyway.client;
+
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a request until a node answers it or the timeout ends. It is thread-safe.
+ *
+ * <p>Resending is always safe: a plan's id derives from its content, so every attempt is one plan.
+ */
+final class RequestSender {
+  /** For this long after a failure, an address is tried after all others. */
+  private static final long SUSPICION_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final Duration ROUND_DELAY = Duration.ofMillis(250);
+
+  private final ClientConfig config;
+  private final HttpTransport transport;
+  private final Map<URI, Long> failureNanosByEndpoint = new ConcurrentHashMap<>();
+  private volatile boolean hasReachedCluster;
+
+  RequestSender(ClientConfig config, HttpTransport transport) {
+    this.config = config;
+    this.transport = transport;
+  }
+
+  /** Returns a 2xx response, or raises {@link RequestException}. */
+  HttpResponse<byte[]> sendRequest(List<URI> endpoints, ApiRequest request) {
+    return new Exchange<>(request, HttpResponse.BodyHandlers.ofByteArray(), body -> body)
+        .sendUntilAnswered(endpoints);
+  }
+
+  /** Returns a 2xx response whose body the caller reads and closes. */
+  HttpResponse<InputStream> openStream(List<URI> endpoints, ApiRequest request) {
+    HttpResponse.BodyHandler<InputStream> handler =
+        info ->
+            isSuccess(info.statusCode())
+                ? HttpResponse.BodySubscribers.ofInputStream()
+                : HttpResponse.BodySubscribers.mapping(
+                    HttpResponse.BodySubscribers.ofByteArray(), ByteArrayInputStream::new);
+    return new Exchange<>(request, handler, body -> ((ByteArrayInputStream) body).readAllBytes())
+        .sendUntilAnswered(endpoints);
+  }
+
+  void reportFailure(URI endpoint) {
+    failureNanosByEndpoint.put(endpoint, System.nanoTime());
+  }
+
+  static URI getEndpoint(HttpResponse<?> response) {
+    return URI.create(response.uri().getScheme() + "://" + response.uri().getRawAuthority());
+  }
+
+  /** Sleeps for 1 to 1.5 times {@code delay}, so that clients do not retry in step. */
+  static void sleepWithJitter(Duration delay) throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(
+        (long) (delay.toNanos() * ThreadLocalRandom.current().nextDouble(1, 1.5)));
+  }
+
+  static RequestException parseError(int statusCode, byte[] body) {
+    try {
+      ErrorAnswer answer = AnswerJson.parseAnswer(body, ErrorAnswer.class);
+      if (answer != null && answer.error() != null) {
+        return answer.toException(statusCode);
+      }
+    } catch (IOException _) {
+      // A proxy or another service answered; the status is all that is known.
+    }
+    return new ErrorAnswer(
+            new ErrorAnswer.Detail(
+                "", "HTTP status " + statusCode + " without a Skyway error body"))
+        .toException(statusCode);
+  }
+
+  static String describeFailure(URI endpoint, IOException error) {
+    return endpoint
+        + ": "
+        + switch (error) {
+          case ConnectException _ -> "cannot connect";
+          case SSLException _ ->
+              "TLS failed, check the scheme and the CA certificate (" + error.getMessage() + ")";
+          default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
+        };
+  }
+
+  private static boolean isSuccess(int statusCode) {
+    return statusCode / 100 == 2;
+  }
+
+  private List<URI> sortEndpoints(List<URI> endpoints) {
+    long nowNanos = System.nanoTime();
+    failureNanosByEndpoint
+        .values()
+        .removeIf(failureNanos -> nowNanos - failureNanos > SUSPICION_NANOS);
+    Map<Boolean, List<URI>> groups =
+        endpoints.stream().collect(Collectors.partitioningBy(failureNanosByEndpoint::containsKey));
+    return Stream.of(false, true)
+        .flatMap(isSuspected -> groups.getOrDefault(isSuspected, List.of()).stream())
+        .toList();
+  }
+
+  /** The attempts of one request. */
+  private final class Exchange<T> {
+    private final ApiRequest request;
+    private final HttpResponse.BodyHandler<T> handler;
+    private final Function<T, byte[]> errorBodyReader;
+    private final long deadlineNanos = System.nanoTime() + config.timeout().toNanos();
+    private RequestException lastFailure =
+        new RequestException(ErrorCode.UNAVAILABLE, "the timeout ended before the first attempt");
+    private Duration retryDelay = ROUND_DELAY;
+    private boolean isPossiblySaved;
+
+    Exchange(
+        ApiRequest request,
+        HttpResponse.BodyHandler<T> handler,
+        Function<T, byte[]> errorBodyReader) {
+      this.request = request;
+      this.handler = handler;
+      this.errorBodyReader = errorBodyReader;
+    }
+
+    HttpResponse<T> sendUntilAnswered(List<URI> endpoints) {
+      try {
+        while (true) {
+          retryDelay = ROUND_DELAY;
+          for (URI endpoint : sortEndpoints(endpoints)) {
+            requireRemainingTime(Duration.ZERO);
+            HttpResponse<T> response = sendAttempt(endpoint);
+            if (response != null) {
+              return response;
+            }
+            if (lastFailure.getCode() == ErrorCode.OVERLOADED) {
+              // Every replica applies every plan, so another region would not reduce the load.
+              break;
+            }
+          }
+          if (!hasReachedCluster) {
+            throw lastFailure;
+          }
+          requireRemainingTime(retryDelay);
+          sleepWithJitter(retryDelay);
+        }
+      } catch (InterruptedException error) {
+        Thread.currentThread().interrupt();
+        throw new RequestException(
+            request.isWrite() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+            "the request was interrupted");
+      } catch (RequestException error) {
+        // A refusal is about its own attempt, and says nothing of an earlier one.
+        throw isPossiblySaved
+            ? new RequestException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the plan may have been saved; send the same plan again ("
+                    + error.getMessage()
+                    + ")")
+            : error;
+      }
+    }
+
+    /** Returns null after a failure that another attempt may not have. */
+    private @Nullable HttpResponse<T> sendAttempt(URI endpoint) throws InterruptedException {
+      HttpResponse<T> response;
+      try {
+        response =
+            transport.sendRequest(
+                endpoint,
+                request,
+                handler,
+                Duration.ofNanos(
+                    Math.min(
+                        config.attemptTimeout().toNanos(), deadlineNanos - System.nanoTime())));
+      } catch (IOException error) {
+        boolean isUnsent =
+            error instanceof ConnectException
+                || error instanceof HttpConnectTimeoutException
+                || error instanceof SSLHandshakeException;
+        isPossiblySaved |= request.isWrite() && !isUnsent;
+        lastFailure = new RequestException(ErrorCode.UNAVAILABLE, describeFailure(endpoint, error));
+        reportFailure(endpoint);
+        return null;
+      }
+      hasReachedCluster = true;
+      if (isSuccess(response.statusCode())) {
+        failureNanosByEndpoint.remove(endpoint);
+        return response;
+      }
+      RequestException failure =
+          parseError(response.statusCode(), errorBodyReader.apply(response.body()));
+      switch (failure.getCode()) {
+        case OVERLOADED -> {}
+        case UNAVAILABLE, OUTCOME_UNKNOWN -> reportFailure(endpoint);
+        default -> throw failure;
+      }
+      isPossiblySaved |= request.isWrite() && failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+      lastFailure =
+          new RequestException(
+              failure.getCode() == ErrorCode.OVERLOADED
+                  ? ErrorCode.OVERLOADED
+                  : ErrorCode.UNAVAILABLE,
+              endpoint + ": " + failure.getMessage());
+      response
+          .headers()
+          .firstValue("Retry-After")
+          .filter(seconds -> seconds.matches("[1-9]\\d{0,5}"))
+          .ifPresent(seconds -> retryDelay = Duration.ofSeconds(Long.parseLong(seconds)));
+      return null;
+    }
+
+    private void requireRemainingTime(Duration duration) {
+      if (deadlineNanos - System.nanoTime() <= duration.toNanos()) {
+        throw lastFailure;
+      }
+    }
+  }
+}

@@ -27,6 +27,10 @@
       <artifactId>skyway-engine</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -37,7 +37,7 @@ final class ArchitectureTest {
     "importer,    importer model api",
     "server,      server model engine replication storage replica api analysis",
     "simulator,   simulator model engine replication storage replica",
-    "bench,       bench model engine api analysis client",
+    "bench,       bench storage model engine api analysis client",
   })
   void moduleUsesOnlyLowerModules(String module, String allowedModules) {
     noClasses()

@@ -15,7 +15,7 @@ final class BlockWriter implements Closeable {
   static final String DESCRIPTOR_FILE_NAME = "plans.descriptors";
 
   /** A lookup reads and checks a whole block, so blocks are small. */
-  private static final int BLOCK_BYTES = 4096;
+  private static final int BLOCK_BYTES = 2048;
 
   /** Each chunk is synced by itself, so that the log never waits behind a large write. */
   private static final int CHUNK_BYTES = 1 << 20;

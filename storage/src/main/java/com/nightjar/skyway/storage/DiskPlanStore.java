@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The durable {@link PlanStore}. Plans since the last checkpoint are in memory. The store thread
- * appends them to the block files, syncs those, and then commits the checkpoint by one atomic flush
- * of the index. See docs/storage.md and journal/plan-store.md.
+ * appends them to the block files, syncs those, and then commits the checkpoint by one atomic
+ * update of the index. See docs/storage.md and journal/plan-store.md.
  *
  * <p>A read of damaged data raises {@link CorruptDataException}, and so does every later open.
  */
@@ -154,7 +154,12 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   @Override
   public @Nullable DecidedPlan findPlanAtPosition(long position) {
     DecidedPlan plan = findInBatches(batch -> batch.findPlanAtPosition(position));
-    return plan != null ? plan : readChecked(() -> findPlanInBlocks(position));
+    plan = plan != null ? plan : readChecked(() -> findPlanInBlocks(position));
+    if (plan != null) {
+      // The engine reads a target just before its replacement is appended.
+      openBatch.addPositionHint(plan);
+    }
+    return plan;
   }
 
   @Override

@@ -20,12 +20,15 @@ final class PlanBatch {
   /** A plan, and the summary of the store's home plans up to and including it. */
   record Entry(DecidedPlan plan, long latestEndSeconds, StateSummary summary) {}
 
+  private static final int MAX_HINT_COUNT = 100_000;
+
   private final ShardMap shardMap;
   private final int shard;
   private final StateSummary baseSummary;
   private final List<Entry> entries = new ArrayList<>();
-  private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
+  private final IdTable ids;
   private final Map<PlanId, Replacement> replacementByTarget = new HashMap<>();
+  private final Map<PlanId, Long> positionHints = new HashMap<>();
   private long lastPosition;
   private long contentByteCount;
 
@@ -33,6 +36,12 @@ final class PlanBatch {
    * Creates an empty batch for plans above {@code after}, where the summary is {@code baseSummary}.
    */
   PlanBatch(ShardMap shardMap, int shard, long after, StateSummary baseSummary) {
+    this(shardMap, shard, after, baseSummary, 0);
+  }
+
+  private PlanBatch(
+      ShardMap shardMap, int shard, long after, StateSummary baseSummary, int expectedCount) {
+    this.ids = new IdTable(expectedCount);
     this.shardMap = shardMap;
     this.shard = shard;
     this.lastPosition = after;
@@ -51,7 +60,7 @@ final class PlanBatch {
       summary = summary.addPlan(plan, header.replaces());
     }
     entries.add(new Entry(plan, header.latestEndSeconds(), summary));
-    planById.put(plan.getId(), plan);
+    ids.addId(plan.getId());
     if (plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : header.replaces()) {
         replacementByTarget.put(target, new Replacement(plan.getId(), plan.position()));
@@ -66,13 +75,16 @@ final class PlanBatch {
     lastPosition = Math.max(lastPosition, position);
   }
 
-  /** Moves the plans above {@code position} into a new batch, and returns that. */
+  /**
+   * Moves the plans above {@code position} into a new batch, and returns that. This one is then
+   * read-only.
+   */
   PlanBatch splitAfter(long position) {
-    PlanBatch remainder = new PlanBatch(shardMap, shard, position, getSummary(position));
+    PlanBatch remainder =
+        new PlanBatch(shardMap, shard, position, getSummary(position), entries.size());
     List<Entry> movedEntries = entries.subList(countPlansThrough(position), entries.size());
     for (Entry entry : movedEntries) {
       remainder.appendPlan(entry.plan());
-      planById.remove(entry.plan().getId());
     }
     movedEntries.clear();
     remainder.replacementByTarget.keySet().forEach(replacementByTarget::remove);
@@ -90,6 +102,20 @@ final class PlanBatch {
     return replacementByTarget;
   }
 
+  /** Records where an earlier plan is, in case a plan of this batch replaces it. */
+  void addPositionHint(DecidedPlan plan) {
+    if (positionHints.size() < MAX_HINT_COUNT) {
+      positionHints.put(plan.getId(), plan.position());
+    }
+  }
+
+  /** Returns the position of a plan of this batch or of a hint. */
+  @Nullable Long findKnownPosition(PlanId id) {
+    Long position = positionHints.get(id);
+    DecidedPlan plan = position == null ? findPlanById(id) : null;
+    return plan == null ? position : Long.valueOf(plan.position());
+  }
+
   long getContentByteCount() {
     return contentByteCount;
   }
@@ -99,7 +125,13 @@ final class PlanBatch {
   }
 
   @Nullable DecidedPlan findPlanById(PlanId id) {
-    return planById.get(id);
+    // The table still holds the ids that splitAfter moved.
+    int index =
+        ids.findIndex(
+            id,
+            candidate ->
+                candidate < entries.size() && entries.get(candidate).plan().getId().equals(id));
+    return index == IdTable.NO_INDEX ? null : entries.get(index).plan();
   }
 
   @Nullable DecidedPlan findPlanAtPosition(long position) {

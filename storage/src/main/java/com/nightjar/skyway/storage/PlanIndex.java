@@ -2,28 +2,30 @@ package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
-import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Replacement;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
-import org.rocksdb.FlushOptions;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -31,20 +33,20 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
+import org.rocksdb.SstFileWriter;
 
 /**
  * The RocksDB database of a {@link DiskPlanStore}. Any thread may read, and one writes.
  *
  * <p>Keys: {@code c} holds the {@link Checkpoint}; {@code i} and an id hold the plan's position;
- * {@code r} and a position hold the {@link Replacement} of the plan there. The database has no log
- * of its own: each checkpoint is one sorted write batch and one flush.
+ * {@code r} and a position hold the {@link Replacement} of the plan there. Each checkpoint is one
+ * sorted table file that the database ingests, so its log and memtable stay empty.
  */
 final class PlanIndex implements AutoCloseable {
   /** Returned for an id that is not stored. */
   static final long NO_POSITION = -1;
 
+  private static final String INCOMING_FILE_NAME = "incoming.table";
   private static final byte[] CHECKPOINT_KEY = {'c'};
   private static final byte ID_TAG = 'i';
   private static final byte REPLACEMENT_TAG = 'r';
@@ -110,17 +112,26 @@ final class PlanIndex implements AutoCloseable {
   }
 
   /** Atomically and durably adds the keys of {@code batch} and replaces the checkpoint. */
-  void writeCheckpoint(PlanBatch batch, Checkpoint checkpoint) {
-    try (WriteBatch writes = new WriteBatch();
-        WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
-        FlushOptions flushOptions = new FlushOptions().setAllowWriteStall(true)) {
+  void writeCheckpoint(PlanBatch batch, Checkpoint checkpoint) throws IOException {
+    Path file = directory.resolve(INCOMING_FILE_NAME);
+    // After a crash the name may still be a link to a file of the database.
+    Files.deleteIfExists(file);
+    try (EnvOptions environmentOptions = new EnvOptions();
+        SstFileWriter table = new SstFileWriter(environmentOptions, options);
+        IngestExternalFileOptions ingestOptions =
+            new IngestExternalFileOptions().setMoveFiles(true)) {
       BinaryWriter writer = new BinaryWriter(128);
       checkpoint.writeTo(writer);
-      writes.put(CHECKPOINT_KEY, writer.toByteArray());
-      addIds(batch, writes);
-      addReplacements(batch, writes);
-      database.write(writeOptions, writes);
-      database.flush(flushOptions);
+      table.open(file.toString());
+      table.put(CHECKPOINT_KEY, writer.toByteArray());
+      writeIds(batch, table);
+      writeReplacements(batch, table);
+      table.finish();
+      // The writer evicts its file from the page cache; lookups must not wait for the disk.
+      try (InputStream input = Files.newInputStream(file)) {
+        input.transferTo(OutputStream.nullOutputStream());
+      }
+      database.ingestExternalFile(List.of(file.toString()), ingestOptions);
     } catch (RocksDBException exception) {
       throw convertException(exception);
     }
@@ -158,7 +169,6 @@ final class PlanIndex implements AutoCloseable {
         .setLevel0FileNumCompactionTrigger(8)
         .setMaxBackgroundJobs(2)
         .setBytesPerSync(1 << 20)
-        .setAvoidFlushDuringShutdown(true)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setStatsDumpPeriodSec(0)
         .setKeepLogFileNum(2);
@@ -181,28 +191,31 @@ final class PlanIndex implements AutoCloseable {
     return new Replacement(PlanId.readFrom(reader), reader.readLong());
   }
 
-  /** RocksDB inserts a key in constant time if it directly follows the previous one. */
-  private static void addIds(PlanBatch batch, WriteBatch writes) throws RocksDBException {
-    List<DecidedPlan> plans = new ArrayList<>(batch.getEntries().size());
-    batch.getEntries().forEach(entry -> plans.add(entry.plan()));
-    plans.sort(Comparator.comparing(DecidedPlan::getId));
-    for (DecidedPlan plan : plans) {
-      writes.put(
-          createIdKey(plan.getId()),
-          ByteBuffer.allocate(Long.BYTES).putLong(plan.position()).array());
+  private static void writeIds(PlanBatch batch, SstFileWriter table) throws RocksDBException {
+    ByteBuffer key = ByteBuffer.allocateDirect(1 + ID_BYTES);
+    ByteBuffer value = ByteBuffer.allocateDirect(Long.BYTES);
+    SortedIds ids = new SortedIds(batch.getEntries());
+    for (int rank = 0; rank < batch.getEntries().size(); rank++) {
+      putId(key.clear().put(ID_TAG), ids.getId(rank));
+      table.put(key.flip(), value.clear().putLong(0, ids.getPosition(rank)));
     }
   }
 
-  private void addReplacements(PlanBatch batch, WriteBatch writes) throws RocksDBException {
-    for (Map.Entry<PlanId, Replacement> entry : batch.getReplacements().entrySet()) {
-      DecidedPlan target = batch.findPlanById(entry.getKey());
-      long position = target != null ? target.position() : findPosition(entry.getKey());
-      if (position != NO_POSITION) {
-        ByteBuffer value = putId(ByteBuffer.allocate(ID_BYTES + Long.BYTES), entry.getValue().id());
-        writes.put(
-            createKey(REPLACEMENT_TAG, position),
-            value.putLong(entry.getValue().position()).array());
-      }
+  private void writeReplacements(PlanBatch batch, SstFileWriter table) throws RocksDBException {
+    Map<Long, Replacement> replacementByPosition = new TreeMap<>();
+    batch
+        .getReplacements()
+        .forEach((target, replacement) -> {
+          Long knownPosition = batch.findKnownPosition(target);
+          replacementByPosition.put(
+              knownPosition != null ? knownPosition : findPosition(target), replacement);
+        });
+    replacementByPosition.remove(NO_POSITION);
+    for (Map.Entry<Long, Replacement> entry : replacementByPosition.entrySet()) {
+      ByteBuffer value = putId(ByteBuffer.allocate(ID_BYTES + Long.BYTES), entry.getValue().id());
+      table.put(
+          createKey(REPLACEMENT_TAG, entry.getKey()),
+          value.putLong(entry.getValue().position()).array());
     }
   }
 
@@ -225,7 +238,8 @@ final class PlanIndex implements AutoCloseable {
 
   private byte @Nullable [] findValue(byte[] key) {
     try {
-      return database.get(key);
+      // The binding's get raises and catches a C++ exception for an absent key, which is slow.
+      return database.keyMayExist(key, null) ? database.get(key) : null;
     } catch (RocksDBException exception) {
       throw convertException(exception);
     }

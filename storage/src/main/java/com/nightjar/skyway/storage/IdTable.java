@@ -1,0 +1,63 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.PlanId;
+import java.util.function.IntPredicate;
+
+/**
+ * An open-addressing table from plan ids to list indexes. A slot holds 32 bits of hash and the
+ * index, so an insertion touches one cache line and allocates nothing.
+ */
+final class IdTable {
+  static final int NO_INDEX = -1;
+
+  private long[] slots;
+  private int idCount;
+
+  IdTable(int expectedCount) {
+    slots = new long[4 * Integer.highestOneBit(Math.max(expectedCount, 4))];
+  }
+
+  /** Maps {@code id} to the next index, counting from 0. */
+  void addId(PlanId id) {
+    if (2 * ++idCount > slots.length) {
+      long[] oldSlots = slots;
+      slots = new long[2 * oldSlots.length];
+      for (long slot : oldSlots) {
+        if (slot != 0) {
+          insertSlot(slot);
+        }
+      }
+    }
+    insertSlot((long) hashId(id) << Integer.SIZE | idCount);
+  }
+
+  /**
+   * Returns the index with the hash of {@code id} that {@code isMatch} confirms, or {@link
+   * #NO_INDEX}.
+   */
+  int findIndex(PlanId id, IntPredicate isMatch) {
+    int hash = hashId(id);
+    int mask = slots.length - 1;
+    for (int slotIndex = hash & mask; slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask) {
+      int index = (int) slots[slotIndex] - 1;
+      if ((int) (slots[slotIndex] >> Integer.SIZE) == hash && isMatch.test(index)) {
+        return index;
+      }
+    }
+    return NO_INDEX;
+  }
+
+  private static int hashId(PlanId id) {
+    return (int)
+        ((id.prefix() ^ id.hashHigh() ^ id.hashLow()) * 0x9e3779b97f4a7c15L >>> Integer.SIZE);
+  }
+
+  private void insertSlot(long slot) {
+    int mask = slots.length - 1;
+    int slotIndex = (int) (slot >> Integer.SIZE) & mask;
+    while (slots[slotIndex] != 0) {
+      slotIndex = (slotIndex + 1) & mask;
+    }
+    slots[slotIndex] = slot;
+  }
+}

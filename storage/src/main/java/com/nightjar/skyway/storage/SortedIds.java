@@ -1,0 +1,76 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanId;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The ids and positions of a batch in id order. It sorts primitive keys, because a sort that
+ * follows references to ids takes a cache miss for most comparisons.
+ */
+final class SortedIds {
+  private static final int FIELD_COUNT = 4;
+
+  /** The three parts of the id and then the position, for each plan in position order. */
+  private final long[] fields;
+
+  /** The leading bits of an id above the plan's index, for each plan in id order. */
+  private final long[] sortKeys;
+
+  private final long indexMask;
+
+  SortedIds(List<PlanBatch.Entry> entries) {
+    fields = new long[FIELD_COUNT * entries.size()];
+    sortKeys = new long[entries.size()];
+    indexMask = 2L * Integer.highestOneBit(entries.size()) - 1;
+    for (int index = 0; index < entries.size(); index++) {
+      DecidedPlan plan = entries.get(index).plan();
+      PlanId id = plan.getId();
+      fields[FIELD_COUNT * index] = id.prefix();
+      fields[FIELD_COUNT * index + 1] = id.hashHigh();
+      fields[FIELD_COUNT * index + 2] = id.hashLow();
+      fields[FIELD_COUNT * index + 3] = plan.position();
+      // Inverting the sign bit makes the signed order of the keys the unsigned order of the ids.
+      sortKeys[index] = ((id.prefix() ^ Long.MIN_VALUE) & ~indexMask) | index;
+    }
+    Arrays.sort(sortKeys);
+    for (int startRank = 0, rank = 1; rank <= sortKeys.length; rank++) {
+      if (rank == sortKeys.length || ((sortKeys[rank] ^ sortKeys[startRank]) & ~indexMask) != 0) {
+        sortByWholeId(startRank, rank);
+        startRank = rank;
+      }
+    }
+  }
+
+  PlanId getId(int rank) {
+    return decodeId(sortKeys[rank]);
+  }
+
+  long getPosition(int rank) {
+    return fields[getFieldOffset(sortKeys[rank]) + 3];
+  }
+
+  /** Orders ids with equal leading bits, such as those with one operator and reference. */
+  private void sortByWholeId(int startRank, int endRank) {
+    if (endRank - startRank > 1) {
+      long[] keys =
+          Arrays.stream(sortKeys, startRank, endRank)
+              .boxed()
+              .sorted(Comparator.comparing(this::decodeId))
+              .mapToLong(Long::longValue)
+              .toArray();
+      System.arraycopy(keys, 0, sortKeys, startRank, keys.length);
+    }
+  }
+
+  private PlanId decodeId(long sortKey) {
+    int offset = getFieldOffset(sortKey);
+    return new PlanId(fields[offset], fields[offset + 1], fields[offset + 2]);
+  }
+
+  private int getFieldOffset(long sortKey) {
+    return FIELD_COUNT * (int) (sortKey & indexMask);
+  }
+}

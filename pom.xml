@@ -281,6 +281,7 @@
           <configuration>
             <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm/common.options</argLine>
             <systemPropertyVariables>
+              <skyway.home>${maven.multiModuleProjectDirectory}</skyway.home>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
             </systemPropertyVariables>

@@ -48,6 +48,8 @@ public final class SkywayCommand {
     commandLine.addSubcommand(CloseAreaCommand.class);
     commandLine.addSubcommand(ClusterCommand.class);
     commandLine.addSubcommand(HelpCommand.class);
+    commandLine.addSubcommand(InitCommand.class);
+    commandLine.addSubcommand(NodeCommand.class);
     commandLine.addSubcommand(BenchCommand.class);
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)

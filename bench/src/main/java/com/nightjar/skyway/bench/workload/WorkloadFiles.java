@@ -62,6 +62,11 @@ public final class WorkloadFiles {
     return new FileWorkload(directory.resolve(PLANS_FILE_NAME), airspace, part);
   }
 
+  /** Opens a file of operations that were written for {@code airspace}. */
+  static Workload openOperations(Path file, AirspaceConfig airspace) throws IOException {
+    return new FileWorkload(file, airspace, Part.WHOLE);
+  }
+
   private static void writeOperation(JsonGenerator generator, Operation operation)
       throws IOException {
     generator.writeStartObject();

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.replica.Lane;
 import com.nightjar.skyway.server.transport.Frames.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -12,18 +13,19 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Performs the handshake of one connection, then passes its frames to the peer's link. */
+/** Performs the handshake of one connection, then delivers its frames. */
 final class ConnectionHandler extends ByteToMessageDecoder {
   static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
 
-  private final LaneEndpoint endpoint;
+  private record VerifiedPeer(int nodeIndex, DuplicateFilter duplicateFilter) {}
+
+  private final TrafficEndpoint endpoint;
   private final @Nullable Handshake request;
-  private @Nullable PeerLink link;
-  private long peerStartNonce;
+  private @Nullable VerifiedPeer peer;
   private boolean hasFailed;
 
   /** {@code request} is the handshake to send first, or null for an accepted connection. */
-  ConnectionHandler(LaneEndpoint endpoint, @Nullable Handshake request) {
+  ConnectionHandler(TrafficEndpoint endpoint, @Nullable Handshake request) {
     this.endpoint = endpoint;
     this.request = request;
   }
@@ -38,7 +40,7 @@ final class ConnectionHandler extends ByteToMessageDecoder {
             .executor()
             .schedule(
                 () -> {
-                  if (link == null) {
+                  if (peer == null) {
                     var _ = context.close();
                   }
                 },
@@ -51,12 +53,12 @@ final class ConnectionHandler extends ByteToMessageDecoder {
       throws IOException {
     if (hasFailed) {
       input.skipBytes(input.readableBytes());
-    } else if (link == null) {
+    } else if (peer == null) {
       if (Frames.hasFrame(input, Handshake.BYTES)) {
         completeHandshake(context.channel(), Frames.decodeFrame(input));
       }
     } else if (Frames.hasFrame(input, Frames.MAX_PAYLOAD_BYTES)) {
-      link.receiveFrame(peerStartNonce, Frames.decodeFrame(input));
+      deliverFrame(peer, Frames.decodeFrame(input));
     }
   }
 
@@ -70,9 +72,7 @@ final class ConnectionHandler extends ByteToMessageDecoder {
   }
 
   private void completeHandshake(Channel channel, Frame frame) throws IOException {
-    if (frame.type() != MessageType.HANDSHAKE) {
-      throw new ProtocolException("the first frame has type " + frame.type());
-    }
+
     TransportConfig config = endpoint.getContext().getConfig();
     Handshake received = Handshake.decode(frame.payload());
     received.validate(config);
@@ -86,12 +86,24 @@ final class ConnectionHandler extends ByteToMessageDecoder {
       throw new ProtocolException(
           "node " + received.sourceNode() + " answered, expected " + request.targetNode());
     }
-    peerStartNonce = received.startNonce();
-    link = endpoint.getLink(received.sourceNode());
+    PeerLink link = endpoint.getLink(received.sourceNode());
+    peer = new VerifiedPeer(received.sourceNode(), link.getDuplicateFilter(received.startNonce()));
     link.getPath(received.pathIndex()).attachChannel(channel, request != null);
   }
 
+  private void deliverFrame(VerifiedPeer sender, Frame frame) {
+    endpoint
+        .getContext()
+        .getCounter(TransportCounter.RECEIVED_BYTES)
+        .add(Frames.HEADER_BYTES + frame.payload().remaining());
+    if (sender.duplicateFilter().markFirstCopy(frame.sequence())) {
+      endpoint.getHandler().handleMessage(sender.nodeIndex(), frame.lane(), frame.payload());
+    }
+  }
+
   private static void sendHandshake(Channel channel, Handshake handshake) {
-    var _ = channel.writeAndFlush(Frames.encodeFrame(MessageType.HANDSHAKE, 0, handshake.encode()));
+    var _ =
+        channel.writeAndFlush(
+            Frames.encodeFrame(Lane.LIVE, DuplicateFilter.UNSEQUENCED, handshake.encode()));
   }
 }

@@ -1,22 +1,20 @@
 package com.nightjar.skyway.server.transport;
 
-import java.util.Arrays;
-
-/** Passes each of a peer's recent sequence numbers once, in any order. */
+/** Passes each sequence number from one start of a peer at most once, in any order. */
 final class DuplicateFilter {
+  /** The sequence number of a frame that is never duplicated. */
+  static final long UNSEQUENCED = 0;
+
   static final int WINDOW_SIZE = 512;
 
   private final long[] sequences = new long[WINDOW_SIZE];
-  private long startNonce;
 
   /**
    * Returns whether {@code sequence} is new. One that is a whole window late counts as a duplicate.
-   * Numbering restarts when {@code senderStartNonce} changes.
    */
-  boolean markFirstCopy(long senderStartNonce, long sequence) {
-    if (senderStartNonce != startNonce) {
-      startNonce = senderStartNonce;
-      Arrays.fill(sequences, 0);
+  boolean markFirstCopy(long sequence) {
+    if (sequence == UNSEQUENCED) {
+      return true;
     }
     int index = Math.floorMod(sequence, WINDOW_SIZE);
     if (sequences[index] >= sequence) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.replica.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -10,32 +11,32 @@ import java.util.zip.CRC32C;
  * The frame format, big-endian. The connection's {@link Preamble} carries its version.
  *
  * <pre>
- * int32 payload length | int32 CRC32C of the rest | int8 type | int64 sequence | payload
+ * int32 payload length | int32 CRC32C of the rest | int8 lane | int64 sequence | payload
  * </pre>
  */
 final class Frames {
   static final int HEADER_BYTES = 17;
-  static final int MAX_PAYLOAD_BYTES = 64 << 20;
+  static final int MAX_PAYLOAD_BYTES = Lane.MAX_MESSAGE_BYTES;
 
   private static final int CHECKSUM_OFFSET = 4;
-  private static final int TYPE_OFFSET = 8;
+  private static final int LANE_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 9;
-  private static final MessageType[] TYPES = MessageType.values();
+  private static final Lane[] LANES = Lane.values();
 
   private Frames() {}
 
   /** A decoded frame, whose payload is a view of the input. */
-  record Frame(MessageType type, long sequence, ByteBuffer payload) {}
+  record Frame(Lane lane, long sequence, ByteBuffer payload) {}
 
   /** Copies the remaining bytes of {@code payload} into a frame, leaving its position unchanged. */
-  static ByteBuf encodeFrame(MessageType type, long sequence, ByteBuffer payload) {
+  static ByteBuf encodeFrame(Lane lane, long sequence, ByteBuffer payload) {
     int length = payload.remaining();
     if (length > MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
           "a payload of " + length + " bytes exceeds the limit of " + MAX_PAYLOAD_BYTES);
     }
     ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + length);
-    frame.writeInt(length).writeInt(0).writeByte(type.ordinal()).writeLong(sequence);
+    frame.writeInt(length).writeInt(0).writeByte(lane.ordinal()).writeLong(sequence);
     frame.writeBytes(payload.duplicate());
     return frame.setInt(CHECKSUM_OFFSET, computeChecksum(frame, 0, length));
   }
@@ -60,13 +61,13 @@ final class Frames {
     if (input.getInt(start + CHECKSUM_OFFSET) != computeChecksum(input, start, length)) {
       throw new CorruptedFrameException("wrong checksum in a frame of " + length + " bytes");
     }
-    int typeCode = input.getUnsignedByte(start + TYPE_OFFSET);
-    if (typeCode >= TYPES.length) {
-      throw new CorruptedFrameException("unknown message type " + typeCode);
+    int laneCode = input.getUnsignedByte(start + LANE_OFFSET);
+    if (laneCode >= LANES.length) {
+      throw new CorruptedFrameException("unknown lane " + laneCode);
     }
     input.skipBytes(HEADER_BYTES + length);
     return new Frame(
-        TYPES[typeCode],
+        LANES[laneCode],
         input.getLong(start + SEQUENCE_OFFSET),
         input.nioBuffer(start + HEADER_BYTES, length));
   }
@@ -74,7 +75,7 @@ final class Frames {
   private static int computeChecksum(ByteBuf buffer, int frameStart, int payloadLength) {
     CRC32C checksum = new CRC32C();
     checksum.update(
-        buffer.nioBuffer(frameStart + TYPE_OFFSET, HEADER_BYTES - TYPE_OFFSET + payloadLength));
+        buffer.nioBuffer(frameStart + LANE_OFFSET, HEADER_BYTES - LANE_OFFSET + payloadLength));
     return (int) checksum.getValue();
   }
 }

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.UUID;
 
 /**
- * The first frame in each direction. The connecting node sends first.
+ * The payload of the first frame in each direction. The connecting node sends first.
  *
  * @param pathIndex which of the link's parallel connections this is
  */

@@ -19,7 +19,7 @@ final class PeerConnector {
   private static final long ATTEMPT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final int CONNECT_TIMEOUT_MILLIS = 900;
 
-  private final LaneEndpoint endpoint;
+  private final TrafficEndpoint endpoint;
   private final Handshake request;
   private final Runnable failureListener;
   private long nextAttemptNanos = System.nanoTime();
@@ -27,7 +27,7 @@ final class PeerConnector {
   private @Nullable Channel openChannel;
 
   /** {@code failureListener} runs when an attempt fails or its socket closes. */
-  PeerConnector(LaneEndpoint endpoint, Handshake request, Runnable failureListener) {
+  PeerConnector(TrafficEndpoint endpoint, Handshake request, Runnable failureListener) {
     this.endpoint = endpoint;
     this.request = request;
     this.failureListener = failureListener;
@@ -61,7 +61,7 @@ final class PeerConnector {
             .group(endpoint.getEventLoop())
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .option(ChannelOption.RECVBUF_ALLOCATOR, LaneEndpoint.createReceiveAllocator())
+            .option(ChannelOption.RECVBUF_ALLOCATOR, TrafficEndpoint.createReceiveAllocator())
             .handler(new ChannelInboundHandlerAdapter())
             .connect(address);
     attempt.addListener(_ -> completeAttempt(attempt));

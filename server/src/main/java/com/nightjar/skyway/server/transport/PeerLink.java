@@ -1,33 +1,28 @@
 package com.nightjar.skyway.server.transport;
 
-import com.nightjar.skyway.server.transport.Frames.Frame;
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One lane's traffic with one peer.
+ * The traffic of one class with one peer.
  *
- * <p>A lost packet stalls a TCP connection for at least a round trip. While the live lane sees
+ * <p>A lost packet stalls a TCP connection for at least a round trip. While a live link sees
  * losses, it therefore sends each frame over {@link #PATH_COUNT} connections, and the receiver
  * delivers the first copy. See journal/peer-transport.md.
  */
 final class PeerLink {
   static final int PATH_COUNT = 3;
 
-  /** The sequence number of a frame that is never duplicated. */
-  static final long UNSEQUENCED = 0;
-
-  private final LaneEndpoint endpoint;
-  private final int peerNode;
+  private final TrafficEndpoint endpoint;
   private final long sendDelayMicros;
   private final PeerPath[] paths = new PeerPath[PATH_COUNT];
   private final LossDetector lossDetector = new LossDetector();
-  private final DuplicateFilter duplicateFilter = new DuplicateFilter();
+  private long peerStartNonce;
+  private DuplicateFilter duplicateFilter = new DuplicateFilter();
   private long delayedBytes;
 
-  PeerLink(LaneEndpoint endpoint, int peerNode) {
+  PeerLink(TrafficEndpoint endpoint, int peerNode) {
     this.endpoint = endpoint;
-    this.peerNode = peerNode;
     this.sendDelayMicros =
         endpoint.getContext().getConfig().peers().get(peerNode).sendDelayMicros();
     for (int pathIndex = 0; pathIndex < PATH_COUNT; pathIndex++) {
@@ -43,7 +38,7 @@ final class PeerLink {
   void sendFrame(ByteBuf frame, boolean mayWait) {
     if (sendDelayMicros == 0) {
       transmitFrame(frame, mayWait);
-    } else if (delayedBytes > endpoint.getLane().getMaxQueuedBytes()) {
+    } else if (delayedBytes > endpoint.getTrafficClass().getMaxQueuedBytes()) {
       endpoint.dropFrame(frame);
     } else {
       delayedBytes += frame.readableBytes();
@@ -57,20 +52,17 @@ final class PeerLink {
     }
   }
 
-  /** Delivers {@code frame} unless another connection has delivered it. */
-  void receiveFrame(long startNonce, Frame frame) {
-    endpoint
-        .getContext()
-        .getCounter(TransportCounter.RECEIVED_BYTES)
-        .add(Frames.HEADER_BYTES + frame.payload().remaining());
-    if (frame.sequence() == UNSEQUENCED
-        || duplicateFilter.markFirstCopy(startNonce, frame.sequence())) {
-      endpoint.getHandler().handleMessage(peerNode, frame.type(), frame.payload());
+  /** Returns the filter that all connections to one start of the peer share. */
+  DuplicateFilter getDuplicateFilter(long startNonce) {
+    if (startNonce != peerStartNonce) {
+      peerStartNonce = startNonce;
+      duplicateFilter = new DuplicateFilter();
     }
+    return duplicateFilter;
   }
 
   private void transmitFrame(ByteBuf frame, boolean mayWait) {
-    if (endpoint.getLane() == Lane.LIVE && isLosingPackets()) {
+    if (endpoint.getTrafficClass() == TrafficClass.LIVE && isLosingPackets()) {
       for (int pathIndex = 1; pathIndex < PATH_COUNT; pathIndex++) {
         paths[pathIndex].sendFrame(frame.retainedDuplicate(), false);
       }

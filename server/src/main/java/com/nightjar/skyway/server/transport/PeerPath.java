@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * lower node opened, so that TCP acknowledgements share packets with data.
  */
 final class PeerPath {
-  private final LaneEndpoint endpoint;
+  private final TrafficEndpoint endpoint;
   private final PeerConnector connector;
   private final boolean prefersOutbound;
   private final Queue<ByteBuf> waitingFrames = new ArrayDeque<>();
@@ -22,7 +22,7 @@ final class PeerPath {
   private @Nullable Channel outboundChannel;
   private @Nullable Channel inboundChannel;
 
-  PeerPath(LaneEndpoint endpoint, int peerNode, int pathIndex) {
+  PeerPath(TrafficEndpoint endpoint, int peerNode, int pathIndex) {
     TransportConfig config = endpoint.getContext().getConfig();
     this.endpoint = endpoint;
     this.connector =
@@ -42,7 +42,7 @@ final class PeerPath {
       endpoint.writeFrame(channel, frame);
       return;
     }
-    if (mayWait && waitingBytes < endpoint.getLane().getMaxQueuedBytes() / 4) {
+    if (mayWait && waitingBytes < endpoint.getTrafficClass().getMaxQueuedBytes() / 4) {
       waitingBytes += frame.readableBytes();
       waitingFrames.add(frame);
     } else {

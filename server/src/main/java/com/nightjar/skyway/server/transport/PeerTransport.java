@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.replica.Lane;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -8,39 +9,47 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 
 /**
- * A node's connections to other nodes. Each lane runs on an epoll event loop that the caller owns.
- * Shutting those loops down closes every socket.
+ * A node's connections to other nodes. Each traffic class runs on an epoll event loop that the
+ * caller owns. Shutting those loops down closes every socket.
  */
 public final class PeerTransport {
   private final TransportContext context;
-  private final Map<Lane, LaneEndpoint> endpoints = new EnumMap<>(Lane.class);
+  private final Map<TrafficClass, TrafficEndpoint> endpoints = new EnumMap<>(TrafficClass.class);
 
   public PeerTransport(TransportConfig config) {
     this.context = new TransportContext(config);
   }
 
-  /** Creates the endpoint of {@code lane}. Every lane is opened before {@link #startListening}. */
-  public LaneEndpoint openLane(Lane lane, EventLoop eventLoop, MessageHandler handler) {
-    LaneEndpoint endpoint = new LaneEndpoint(context, lane, eventLoop, handler);
-    endpoints.put(lane, endpoint);
-    return endpoint;
+  /** Assigns the thread and handler of a class. All classes are opened before any other call. */
+  public void openEndpoint(TrafficClass trafficClass, EventLoop eventLoop, MessageHandler handler) {
+    endpoints.put(trafficClass, new TrafficEndpoint(context, trafficClass, eventLoop, handler));
   }
 
-  /** Binds this node's peer port. Connections are accepted on the bulk lane's thread. */
+  /**
+   * Copies and sends a message, from any thread, connecting first if necessary. Messages sent in
+   * one iteration of the event loop share a system call. A message is dropped if the send queue is
+   * full or the peer is unreachable.
+   */
+  public void sendMessage(int targetNode, Lane lane, ByteBuffer payload) {
+    getEndpoint(TrafficClass.classifyLane(lane)).sendMessage(targetNode, lane, payload);
+  }
+
+  /** Binds this node's peer port. Connections are accepted on the thread of bulk traffic. */
   public void startListening() throws IOException {
     TransportConfig config = context.getConfig();
     PeerAddress address = config.peers().get(config.nodeIndex());
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(getEndpoint(Lane.BULK).getEventLoop())
+            .group(getEndpoint(TrafficClass.BULK).getEventLoop())
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.RECVBUF_ALLOCATOR, LaneEndpoint.createReceiveAllocator())
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, TrafficEndpoint.createReceiveAllocator())
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -60,12 +69,12 @@ public final class PeerTransport {
     }
   }
 
-  /** Returns the total of {@code counter} over all lanes. */
+  /** Returns the total of {@code counter} over all traffic classes. */
   public long getCount(TransportCounter counter) {
     return context.getCounter(counter).sum();
   }
 
-  private LaneEndpoint getEndpoint(Lane lane) {
-    return Objects.requireNonNull(endpoints.get(lane), lane::name);
+  private TrafficEndpoint getEndpoint(TrafficClass trafficClass) {
+    return Objects.requireNonNull(endpoints.get(trafficClass), trafficClass::name);
   }
 }

@@ -6,9 +6,9 @@ import io.netty.handler.codec.CorruptedFrameException;
 
 /**
  * The first bytes that the connecting node sends. They precede TLS, so that the listener can move
- * the connection to its lane's thread before it has any state.
+ * the connection to the thread of its traffic class before it has any state.
  */
-record Preamble(Lane lane, boolean isSecure) {
+record Preamble(TrafficClass trafficClass, boolean isSecure) {
   static final int BYTES = 8;
 
   private static final int MAGIC = 0x534b5957; // "SKYW"
@@ -18,7 +18,7 @@ record Preamble(Lane lane, boolean isSecure) {
     return Unpooled.buffer(BYTES)
         .writeInt(MAGIC)
         .writeShort(WIRE_VERSION)
-        .writeByte(lane.ordinal())
+        .writeByte(trafficClass.ordinal())
         .writeBoolean(isSecure);
   }
 
@@ -31,10 +31,10 @@ record Preamble(Lane lane, boolean isSecure) {
       throw new CorruptedFrameException(
           "the peer has wire version " + version + ", expected " + WIRE_VERSION);
     }
-    int laneCode = input.readUnsignedByte();
-    if (laneCode >= Lane.values().length) {
-      throw new CorruptedFrameException("unknown lane " + laneCode);
+    int classCode = input.readUnsignedByte();
+    if (classCode >= TrafficClass.values().length) {
+      throw new CorruptedFrameException("unknown traffic class " + classCode);
     }
-    return new Preamble(Lane.values()[laneCode], input.readBoolean());
+    return new Preamble(TrafficClass.values()[classCode], input.readBoolean());
   }
 }

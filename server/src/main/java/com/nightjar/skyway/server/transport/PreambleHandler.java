@@ -11,17 +11,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the preamble of an accepted connection and moves it to the thread of its lane. */
+/** Reads the preamble of an accepted connection and moves it to the thread of its traffic class. */
 final class PreambleHandler extends ChannelInboundHandlerAdapter {
   private static final int MAX_EARLY_BYTES = 16 << 10;
 
   private final TransportContext transport;
-  private final Function<Lane, LaneEndpoint> endpoints;
+  private final Function<TrafficClass, TrafficEndpoint> endpoints;
   private final ByteBuf received = Unpooled.wrappedBuffer(new byte[MAX_EARLY_BYTES]).clear();
   private @Nullable Future<?> timeout;
   private boolean isMoving;
 
-  PreambleHandler(TransportContext transport, Function<Lane, LaneEndpoint> endpoints) {
+  PreambleHandler(TransportContext transport, Function<TrafficClass, TrafficEndpoint> endpoints) {
     this.transport = transport;
     this.endpoints = endpoints;
   }
@@ -57,7 +57,7 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
     if (timeout != null) {
       timeout.cancel(false);
     }
-    moveChannel(context.channel(), endpoints.apply(preamble.lane()));
+    moveChannel(context.channel(), endpoints.apply(preamble.trafficClass()));
   }
 
   @Override
@@ -66,7 +66,7 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
     var _ = context.close();
   }
 
-  private void moveChannel(Channel channel, LaneEndpoint endpoint) {
+  private void moveChannel(Channel channel, TrafficEndpoint endpoint) {
     channel.config().setAutoRead(false);
     channel
         .deregister()
@@ -79,7 +79,7 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
         });
   }
 
-  private void resumeReading(Channel channel, LaneEndpoint endpoint) {
+  private void resumeReading(Channel channel, TrafficEndpoint endpoint) {
     if (channel.isActive()) {
       endpoint.initializeChannel(channel, null);
       channel.pipeline().fireChannelRead(received).fireChannelReadComplete();

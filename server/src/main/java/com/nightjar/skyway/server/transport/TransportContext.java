@@ -14,7 +14,7 @@ import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The state that all lanes share. Thread-safe. */
+/** The state that all traffic classes share. Thread-safe. */
 final class TransportContext {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerTransport.class);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -38,7 +38,9 @@ final class TransportContext {
     return config.tls() != null;
   }
 
-  /** Returns the executor of name resolution and TLS handshakes, which must not block a lane. */
+  /**
+   * Returns the executor of name resolution and TLS handshakes, which must not block an event loop.
+   */
   Executor getBlockingExecutor() {
     return Thread::startVirtualThread;
   }

@@ -10,20 +10,14 @@ final class DuplicateFilterTest {
 
   @Test
   void passesFirstCopiesInAnyOrder() {
-    assertThat(LongStream.of(1, 3, 1, 2, 3, 2, 4).filter(value -> filter.markFirstCopy(7, value)))
+    assertThat(LongStream.of(1, 3, 1, 2, 3, 2, 4).filter(filter::markFirstCopy))
         .containsExactly(1L, 3L, 2L, 4L);
   }
 
   @Test
   void dropsCopyThatIsOneWindowLate() {
-    assertThat(filter.markFirstCopy(7, 1)).isTrue();
-    assertThat(filter.markFirstCopy(7, 1 + DuplicateFilter.WINDOW_SIZE)).isTrue();
-    assertThat(filter.markFirstCopy(7, 1)).isFalse();
-  }
-
-  @Test
-  void restartsWithTheSender() {
-    assertThat(filter.markFirstCopy(7, 1)).isTrue();
-    assertThat(filter.markFirstCopy(8, 1)).isTrue();
+    assertThat(filter.markFirstCopy(1)).isTrue();
+    assertThat(filter.markFirstCopy(1 + DuplicateFilter.WINDOW_SIZE)).isTrue();
+    assertThat(filter.markFirstCopy(1)).isFalse();
   }
 }

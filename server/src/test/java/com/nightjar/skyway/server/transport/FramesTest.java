@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.replica.Lane;
 import com.nightjar.skyway.server.transport.Frames.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -17,16 +18,15 @@ import org.junit.jupiter.api.Test;
 
 final class FramesTest {
   @Property(seed = "1")
-  void decodesWhatWasEncoded(
-      @ForAll MessageType type, @ForAll long sequence, @ForAll byte[] payload) {
-    assertThat(decodeFrame(encodeFrame(type, sequence, payload)))
-        .contains(new Frame(type, sequence, ByteBuffer.wrap(payload)));
+  void decodesWhatWasEncoded(@ForAll Lane lane, @ForAll long sequence, @ForAll byte[] payload) {
+    assertThat(decodeFrame(encodeFrame(lane, sequence, payload)))
+        .contains(new Frame(lane, sequence, ByteBuffer.wrap(payload)));
   }
 
   @Property(seed = "2")
   void neverDeliversFrameWithFlippedBit(
       @ForAll byte[] payload, @ForAll @IntRange(max = 1_000_000) int bitIndex) {
-    byte[] bytes = encodeFrame(MessageType.REPLICATION, 5, payload);
+    byte[] bytes = encodeFrame(Lane.LIVE, 5, payload);
     int byteIndex = bitIndex / 8 % bytes.length;
     bytes[byteIndex] = (byte) (bytes[byteIndex] ^ (1 << (bitIndex % 8)));
     assertThat(decodeFrame(bytes)).isEmpty();
@@ -43,8 +43,8 @@ final class FramesTest {
     assertThatThrownBy(() -> Frames.hasFrame(header, 999)).hasMessageContaining("length 1000");
   }
 
-  private static byte[] encodeFrame(MessageType type, long sequence, byte[] payload) {
-    ByteBuf frame = Frames.encodeFrame(type, sequence, ByteBuffer.wrap(payload));
+  private static byte[] encodeFrame(Lane lane, long sequence, byte[] payload) {
+    ByteBuf frame = Frames.encodeFrame(lane, sequence, ByteBuffer.wrap(payload));
     byte[] bytes = ByteBufUtil.getBytes(frame);
     frame.release();
     return bytes;

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.replica.Lane;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.transport.TestNode.Message;
@@ -48,7 +49,7 @@ final class PeerTransportTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Lane.class)
+  @EnumSource(value = Lane.class, mode = EnumSource.Mode.EXCLUDE, names = "LIVE")
   void deliversInOrderOnTheLaneThreadAndRepliesOverOneConnection(Lane lane) throws Exception {
     TestNode sender = startNode(0, null);
     TestNode receiver = startNode(1, null);
@@ -56,8 +57,7 @@ final class PeerTransportTest {
       sender.sendText(lane, 1, "message " + index);
     }
     for (int index = 0; index < 1_000; index++) {
-      assertThat(receiver.takeMessage())
-          .isEqualTo(new Message(lane, 0, MessageType.SEQUENCER, "message " + index, true));
+      assertThat(receiver.takeMessage()).isEqualTo(new Message(lane, 0, "message " + index, true));
     }
     receiver.sendText(lane, 0, "reply");
     assertThat(sender.takeMessage().text()).isEqualTo("reply");
@@ -71,8 +71,8 @@ final class PeerTransportTest {
     List<String> expected = new ArrayList<>();
     for (int index = 0; index < 300; index++) {
       expected.add("message " + index);
-      first.sendText(Lane.LIVE, 1, expected.getLast());
-      second.sendText(Lane.LIVE, 0, expected.getLast());
+      first.sendText(Lane.PROPOSAL, 1, expected.getLast());
+      second.sendText(Lane.PROPOSAL, 0, expected.getLast());
     }
     for (TestNode node : nodes) {
       List<String> received = new ArrayList<>();
@@ -97,14 +97,14 @@ final class PeerTransportTest {
   void reconnectsToRestartedPeerAndAcceptsItsNewSequenceNumbers() throws Exception {
     TestNode survivor = startNode(0, null);
     TestNode stopped = startNode(1, null);
-    stopped.sendText(Lane.LIVE, 0, "before");
+    stopped.sendText(Lane.PROPOSAL, 0, "before");
     assertThat(survivor.takeMessage().text()).isEqualTo("before");
     stopped.close();
     TestNode restarted = startNode(1, null);
     do {
       survivor.sendText(Lane.LIVE, 1, "probe");
     } while (restarted.messages.poll(20, TimeUnit.MILLISECONDS) == null);
-    restarted.sendText(Lane.LIVE, 0, "after");
+    restarted.sendText(Lane.PROPOSAL, 0, "after");
     assertThat(survivor.takeMessage().text()).isEqualTo("after");
   }
 
@@ -112,13 +112,13 @@ final class PeerTransportTest {
   void dropsMessagesOnceTheSendQueueIsFull() throws Exception {
     TestNode sender = startNode(0, null);
     TestNode receiver = startNode(1, null);
-    sender.sendText(Lane.LIVE, 1, "connect");
+    sender.sendText(Lane.PROPOSAL, 1, "connect");
     receiver.takeMessage();
     CompletableFuture<Void> resumption = new CompletableFuture<>();
-    receiver.endpoints.get(Lane.LIVE).getEventLoop().execute(resumption::join);
+    receiver.eventLoops.get(TrafficClass.LIVE).execute(resumption::join);
     String text = "x".repeat(1 << 20);
     for (int index = 0; index < 200; index++) {
-      sender.sendText(Lane.LIVE, 1, text);
+      sender.sendText(Lane.PROPOSAL, 1, text);
     }
     waitForCount(sender, TransportCounter.DROPPED_MESSAGES);
     resumption.complete(null);
@@ -177,7 +177,7 @@ final class PeerTransportTest {
   }
 
   private static void assertRejected(TestNode sender, TestNode receiver) throws Exception {
-    sender.sendText(Lane.LIVE, 1, "refused");
+    sender.sendText(Lane.PROPOSAL, 1, "refused");
     waitForCount(receiver, TransportCounter.REJECTED_CONNECTIONS);
     waitForCount(sender, TransportCounter.DROPPED_MESSAGES);
     assertThat(receiver.messages).isEmpty();

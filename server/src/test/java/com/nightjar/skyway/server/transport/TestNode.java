@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.nightjar.skyway.replica.Lane;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -16,37 +17,25 @@ import java.util.concurrent.TimeUnit;
 
 /** A listening transport that records the messages that it receives. */
 final class TestNode implements AutoCloseable {
-  record Message(
-      Lane lane, int sourceNode, MessageType type, String text, boolean isOnLaneThread) {}
+  record Message(Lane lane, int sourceNode, String text, boolean isOnExpectedThread) {}
 
   final PeerTransport transport;
   final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
-  final Map<Lane, LaneEndpoint> endpoints = new EnumMap<>(Lane.class);
-  private final EventLoopGroup eventLoops =
-      new MultiThreadIoEventLoopGroup(Lane.values().length, EpollIoHandler.newFactory());
+  final Map<TrafficClass, EventLoop> eventLoops = new EnumMap<>(TrafficClass.class);
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(TrafficClass.values().length, EpollIoHandler.newFactory());
 
   TestNode(TransportConfig config) throws IOException {
     transport = new PeerTransport(config);
-    for (Lane lane : Lane.values()) {
-      EventLoop eventLoop = eventLoops.next();
-      MessageHandler handler =
-          (source, type, payload) ->
-              messages.add(
-                  new Message(
-                      lane,
-                      source,
-                      type,
-                      UTF_8.decode(payload).toString(),
-                      eventLoop.inEventLoop()));
-      endpoints.put(lane, transport.openLane(lane, eventLoop, handler));
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      eventLoops.put(trafficClass, group.next());
+      transport.openEndpoint(trafficClass, eventLoops.get(trafficClass), this::recordMessage);
     }
     transport.startListening();
   }
 
   void sendText(Lane lane, int targetNode, String text) {
-    endpoints
-        .get(lane)
-        .sendMessage(targetNode, MessageType.SEQUENCER, ByteBuffer.wrap(text.getBytes(UTF_8)));
+    transport.sendMessage(targetNode, lane, ByteBuffer.wrap(text.getBytes(UTF_8)));
   }
 
   Message takeMessage() throws InterruptedException {
@@ -55,6 +44,12 @@ final class TestNode implements AutoCloseable {
 
   @Override
   public void close() {
-    eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private void recordMessage(int sourceNode, Lane lane, ByteBuffer payload) {
+    boolean isOnExpectedThread = eventLoops.get(TrafficClass.classifyLane(lane)).inEventLoop();
+    messages.add(
+        new Message(lane, sourceNode, UTF_8.decode(payload).toString(), isOnExpectedThread));
   }
 }

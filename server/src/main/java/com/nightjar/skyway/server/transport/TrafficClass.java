@@ -1,7 +1,9 @@
 package com.nightjar.skyway.server.transport;
 
-/** A class of traffic with its own connections and thread, so that it never delays another. */
-public enum Lane {
+import com.nightjar.skyway.replica.Lane;
+
+/** Lanes that share connections and a thread. One class never delays another. */
+public enum TrafficClass {
   /** Replication frames and sequencer messages. */
   LIVE(16 << 20),
   /** Catch-up and snapshots. */
@@ -11,8 +13,16 @@ public enum Lane {
 
   private final int maxQueuedBytes;
 
-  Lane(int maxQueuedBytes) {
+  TrafficClass(int maxQueuedBytes) {
     this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  static TrafficClass classifyLane(Lane lane) {
+    return switch (lane) {
+      case LIVE, PROPOSAL -> LIVE;
+      case BULK, SNAPSHOT -> BULK;
+      case EXECUTOR -> EXECUTOR;
+    };
   }
 
   /** Returns the size of a connection's send queue above which messages are dropped. */

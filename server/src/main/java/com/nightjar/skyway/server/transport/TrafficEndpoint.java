@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.replica.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -15,8 +16,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
-/** One lane's links to all peers. Only {@link #sendMessage} may be called from another thread. */
-public final class LaneEndpoint {
+/**
+ * One traffic class's links to all peers. Only {@link #sendMessage} may be called from another
+ * thread.
+ */
+final class TrafficEndpoint {
   /**
    * The kernel closes a connection whose data stays unacknowledged this long. A new connection then
    * replaces it, so the end of a partition never waits for a long retransmission backoff.
@@ -24,7 +28,7 @@ public final class LaneEndpoint {
   private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 1_500;
 
   private final TransportContext context;
-  private final Lane lane;
+  private final TrafficClass trafficClass;
   private final EventLoop eventLoop;
   private final MessageHandler handler;
   private final @Nullable PeerLink[] links;
@@ -33,30 +37,32 @@ public final class LaneEndpoint {
   private final AtomicLongArray lastSequences;
   private final AtomicLong handoffBytes = new AtomicLong();
 
-  LaneEndpoint(TransportContext context, Lane lane, EventLoop eventLoop, MessageHandler handler) {
+  TrafficEndpoint(
+      TransportContext context,
+      TrafficClass trafficClass,
+      EventLoop eventLoop,
+      MessageHandler handler) {
     this.context = context;
-    this.lane = lane;
+    this.trafficClass = trafficClass;
     this.eventLoop = eventLoop;
     this.handler = handler;
     this.links = new PeerLink[context.getConfig().peers().size()];
     this.lastSequences = new AtomicLongArray(links.length);
   }
 
-  /**
-   * Copies and sends a message, connecting first if necessary. Messages sent in one iteration of
-   * the event loop share a system call. A message is dropped if the send queue is full or the peer
-   * is unreachable.
-   */
-  public void sendMessage(int targetNode, MessageType type, ByteBuffer payload) {
-    // Only the live lane has parallel connections, and so duplicates to filter.
+  /** See {@link PeerTransport#sendMessage}. */
+  void sendMessage(int targetNode, Lane lane, ByteBuffer payload) {
+    // Only live traffic has parallel connections, and so duplicates to filter.
     long sequence =
-        lane == Lane.LIVE ? lastSequences.incrementAndGet(targetNode) : PeerLink.UNSEQUENCED;
-    ByteBuf frame = Frames.encodeFrame(type, sequence, payload);
+        trafficClass == TrafficClass.LIVE
+            ? lastSequences.incrementAndGet(targetNode)
+            : DuplicateFilter.UNSEQUENCED;
+    ByteBuf frame = Frames.encodeFrame(lane, sequence, payload);
     // The next live replication frame supersedes this one, so it does not wait for a connection.
-    boolean mayWait = lane != Lane.LIVE || type != MessageType.REPLICATION;
+    boolean mayWait = lane != Lane.LIVE;
     if (eventLoop.inEventLoop()) {
       getLink(targetNode).sendFrame(frame, mayWait);
-    } else if (handoffBytes.get() > lane.getMaxQueuedBytes()) {
+    } else if (handoffBytes.get() > trafficClass.getMaxQueuedBytes()) {
       dropFrame(frame);
     } else {
       handoffBytes.addAndGet(frame.readableBytes());
@@ -71,8 +77,8 @@ public final class LaneEndpoint {
     return context;
   }
 
-  Lane getLane() {
-    return lane;
+  TrafficClass getTrafficClass() {
+    return trafficClass;
   }
 
   EventLoop getEventLoop() {
@@ -98,9 +104,10 @@ public final class LaneEndpoint {
     options.setOption(ChannelOption.TCP_NODELAY, true);
     options.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
     options.setWriteBufferWaterMark(
-        new WriteBufferWaterMark(lane.getMaxQueuedBytes() / 2, lane.getMaxQueuedBytes()));
+        new WriteBufferWaterMark(
+            trafficClass.getMaxQueuedBytes() / 2, trafficClass.getMaxQueuedBytes()));
     if (request != null) {
-      var _ = channel.writeAndFlush(new Preamble(lane, context.isSecure()).encode());
+      var _ = channel.writeAndFlush(new Preamble(trafficClass, context.isSecure()).encode());
     }
     PeerTls tls = context.getConfig().tls();
     if (tls != null) {

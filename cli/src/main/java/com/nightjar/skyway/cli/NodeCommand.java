@@ -1,0 +1,119 @@
+package com.nightjar.skyway.cli;
+
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.replica.ZonePolicy;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.runtime.NodeRuntime;
+import com.nightjar.skyway.server.runtime.NodeSettings;
+import com.nightjar.skyway.server.runtime.RoundTripMatrix;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = {
+      "Runs one node in the foreground.",
+      "The command is the same for a first start, a restart and an empty or old data directory. SIGTERM hands the node's stream to a peer and then stops it."
+    })
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "CLUSTER_DIR",
+      description = "The output of 'skyway init'.")
+  private Path clusterDirectory;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NODE",
+      description = "This node's name in the topology.")
+  private String nodeName;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DATA_DIR",
+      description = "This node's log and plan store.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--flush-interval-us",
+      paramLabel = "N",
+      defaultValue = "${env:SKYWAY_FLUSH_INTERVAL_US:-2000}",
+      description =
+          "Microseconds between frames to each peer, from 500 to 20000. A longer interval saves CPU and adds latency. Default: $$SKYWAY_FLUSH_INTERVAL_US, or 2000.")
+  private long flushIntervalMicros;
+
+  @Option(
+      names = "--zone-policy",
+      paramLabel = "POLICY",
+      defaultValue = "${env:SKYWAY_ZONE_POLICY:-ADAPTIVE}",
+      description =
+          "When to promise that unused zones stay unused: ${COMPLETION-CANDIDATES}. Default: $$SKYWAY_ZONE_POLICY, or ADAPTIVE.")
+  private ZonePolicy zonePolicy;
+
+  // Off by default because it only adds latency. It emulates distant regions on one machine without
+  // root. See journal/peer-transport.md.
+  @Option(
+      names = "--link-delays",
+      paramLabel = "FILE",
+      description =
+          "For tests: delay each message to a peer by half of the round trip in this matrix.")
+  private @Nullable Path linkDelaysFile;
+
+  // Off by default because it can lose acknowledged plans. It restores service when too many disks
+  // are gone for a safe recovery. See journal/node-runtime.md.
+  @Option(
+      names = "--force-recovery",
+      description =
+          "Recover from any majority of the disks. Acknowledged plans that only the other disks hold are LOST. Use it once, and only if those disks cannot return.")
+  private boolean isRecoveryForced;
+
+  /** Lets {@code skyway dev} be killed without leaving its nodes behind. */
+  @Option(names = "--stop-on-end-of-input", hidden = true)
+  private boolean stopsOnEndOfInput;
+
+  @Override
+  public Integer call() throws IOException {
+    PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
+    NodeRuntime node =
+        NodeRuntime.start(
+            new NodeSettings(
+                ClusterDirectory.open(clusterDirectory),
+                nodeName,
+                dataDirectory,
+                flushIntervalMicros,
+                zonePolicy,
+                isRecoveryForced,
+                linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile)));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
+    if (stopsOnEndOfInput) {
+      Thread.ofPlatform().name("input").daemon().start(NodeCommand::exitAtEndOfInput);
+    }
+    throw node.waitForFailure();
+  }
+
+  private static void shutDownNode(NodeRuntime node) {
+    try {
+      node.shutDown();
+    } catch (IOException | InterruptedException error) {
+      LoggerFactory.getLogger(NodeCommand.class).error("the shutdown failed", error);
+    }
+  }
+
+  private static void exitAtEndOfInput() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException error) {
+      LoggerFactory.getLogger(NodeCommand.class).warn("cannot read standard input", error);
+    }
+    System.exit(0);
+  }
+}

@@ -1,0 +1,71 @@
+package com.nightjar.skyway.server.cluster;
+
+import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.api.JsonOutput;
+import com.nightjar.skyway.model.RequestException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The content of {@code cluster.json}.
+ *
+ * @param configurationHash the hash of the settings that verdicts depend on
+ */
+record ClusterManifest(UUID clusterId, boolean isSecure, long configurationHash) {
+  private static final int FORMAT_VERSION = 1;
+  private static final List<String> FIELDS =
+      List.of("format_version", "cluster_id", "secure", "configuration_hash");
+
+  static ClusterManifest readFile(Path file) throws IOException {
+    return JsonInput.parseFile(file, ClusterManifest::readManifest);
+  }
+
+  void writeFile(Path file) throws IOException {
+    byte[] json =
+        JsonOutput.formatDocument(generator -> {
+          generator.writeStartObject();
+          generator.writeNumberField("format_version", FORMAT_VERSION);
+          generator.writeStringField("cluster_id", clusterId.toString());
+          generator.writeBooleanField("secure", isSecure);
+          generator.writeNumberField("configuration_hash", configurationHash);
+          generator.writeEndObject();
+        });
+    ClusterFileWriter.writePublicFile(file, new String(json, StandardCharsets.UTF_8) + "\n");
+  }
+
+  private static ClusterManifest readManifest(JsonInput input) throws IOException {
+    UUID clusterId = new UUID(0, 0);
+    boolean isSecure = true;
+    long configurationHash = 0;
+    JsonInput.Fields fields = input.startObject(FIELDS);
+    while (fields.advanceField()) {
+      switch (fields.getName()) {
+        case "format_version" -> requireKnownVersion(input.readInt());
+        case "cluster_id" -> clusterId = readUuid(input);
+        case "secure" -> isSecure = input.readBoolean();
+        case "configuration_hash" -> configurationHash = input.readLong(0, Long.MAX_VALUE);
+        default -> throw fields.createUnhandled();
+      }
+    }
+    fields.requireFields(FIELDS);
+    return new ClusterManifest(clusterId, isSecure, configurationHash);
+  }
+
+  private static void requireKnownVersion(int version) {
+    if (version != FORMAT_VERSION) {
+      throw RequestException.createInvalid(
+          "format_version is %d, but this program reads version %d", version, FORMAT_VERSION);
+    }
+  }
+
+  private static UUID readUuid(JsonInput input) throws IOException {
+    try {
+      return UUID.fromString(input.readString());
+    } catch (IllegalArgumentException _) {
+      throw input.createMismatch("a UUID");
+    }
+  }
+}

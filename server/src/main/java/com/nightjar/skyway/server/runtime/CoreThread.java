@@ -1,0 +1,67 @@
+package com.nightjar.skyway.server.runtime;
+
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A thread that repeats one step, and whose step decides when its sockets are polled. An exception
+ * stops the node.
+ */
+final class CoreThread {
+  private final FailureLatch failure;
+  private final Thread thread;
+  private final ManualIoEventLoop eventLoop;
+  private volatile boolean isStopping;
+
+  CoreThread(String name, FailureLatch failure, Runnable step) {
+    this.failure = failure;
+    this.thread = new FastThreadLocalThread(() -> repeatStep(step), name);
+    thread.setDaemon(true);
+    this.eventLoop = new ManualIoEventLoop(thread, EpollIoHandler.newFactory());
+  }
+
+  ManualIoEventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  void startThread() {
+    thread.start();
+  }
+
+  /** Runs a callback from Netty, which would only log its exception and close the connection. */
+  void runGuarded(Runnable callback) {
+    try {
+      if (!isStopping && !failure.hasFailed()) {
+        callback.run();
+      }
+    } catch (Throwable error) {
+      reportFailure(error);
+    }
+  }
+
+  /** Waits for the current step to end, and closes the sockets. */
+  void stopThread() throws InterruptedException {
+    isStopping = true;
+    thread.join();
+  }
+
+  private void repeatStep(Runnable step) {
+    try {
+      while (!isStopping && !failure.hasFailed()) {
+        step.run();
+      }
+    } catch (Throwable error) {
+      reportFailure(error);
+    }
+    var _ = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!eventLoop.isTerminated()) {
+      eventLoop.runNow();
+    }
+  }
+
+  private void reportFailure(Throwable error) {
+    failure.reportFailure("the " + thread.getName() + " thread failed", error);
+  }
+}

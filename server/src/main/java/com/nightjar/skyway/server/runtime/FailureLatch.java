@@ -1,0 +1,23 @@
+package com.nightjar.skyway.server.runtime;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The first fatal error of a node. The state after a broken invariant or a failed write cannot be
+ * trusted, so the core threads stop as soon as it is set. Thread-safe.
+ */
+final class FailureLatch {
+  private final CompletableFuture<IllegalStateException> failure = new CompletableFuture<>();
+
+  void reportFailure(String description, Throwable cause) {
+    failure.complete(new IllegalStateException(description + ": " + cause, cause));
+  }
+
+  boolean hasFailed() {
+    return failure.isDone();
+  }
+
+  IllegalStateException waitForFailure() {
+    return failure.join();
+  }
+}

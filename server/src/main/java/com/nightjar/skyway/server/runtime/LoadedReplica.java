@@ -1,0 +1,98 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.replica.Executor;
+import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.Sequencer;
+import com.nightjar.skyway.server.transport.PeerTransport;
+import com.nightjar.skyway.storage.CorruptDataException;
+import com.nightjar.skyway.storage.DataDirectory;
+import com.nightjar.skyway.storage.DiskPlanStore;
+import com.nightjar.skyway.storage.LogListener;
+import com.nightjar.skyway.storage.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica whose state has been read from its data directory, before any thread drives it.
+ *
+ * @param syncedSequence the last durable log record, which the log thread updates
+ */
+record LoadedReplica(
+    SystemEnvironment environment,
+    DiskPlanStore store,
+    Sequencer sequencer,
+    Executor executor,
+    AtomicLong syncedSequence) {
+
+  /** Loads the state. Corrupt data is moved aside, and the node then recovers from its peers. */
+  static LoadedReplica load(
+      ReplicaConfig config, DataDirectory directory, PeerTransport transport, FailureLatch failure)
+      throws IOException {
+    try {
+      return readState(config, directory, transport, failure);
+    } catch (CorruptDataException corruption) {
+      if (config.getRegionCount() == 1 && !config.isRecoveryForced()) {
+        throw new IOException(
+            corruption.getMessage()
+                + "; no other region has a copy, so restore a backup, or pass --force-recovery to"
+                + " start without any earlier plan",
+            corruption);
+      }
+      Path movedData = directory.moveDataAside();
+      LoggerFactory.getLogger(LoadedReplica.class)
+          .atError()
+          .addKeyValue("reason", corruption.getMessage())
+          .addKeyValue("moved_to", movedData)
+          .log("the data is corrupt; starting as with an empty disk");
+      return readState(config, directory, transport, failure);
+    }
+  }
+
+  /** Makes the log and the store durable, once no thread uses them. */
+  void closeFiles() throws IOException {
+    try (store) {
+      environment.getLog().close();
+    }
+  }
+
+  private static LoadedReplica readState(
+      ReplicaConfig config, DataDirectory directory, PeerTransport transport, FailureLatch failure)
+      throws IOException {
+    DiskPlanStore store =
+        DiskPlanStore.open(
+            directory.getStoreDirectory(),
+            config.shardMap(),
+            config.getShard(),
+            error -> failure.reportFailure("cannot write " + directory.getStoreDirectory(), error));
+    try {
+      SystemEnvironment environment = new SystemEnvironment(transport);
+      Executor executor = new Executor(config, environment, store);
+      executor.loadState();
+      Sequencer sequencer = new Sequencer(config, environment);
+      LogObserver observer =
+          new LogObserver(directory.getLogDirectory(), failure, new AtomicLong());
+      environment.attachLog(
+          WriteAheadLog.open(directory.getLogDirectory(), sequencer::replayRecord, observer));
+      return new LoadedReplica(environment, store, sequencer, executor, observer.syncedSequence());
+    } catch (IOException | RuntimeException error) {
+      try (store) {
+        throw error;
+      }
+    }
+  }
+
+  private record LogObserver(Path directory, FailureLatch failure, AtomicLong syncedSequence)
+      implements LogListener {
+    @Override
+    public void onSynced(long sequence) {
+      syncedSequence.set(sequence);
+    }
+
+    @Override
+    public void onFailure(IOException error) {
+      failure.reportFailure("cannot write " + directory, error);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.engine.EngineStatistics;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
+import com.nightjar.skyway.server.transport.PeerTransport;
+import com.nightjar.skyway.server.transport.TransportCounter;
+import com.nightjar.skyway.storage.WriteAheadLog;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/** Exposes a node's status and counters as meters, which are read when they are scraped. */
+final class NodeMetrics {
+  private static final double MICROS_PER_SECOND = 1e6;
+
+  private final MeterRegistry registry;
+  private final ReplicaService service;
+  private final Set<String> registeredNames = new HashSet<>();
+
+  NodeMetrics(MeterRegistry registry, ReplicaService service) {
+    this.registry = registry;
+    this.service = service;
+  }
+
+  void registerStatus(Topology topology) {
+    new JvmMemoryMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    addGauge("serving", status -> status.isServing() ? 1 : 0);
+    addGauge("voting", status -> status.replication().isVoting() ? 1 : 0);
+    addGauge("majority.reachable", status -> status.replication().hasMajority() ? 1 : 0);
+    addGauge("incarnation", status -> status.replication().incarnation());
+    addGauge("waiting.requests", NodeStatus::waitingRequestCount);
+    addGauge(
+        "through.timestamp.seconds",
+        status -> Positions.getMicros(status.through()) / MICROS_PER_SECOND);
+    addGauge("undecided.plans", status -> status.engine().undecidedCount());
+    addGauge("live.plans", status -> status.engine().livePlanCount());
+    addGauge("index.bytes", status -> status.engine().indexBytes());
+    addCounter("certified.plans", status -> status.engine().certifiedCount());
+    addCounter("doomed.plans", status -> status.engine().doomedCount());
+    addCounter("residue.plans", status -> status.engine().residueCount());
+    for (int index = 0; index < topology.regions().size(); index++) {
+      registerStream(index, topology.regions().get(index).name());
+    }
+  }
+
+  void registerTransport(PeerTransport transport) {
+    for (TransportCounter counter : TransportCounter.values()) {
+      addCounter(
+          "peer." + counter.name().toLowerCase(Locale.ROOT), _ -> transport.getCount(counter));
+    }
+  }
+
+  void registerLog(WriteAheadLog log) {
+    addCounter("log.syncs", _ -> log.getStatistics().syncCount());
+    addCounter("log.sync.seconds", _ -> log.getStatistics().syncNanos() / 1e9);
+    addCounter("log.written.bytes", _ -> log.getStatistics().writtenByteCount());
+    addGauge("log.buffered.bytes", _ -> log.getBufferedByteCount());
+  }
+
+  /** Adds meters for the counters and histogram buckets that have appeared since the last call. */
+  void registerNewCounters() {
+    for (String name : service.getStatus().counters().keySet()) {
+      if (registeredNames.add(name)) {
+        addCounter(name, status -> status.counters().getOrDefault(name, 0L));
+      }
+    }
+    registerBuckets("hyperedges", "max_size", EngineStatistics::hyperedgeSizes);
+    registerBuckets("dependency.chains", "max_depth", EngineStatistics::dependencyDepths);
+  }
+
+  private void registerBuckets(
+      String name, String boundTag, Function<EngineStatistics, List<Long>> histogram) {
+    List<Long> counts = histogram.apply(service.getStatus().engine());
+    for (int index = 0; index < counts.size(); index++) {
+      int bucket = index;
+      if (counts.get(bucket) > 0 && registeredNames.add(name + bucket)) {
+        addCounter(
+            name,
+            status -> histogram.apply(status.engine()).get(bucket),
+            boundTag,
+            Long.toString((1L << bucket) - 1));
+      }
+    }
+  }
+
+  private void registerStream(int index, String region) {
+    addStreamGauge(
+        "watermark.lag.seconds",
+        index,
+        region,
+        stream -> stream.watermarkLagMicros() / MICROS_PER_SECOND);
+    addStreamGauge(
+        "round.trip.seconds",
+        index,
+        region,
+        stream -> stream.roundTripMicros() / MICROS_PER_SECOND);
+    addStreamGauge("committed.index", index, region, StreamStatus::committedIndex);
+    addStreamGauge("owner.timely", index, region, stream -> stream.isOwnerTimely() ? 1 : 0);
+    addStreamGauge("taken.over", index, region, stream -> stream.leader() == index ? 0 : 1);
+  }
+
+  private void addStreamGauge(
+      String name, int index, String region, ToDoubleFunction<StreamStatus> reader) {
+    addGauge(
+        "stream." + name,
+        status -> {
+          List<StreamStatus> streams = status.replication().streams();
+          return index < streams.size() ? reader.applyAsDouble(streams.get(index)) : Double.NaN;
+        },
+        "stream",
+        region);
+  }
+
+  private void addGauge(String name, ToDoubleFunction<NodeStatus> reader, String... tags) {
+    Gauge.builder("skyway." + name, service, source -> reader.applyAsDouble(source.getStatus()))
+        .tags(tags)
+        .register(registry);
+  }
+
+  private void addCounter(String name, ToDoubleFunction<NodeStatus> reader, String... tags) {
+    FunctionCounter.builder(
+            "skyway." + name, service, source -> reader.applyAsDouble(source.getStatus()))
+        .tags(tags)
+        .register(registry);
+  }
+}

@@ -1,0 +1,171 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.replica.Lane;
+import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.Sequencer;
+import com.nightjar.skyway.replication.ReplicationStatus;
+import com.nightjar.skyway.server.http.ApiServer;
+import com.nightjar.skyway.server.transport.PeerTransport;
+import com.nightjar.skyway.server.transport.TrafficClass;
+import com.nightjar.skyway.storage.DataDirectory;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node. If its start fails, or it reports a failure, the process must exit. */
+public final class NodeRuntime {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRuntime.class);
+  private static final Duration MONITOR_INTERVAL = Duration.ofMillis(250);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Longer than the age of a published status. */
+  private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(60);
+
+  private final FailureLatch failure = new FailureLatch();
+  private final ReplicaConfig config;
+  private final PeerTransport transport;
+  private final DataDirectory dataDirectory;
+  private final LoadedReplica replica;
+  private final ExecutorLoop executorLoop;
+  private final ProtocolLoop protocolLoop;
+  private final EventLoop bulkLoop;
+  private final QueuedReplicaService service;
+  private final ApiServer apiServer;
+
+  private NodeRuntime(NodeSettings settings) throws IOException {
+    NodeConfigs configs = new NodeConfigs(settings);
+    config = configs.createReplicaConfig();
+    transport = new PeerTransport(configs.createTransportConfig());
+    dataDirectory = DataDirectory.open(settings.dataDirectory(), configs.createIdentity());
+    replica = LoadedReplica.load(config, dataDirectory, transport, failure);
+    executorLoop = new ExecutorLoop(replica, failure);
+    protocolLoop =
+        new ProtocolLoop(
+            replica, config.flushIntervalMicros(), failure, executorLoop::wakeIfNeeded);
+    bulkLoop =
+        new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("bulk", true), EpollIoHandler.newFactory())
+            .next();
+    service = new QueuedReplicaService(executorLoop);
+    apiServer = ApiServer.start(configs.createApiConfig(), service, startMonitoring());
+  }
+
+  /** Loads the data directory, binds the ports and starts recovery. */
+  public static NodeRuntime start(NodeSettings settings) throws IOException {
+    LOGGER
+        .atInfo()
+        .addKeyValue("node", settings.nodeName())
+        .addKeyValue("cluster_id", settings.cluster().getClusterId())
+        .addKeyValue("secure", settings.cluster().isSecure())
+        .addKeyValue("data", settings.dataDirectory())
+        .log("starting");
+    if (settings.isRecoveryForced()) {
+      LOGGER.warn(
+          "--force-recovery: this node recovers from any majority of the disks. Acknowledged plans"
+              + " that only the other disks hold are lost with their verdicts, and the airspace"
+              + " that they held may be given to other plans. Remove the option before the next start");
+    }
+    NodeRuntime node = new NodeRuntime(settings);
+    node.startReplica();
+    return node;
+  }
+
+  /** Blocks until a core thread or a write fails, and returns the reason. */
+  public RuntimeException waitForFailure() {
+    RuntimeException error = failure.waitForFailure();
+    LOGGER.atError().setCause(error.getCause()).log("stopping: {}", error.getMessage());
+    return error;
+  }
+
+  /**
+   * Answers the requests in progress, hands the stream over and closes the files. After a failure
+   * it does nothing, because no further write can be trusted.
+   */
+  public void shutDown() throws IOException, InterruptedException {
+    if (failure.hasFailed()) {
+      return;
+    }
+    LOGGER.info("shutting down");
+    service.startShutdown();
+    waitUntil(
+        () -> executorLoop.getQueuedRequestCount() + service.getStatus().waitingRequestCount() == 0,
+        DRAIN_TIMEOUT);
+    if (config.getRegionCount() > 1) {
+      replica.environment().postToSequencer(Sequencer::startHandover);
+      waitUntil(() -> !canHandOver(service.getStatus().replication()), HANDOVER_TIMEOUT);
+    }
+    protocolLoop.getThread().stopThread();
+    executorLoop.getThread().stopThread();
+    apiServer.close();
+    bulkLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
+    if (!failure.hasFailed()) {
+      try (dataDirectory) {
+        replica.closeFiles();
+      }
+      LOGGER.info("stopped");
+    }
+  }
+
+  private void startReplica() throws IOException {
+    transport.openEndpoint(
+        TrafficClass.LIVE, protocolLoop.getThread().getEventLoop(), protocolLoop::handleMessage);
+    transport.openEndpoint(
+        TrafficClass.EXECUTOR,
+        executorLoop.getThread().getEventLoop(),
+        executorLoop::handleMessage);
+    transport.openEndpoint(TrafficClass.BULK, bulkLoop, this::handleBulkMessage);
+    transport.startListening();
+    replica.sequencer().startRecovery(replica.store().getDurableThrough());
+    executorLoop.getThread().startThread();
+    protocolLoop.getThread().startThread();
+  }
+
+  private void handleBulkMessage(int sourceNode, Lane lane, ByteBuffer payload) {
+    BulkInbox inbox =
+        lane.isForSequencer() ? protocolLoop.getCatchUpInbox() : executorLoop.getSnapshotInbox();
+    inbox.offerMessage(sourceNode, payload);
+  }
+
+  private PrometheusMeterRegistry startMonitoring() {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    NodeMetrics metrics = new NodeMetrics(registry, service);
+    metrics.registerStatus(config.topology());
+    metrics.registerTransport(transport);
+    metrics.registerLog(replica.environment().getLog());
+    StatusLogger statusLogger = new StatusLogger(config.topology());
+    Runnable monitor =
+        () -> {
+          metrics.registerNewCounters();
+          statusLogger.logChanges(service.getStatus());
+        };
+    var _ =
+        bulkLoop.scheduleWithFixedDelay(
+            monitor, 0, MONITOR_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    return registry;
+  }
+
+  private boolean canHandOver(ReplicationStatus status) {
+    return status.isVoting()
+        && status.hasMajority()
+        && status.streams().get(config.getRegion()).leader() == config.getRegion();
+  }
+
+  private static void waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      Thread.sleep(STATUS_POLL_INTERVAL);
+    } while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0);
+  }
+}

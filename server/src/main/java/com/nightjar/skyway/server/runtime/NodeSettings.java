@@ -1,0 +1,20 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.replica.ZonePolicy;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code skyway node} is told.
+ *
+ * @param linkDelays artificial delays between regions, or null
+ */
+public record NodeSettings(
+    ClusterDirectory cluster,
+    String nodeName,
+    Path dataDirectory,
+    long flushIntervalMicros,
+    ZonePolicy zonePolicy,
+    boolean isRecoveryForced,
+    @Nullable RoundTripMatrix linkDelays) {}

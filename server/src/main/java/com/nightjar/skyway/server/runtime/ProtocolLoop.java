@@ -1,0 +1,79 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.replica.Lane;
+import com.nightjar.skyway.replica.Sequencer;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The thread of the {@link Sequencer} and the live connections. Nothing wakes it: it sleeps, and
+ * polls its sockets, mailbox and log twice in each flush interval.
+ *
+ * <p>The poll in the middle of an interval starts the log's write and lets the executor turn new
+ * submissions into proposals, so both are usually ready for the flush at its end. See
+ * journal/node-runtime.md.
+ */
+final class ProtocolLoop {
+  private static final int BULK_BYTES_PER_POLL = 256 << 10;
+
+  private final LoadedReplica replica;
+  private final Sequencer sequencer;
+  private final long pollIntervalNanos;
+  private final Runnable executorWakeup;
+  private final BulkInbox catchUpInbox = new BulkInbox();
+  private final CoreThread thread;
+  private long nextPollNanos = System.nanoTime();
+  private boolean isFlushDue;
+  private long reportedSequence;
+
+  ProtocolLoop(
+      LoadedReplica replica,
+      long flushIntervalMicros,
+      FailureLatch failure,
+      Runnable executorWakeup) {
+    this.replica = replica;
+    this.sequencer = replica.sequencer();
+    this.pollIntervalNanos = TimeUnit.MICROSECONDS.toNanos(flushIntervalMicros) / 2;
+    this.executorWakeup = executorWakeup;
+    this.thread = new CoreThread("protocol", failure, this::runPoll);
+  }
+
+  CoreThread getThread() {
+    return thread;
+  }
+
+  BulkInbox getCatchUpInbox() {
+    return catchUpInbox;
+  }
+
+  void handleMessage(int sourceNode, Lane lane, ByteBuffer payload) {
+    thread.runGuarded(() -> sequencer.receiveMessage(sourceNode, lane, payload));
+  }
+
+  private void runPoll() {
+    LockSupport.parkNanos(nextPollNanos - System.nanoTime());
+    nextPollNanos =
+        Math.max(nextPollNanos, System.nanoTime() - pollIntervalNanos / 2) + pollIntervalNanos;
+    thread.getEventLoop().runNow();
+    catchUpInbox.deliverMessages(
+        BULK_BYTES_PER_POLL,
+        message -> sequencer.receiveMessage(message.sourceNode(), Lane.BULK, message.payload()));
+    Mailbox<Sequencer> mailbox = replica.environment().getSequencerMailbox();
+    mailbox.runTasks(sequencer, mailbox.getTaskCount());
+    long syncedSequence = replica.syncedSequence().get();
+    if (syncedSequence > reportedSequence) {
+      reportedSequence = syncedSequence;
+      sequencer.handleLogSynced(syncedSequence);
+    }
+    if (isFlushDue) {
+      sequencer.flushOutput();
+    } else {
+      replica.environment().getLog().requestSync();
+      sequencer.publishEvents();
+    }
+    isFlushDue = !isFlushDue;
+    executorWakeup.run();
+    thread.getEventLoop().runNonBlockingTasks(0);
+  }
+}

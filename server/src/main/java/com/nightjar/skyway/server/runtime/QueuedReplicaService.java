@@ -1,0 +1,67 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Executor;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.Submission;
+import java.util.function.Consumer;
+
+/** Passes requests from the API threads to the executor thread. A refusal runs on the caller's. */
+final class QueuedReplicaService implements ReplicaService {
+  private static final String SHUTDOWN_DETAIL = "the node is shutting down";
+
+  private final ExecutorLoop executorLoop;
+  private volatile boolean isShuttingDown;
+
+  QueuedReplicaService(ExecutorLoop executorLoop) {
+    this.executorLoop = executorLoop;
+  }
+
+  /** Refuses all later requests, and fails the health check. */
+  void startShutdown() {
+    isShuttingDown = true;
+  }
+
+  @Override
+  public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
+    queueRequest(executor -> executor.submitPlan(submission, handler), handler);
+  }
+
+  @Override
+  public <T> void runQuery(Query<T> query, long session, ResponseHandler<ReadResult<T>> handler) {
+    queueRequest(executor -> executor.runQuery(query, session, handler), handler);
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    NodeStatus status = executorLoop.getStatus();
+    if (!isShuttingDown) {
+      return status;
+    }
+    return new NodeStatus(
+        false,
+        SHUTDOWN_DETAIL,
+        status.through(),
+        status.waitingRequestCount(),
+        status.replication(),
+        status.engine(),
+        status.counters());
+  }
+
+  private void queueRequest(Consumer<Executor> request, ResponseHandler<?> handler) {
+    if (isShuttingDown) {
+      handler.onError(new RequestException(ErrorCode.UNAVAILABLE, SHUTDOWN_DETAIL));
+    } else if (!executorLoop.offerRequest(request)) {
+      handler.onError(
+          new RequestException(
+              ErrorCode.OVERLOADED,
+              "the queue of " + ExecutorLoop.MAX_QUEUED_REQUEST_COUNT + " requests is full"));
+    }
+  }
+}

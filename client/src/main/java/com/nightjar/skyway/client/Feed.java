@@ -24,9 +24,6 @@ public final class Feed implements AutoCloseable {
   private static final String DATA_PREFIX = "data:";
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
 
-  /** A node sends progress events more often than this, so silence means a failure. */
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
-
   private record Connection(URI endpoint, InputStream body, BufferedReader lines) {
     /** Closes the body and not the reader, whose lock a blocked read holds. */
     void closeBody() {
@@ -40,11 +37,16 @@ public final class Feed implements AutoCloseable {
 
   private final RequestSender sender;
   private final List<URI> endpoints;
+
+  /** A node sends a progress event each second, so silence means a failure. */
+  private final Duration idleTimeout;
+
   private @Nullable String position;
   private volatile Connection connection;
   private volatile boolean isClosed;
 
-  Feed(RequestSender sender, List<URI> endpoints, @Nullable String after) {
+  Feed(RequestSender sender, List<URI> endpoints, Duration idleTimeout, @Nullable String after) {
+    this.idleTimeout = idleTimeout;
     this.sender = sender;
     this.endpoints = endpoints;
     position = after;
@@ -59,7 +61,7 @@ public final class Feed implements AutoCloseable {
    */
   public @Nullable FeedEvent takeEvent() throws InterruptedException {
     while (!isClosed) {
-      FeedEvent event = readEvent(connection);
+      FeedEvent event = readEvent();
       if (event == null) {
         reopenConnection();
       } else if (position == null || event.position().compareTo(position) > 0) {
@@ -101,10 +103,10 @@ public final class Feed implements AutoCloseable {
   }
 
   /** Returns null when the stream ends, fails or stays silent. A partial event is dropped. */
-  private static @Nullable FeedEvent readEvent(Connection connection) {
+  private @Nullable FeedEvent readEvent() {
     StringBuilder data = new StringBuilder();
     try {
-      for (String line = readLine(connection); line != null; line = readLine(connection)) {
+      for (String line = readLine(); line != null; line = readLine()) {
         if (line.startsWith(DATA_PREFIX)) {
           data.append(line, DATA_PREFIX.length(), line.length());
         } else if (line.isEmpty() && !data.isEmpty()) {
@@ -118,10 +120,10 @@ public final class Feed implements AutoCloseable {
     }
   }
 
-  private static @Nullable String readLine(Connection connection) throws IOException {
+  private @Nullable String readLine() throws IOException {
     ScheduledFuture<?> timeout =
         ForkJoinPool.commonPool()
-            .schedule(connection::closeBody, IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            .schedule(connection::closeBody, idleTimeout.toMillis(), TimeUnit.MILLISECONDS);
     try {
       return connection.lines().readLine();
     } finally {

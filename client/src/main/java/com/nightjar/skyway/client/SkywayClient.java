@@ -219,7 +219,7 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Opens the feed after a position; null means from now. */
   public Feed openFeed(@Nullable String after) {
-    return new Feed(sender, router.listDefaultEndpoints(), after);
+    return new Feed(sender, router.listDefaultEndpoints(), config.attemptTimeout(), after);
   }
 
   /** Sends a GET for any {@code target}, such as {@code /v1/plans/ID/explanation}. */

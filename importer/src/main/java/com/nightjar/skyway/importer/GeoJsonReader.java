@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads RFC 7946 GeoJSON. Features with ED-318 layers go to {@link GeozoneReader}. */
+/** Reads RFC 7946 GeoJSON. ED-318 features go to {@link GeozoneReader}. */
 final class GeoJsonReader {
   private final ImportContext context;
   private final List<Feature> features = new ArrayList<>();
@@ -28,7 +28,9 @@ final class GeoJsonReader {
 
   private void readFeature(JsonField feature) {
     JsonField geometry = feature.getField("geometry");
-    if (geometry.node().findValue("layer") != null) {
+    if (geometry.node().findValue("layer") != null
+        || geometry.hasField("extent")
+        || feature.getField("properties").hasField("zoneAuthority")) {
       new GeozoneReader(context).readEd318Zone(feature).ifPresent(features::add);
     } else if (geometry.isPresent()) {
       readGeometry(geometry, feature.getField("properties"));

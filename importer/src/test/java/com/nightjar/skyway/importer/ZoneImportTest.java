@@ -1,0 +1,196 @@
+package com.nightjar.skyway.importer;
+
+import static com.nightjar.skyway.importer.ImportFixture.createWindow;
+import static com.nightjar.skyway.importer.ImportFixture.findCell;
+import static com.nightjar.skyway.importer.ImportFixture.listClosedCells;
+import static com.nightjar.skyway.importer.ImportFixture.listConstraints;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Window;
+import com.uber.h3core.util.LatLng;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ZoneImportTest {
+  static final String ED_269 =
+      """
+      {"features": [{"identifier": "stadium", "restriction": "PROHIBITED",
+        "applicability": [{"permanent": "NO", "startDateTime": "2027-01-01T00:00:00Z",
+          "endDateTime": "2027-01-17T00:00:00Z",
+          "schedule": [{"day": ["SAT"], "startTime": "22:00:00.00+01:00", "endTime": "02:00+01:00"}]}],
+        "geometry": [{"uomDimensions": "FT", "lowerLimit": 100, "lowerVerticalReference": "AGL",
+          "upperLimit": 250, "upperVerticalReference": "AGL",
+          "horizontalProjection": {"type": "Circle", "center": [7.0, 46.0], "radius": 3000}}]}]}
+      """;
+
+  static final String ED_318 =
+      """
+      {"type": "FeatureCollection", "features": [{"type": "Feature",
+        "properties": {"identifier": "port", "type": "PROHIBITED", "limitedApplicability": [
+          {"schedule": [{"day": ["ANY"], "startTime": "16:00:00Z", "endTime": "24:00:00Z"}]}]},
+        "geometry": {"type": "GeometryCollection", "geometries": [
+          {"type": "Point", "coordinates": [2.0, 49.0], "extent": {"subType": "Circle", "radius": 500},
+           "layer": {"lower": 0, "lowerReference": "AGL", "upper": 60, "upperReference": "AGL", "uom": "m"}}]}}]}
+      """;
+
+  private final ImportFixture fixture = new ImportFixture();
+
+  @Test
+  void convertsFeetAndAnOvernightSchedule() throws IOException {
+    List<Plan> plans = fixture.importText(ED_269);
+    assertThat(listConstraints(plans))
+        .extracting(Constraint::window)
+        .containsExactly(
+            createWindow("2027-01-09T21:00:00Z", "2027-01-10T01:00:00Z"),
+            createWindow("2027-01-16T21:00:00Z", "2027-01-17T00:00:00Z"));
+    assertThat(listConstraints(plans))
+        .allMatch(constraint ->
+            constraint instanceof Constraint.CapacityCap cap
+                && cap.layerMask() == 0b110
+                && cap.limit() == 0);
+    assertThat(listClosedCells(plans))
+        .contains(findCell(46.008, 7))
+        .doesNotContain(findCell(46.015, 7));
+    assertThat(fixture.warnings).isEmpty();
+  }
+
+  @Test
+  void includesAnIntervalThatBeganTheDayBefore() throws IOException {
+    fixture.start = Instant.parse("2027-01-10T00:30:00Z");
+    assertThat(listConstraints(fixture.importText(ED_269)).getFirst().window())
+        .isEqualTo(createWindow("2027-01-10T00:30:00Z", "2027-01-10T01:00:00Z"));
+  }
+
+  @Test
+  void refusesHeightsAboveSeaLevelWithoutTheGroundElevation() {
+    String zone =
+        ED_269.replace(
+            "\"upperVerticalReference\": \"AGL\"", "\"upperVerticalReference\": \"AMSL\"");
+    assertThatThrownBy(() -> fixture.importText(zone))
+        .hasMessageContainingAll("stadium", "--ground-elevation-m");
+    fixture.groundMeters = 0.0;
+    assertThatThrownBy(() -> fixture.importText(zone.replace("\"AGL\"", "\"WGS84\"")))
+        .hasMessageContaining("both");
+  }
+
+  @Test
+  void makesNoPlanForAnUnrestrictedOrExpiredZone() {
+    for (String zone :
+        List.of(ED_269.replace("PROHIBITED", "NO_RESTRICTION"), ED_269.replace("2027-", "2026-"))) {
+      assertThatThrownBy(() -> fixture.importText(zone)).hasMessageContaining("no zone in force");
+    }
+  }
+
+  @Test
+  void cutsARecurringZoneAtTheHorizonAndSaysSo() throws IOException {
+    List<Constraint.CellConstraint> constraints = listConstraints(fixture.importText(ED_318));
+    assertThat(constraints)
+        .hasSize(30)
+        .allMatch(constraint -> ((Constraint.CapacityCap) constraint).layerMask() == 0b11);
+    assertThat(constraints.getLast().window())
+        .isEqualTo(createWindow("2027-02-04T16:00:00Z", "2027-02-05T00:00:00Z"));
+    assertThat(fixture.warnings).singleElement().asString().contains("outlasts the 30-day horizon");
+  }
+
+  @Test
+  void splitsALargeZoneAtTheCellLimit() throws IOException {
+    List<Plan> plans =
+        fixture.importText(createPolygon("[[7,46],[7.6,46],[7.6,46.4],[7,46.4],[7,46]]"));
+    assertThat(plans)
+        .extracting(Plan::reference)
+        .containsExactly("area (1/3)", "area (2/3)", "area (3/3)");
+    assertThat(listClosedCells(plans)).hasSizeBetween(20_001, 21_500);
+    assertThat(listConstraints(plans))
+        .allMatch(constraint -> constraint instanceof Constraint.Freeze);
+    assertThat(
+            listClosedCells(plans)
+                .containsAll(
+                    Cells.H3.polygonToCells(
+                        List.of(
+                            new LatLng(46, 7),
+                            new LatLng(46, 7.6),
+                            new LatLng(46.4, 7.6),
+                            new LatLng(46.4, 7)),
+                        List.of(),
+                        9)))
+        .isTrue();
+  }
+
+  @Test
+  void splitsAtTheConstraintLimit() {
+    List<Constraint.CellConstraint> constraints =
+        IntStream.range(0, 130)
+            .<Constraint.CellConstraint>mapToObj(index ->
+                new Constraint.Freeze(
+                    Window.ofSeconds(index, index + 1), CellSet.of(findCell(46, 7))))
+            .toList();
+    List<Plan> plans = PlanSplitter.createConstraintPlans("acme", "x".repeat(200), constraints);
+    assertThat(plans).extracting(plan -> plan.constraints().size()).containsExactly(64, 64, 2);
+    assertThat(plans.getLast().reference()).hasSize(128).endsWith("(3/3)");
+  }
+
+  @Test
+  void leavesAHoleOpen() throws IOException {
+    Set<Long> cells =
+        listClosedCells(
+            fixture.importText(
+                createPolygon(
+                    "[[7,46],[7.1,46],[7.1,46.1],[7,46.1]],[[7.03,46.03],[7.07,46.03],[7.07,46.07],[7.03,46.07]]")));
+    assertThat(cells)
+        .contains(findCell(46.01, 7.01), findCell(46.03, 7.05))
+        .doesNotContain(findCell(46.05, 7.05));
+  }
+
+  @Test
+  void coversDegeneratePolygons() throws IOException {
+    assertThat(listClosedCells(fixture.importText(createPolygon("[[7,46],[7,46],[7,46],[7,46]]"))))
+        .containsExactly(findCell(46, 7));
+    assertThat(
+            listClosedCells(
+                fixture.importText(createPolygon("[[7,46],[7.01,46],[7.02,46],[7,46]]"))))
+        .contains(findCell(46, 7.015));
+    assertThat(
+            listClosedCells(
+                fixture.importText(
+                    createPolygon("[[7,46],[7.04,46.02],[7.04,46],[7,46.02],[7,46]]"))))
+        .contains(findCell(46.01, 7.005), findCell(46.01, 7.035));
+    assertThat(fixture.warnings).anyMatch(warning -> warning.contains("convex hull"));
+  }
+
+  @Test
+  void refusesHugeAndInvalidPolygons() {
+    assertThatThrownBy(
+            () -> fixture.importText(createPolygon("[[-120,30],[-80,30],[-80,48],[-120,48]]")))
+        .hasMessageContaining("limit of 500000 cells");
+    assertThatThrownBy(() -> fixture.importText(createPolygon("[[179,30],[-179,30],[-179,31]]")))
+        .hasMessageContaining("antimeridian");
+    assertThatThrownBy(() -> fixture.importText(createPolygon("[[32,-96],[33,-96],[33,-97]]")))
+        .hasMessageContaining("the latitude of coordinates[0][0] is -96.0");
+  }
+
+  @Test
+  void refusesATimeWithoutAnOffsetUnlessAnOptionOverridesIt() throws IOException {
+    String feature =
+        "{\"type\":\"Feature\",\"properties\":{\"start_time\":\"2027-01-07T10:00:00\"},\"geometry\":%s}"
+            .formatted(createPolygon("[[7,46],[7.01,46],[7,46.01]]"));
+    assertThatThrownBy(() -> fixture.importText(feature))
+        .hasMessageContainingAll("properties.start_time", "UTC offset", "--start");
+    fixture.start = Instant.parse("2027-01-07T09:00:00Z");
+    fixture.end = fixture.start.plusSeconds(3600);
+    assertThat(fixture.importText(feature).getFirst().findEnclosingWindow())
+        .isEqualTo(createWindow("2027-01-07T09:00:00Z", "2027-01-07T10:00:00Z"));
+  }
+
+  private static String createPolygon(String rings) {
+    return "{\"type\":\"Polygon\",\"coordinates\":[" + rings + "]}";
+  }
+}

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli;
 
 import com.nightjar.skyway.cli.bench.BenchCommand;
+import com.nightjar.skyway.cli.dev.DevCommand;
 import com.nightjar.skyway.cli.user.CancelCommand;
 import com.nightjar.skyway.cli.user.CloseAreaCommand;
 import com.nightjar.skyway.cli.user.ClusterCommand;
@@ -48,6 +49,7 @@ public final class SkywayCommand {
     commandLine.addSubcommand(CloseAreaCommand.class);
     commandLine.addSubcommand(ClusterCommand.class);
     commandLine.addSubcommand(HelpCommand.class);
+    commandLine.addSubcommand(DevCommand.class);
     commandLine.addSubcommand(InitCommand.class);
     commandLine.addSubcommand(NodeCommand.class);
     commandLine.addSubcommand(BenchCommand.class);

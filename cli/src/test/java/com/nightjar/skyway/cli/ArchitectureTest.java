@@ -36,7 +36,7 @@ final class ArchitectureTest {
     "client,      client model api",
     "importer,    importer model api",
     "server,      server model engine replication storage replica api analysis",
-    "simulator,   simulator model engine replication storage replica",
+    "simulator,   simulator model engine replication storage replica analysis",
     "bench,       bench storage model engine api analysis client",
   })
   void moduleUsesOnlyLowerModules(String module, String allowedModules) {

@@ -1,0 +1,209 @@
+package com.nightjar.skyway.cli.dev;
+
+import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.bench.workload.GeneratedWorkload;
+import com.nightjar.skyway.bench.workload.Profile;
+import com.nightjar.skyway.bench.workload.WorkloadConfig;
+import com.nightjar.skyway.cli.SkywayCommand;
+import com.nightjar.skyway.client.ClientConfig;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.ReferenceNetwork;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.runtime.RoundTripMatrix;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs a cluster of node processes on the loopback address until it is interrupted. */
+@Command(
+    name = "dev",
+    showDefaultValues = true,
+    description =
+        "Runs a cluster on this machine, with the delays of distant regions, until Ctrl-C. It listens on 127.0.0.1 only, without TLS or tokens.")
+public final class DevCommand implements Callable<Integer> {
+  private static final int MAX_SHARD_COUNT = 8;
+  private static final int DEMO_RATE_PER_SECOND = 200;
+  private static final int DEMO_SECONDS = 120;
+  private static final long DEMO_SEED = 1;
+
+  /** Longer than a node's default, because all nodes share this machine's cores. */
+  private static final String FLUSH_INTERVAL_MICROS = "4000";
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--regions", paramLabel = "N", description = "The number of regions, 1 to 12.")
+  private int regionCount = ReferenceNetwork.REGIONS.size();
+
+  @Option(names = "--shards", paramLabel = "N", description = "The nodes in each region, 1 to 8.")
+  private int shardCount = 1;
+
+  @Option(
+      names = "--port",
+      paramLabel = "N",
+      description = "The first API port. Each node uses three ports from here on.")
+  private int firstPort = 8000;
+
+  @Option(
+      names = "--demo",
+      description =
+          "Show three plans that fit in pairs but not together, then run two minutes of traffic.")
+  private boolean isDemo;
+
+  @Option(
+      names = "--airspace",
+      paramLabel = "FILE",
+      description = "The airspace of a new cluster, in place of the defaults.")
+  private @Nullable Path airspaceFile;
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      description =
+          "Keep the cluster, its data and its logs here. Otherwise they are deleted at exit.")
+  private @Nullable Path keptDirectory;
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
+    PlanValidator.requireRange("--regions", regionCount, 1, ReferenceNetwork.REGIONS.size());
+    PlanValidator.requireRange("--shards", shardCount, 1, MAX_SHARD_COUNT);
+    Topology topology =
+        LocalCluster.createTopology(
+            ReferenceNetwork.REGIONS.subList(0, regionCount), shardCount, firstPort);
+    Airspace airspace = selectAirspace();
+    Path directory =
+        keptDirectory == null ? Files.createTempDirectory("skyway-dev-") : keptDirectory;
+    ClusterDirectory cluster = prepareCluster(directory.resolve("cluster"), topology, airspace);
+    Path delaysFile = directory.resolve("link-delays.json");
+    createDelays().writeFile(delaysFile);
+    LocalCluster nodes =
+        new LocalCluster(
+            cluster,
+            directory,
+            List.of(
+                "--link-delays",
+                delaysFile.toString(),
+                "--flush-interval-us",
+                FLUSH_INTERVAL_MICROS));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stopCluster(nodes, directory), "shutdown"));
+
+    PrintWriter output = spec.commandLine().getOut();
+    output.printf("Starting node processes: %d%n", topology.nodes().size());
+    nodes.startAllNodes();
+    nodes.waitUntilHealthy();
+    printAddresses(cluster, nodes, output);
+    if (isDemo) {
+      ConflictDemo.runDemo(cluster, output);
+      runTraffic(cluster, output);
+    }
+    output.printf("%nThe cluster is running. Press Ctrl-C to stop it.%n");
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  private Airspace selectAirspace() throws IOException {
+    if (!isDemo) {
+      return airspaceFile == null
+          ? new Airspace(AirspaceConfig.DEFAULT)
+          : AirspaceJson.readFile(airspaceFile);
+    }
+    if (airspaceFile != null) {
+      throw RequestException.createInvalid(
+          "--demo has its own airspace, so it excludes --airspace");
+    }
+    WorkloadConfig traffic =
+        new WorkloadConfig(Profile.RUSH, DEMO_RATE_PER_SECOND, DEMO_SECONDS, DEMO_SEED);
+    return new Airspace(new GeneratedWorkload(traffic).getAirspace());
+  }
+
+  private static ClusterDirectory prepareCluster(Path path, Topology topology, Airspace airspace)
+      throws IOException, GeneralSecurityException {
+    if (!ClusterDirectory.isInitialized(path)) {
+      ShardMap shardMap = ShardMap.createHashed(topology.getShardCount(), airspace);
+      return ClusterDirectory.create(path, topology, airspace, shardMap, false);
+    }
+    ClusterDirectory cluster = ClusterDirectory.open(path);
+    if (!cluster.getTopology().equals(topology)
+        || !cluster.getAirspace().getConfig().equals(airspace.getConfig())) {
+      throw RequestException.createInvalid(
+          "%s was created with other values of --regions, --shards, --port, --airspace or --demo",
+          path);
+    }
+    return cluster;
+  }
+
+  private static RoundTripMatrix createDelays() {
+    return new RoundTripMatrix(
+        ReferenceNetwork.REGIONS.stream().map(Topology.Region::name).toList(),
+        ReferenceNetwork.ROUND_TRIP_MILLIS.stream()
+            .map(row -> row.stream().map(Integer::doubleValue).toList())
+            .toList());
+  }
+
+  private static void printAddresses(
+      ClusterDirectory cluster, LocalCluster nodes, PrintWriter output) {
+    List<Topology.Node> topologyNodes = cluster.getTopology().nodes();
+    output.printf("%n%-18s %-24s %-18s %s%n", "NODE", "HTTP", "GRPC", "PID");
+    for (Topology.Node node : topologyNodes) {
+      output.printf(
+          "%-18s %-24s %-18s %d%n",
+          node.name(),
+          ClientConfig.createEndpoint(node, false),
+          node.host() + ":" + node.grpcPort(),
+          nodes.getProcess(node.name()).getProcessId());
+    }
+    output.printf(
+        "%nConsole:           %s/%n", ClientConfig.createEndpoint(topologyNodes.getFirst(), false));
+    output.printf("Cluster directory: %s%n", cluster.getPath());
+    output.printf("Logs:              %s%n", nodes.getLogDirectory());
+  }
+
+  private static void runTraffic(ClusterDirectory cluster, PrintWriter output) {
+    List<String> arguments =
+        List.of(
+            "bench",
+            "run",
+            "--cluster=" + cluster.getPath(),
+            "--rate=" + DEMO_RATE_PER_SECOND,
+            "--seconds=" + DEMO_SECONDS,
+            "--seed=" + DEMO_SEED);
+    output.printf("%nRunning traffic: bin/skyway %s%n", String.join(" ", arguments));
+    SkywayCommand.createCommandLine().execute(arguments.toArray(String[]::new));
+  }
+
+  private void stopCluster(LocalCluster nodes, Path directory) {
+    try {
+      nodes.stopAllNodes();
+      if (keptDirectory == null) {
+        deleteDirectory(directory);
+      }
+      spec.commandLine().getOut().printf("Stopped all nodes.%n");
+    } catch (IOException | InterruptedException error) {
+      spec.commandLine().getErr().printf("skyway dev: cannot clean up %s: %s%n", directory, error);
+    }
+  }
+
+  private static void deleteDirectory(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

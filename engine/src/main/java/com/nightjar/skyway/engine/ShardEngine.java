@@ -124,6 +124,8 @@ final class ShardEngine implements Engine {
         && unappliedAttempts.getFirstPosition() <= closedPosition
         && !unappliedAttempts.getFirst().isUndecided()) {
       applyAttempt(unappliedAttempts.removeFirst());
+      // Another attempt at the position of a decided plan is void.
+      dropAttemptsThrough(state.through);
       appliedCount++;
     }
     long decidedPosition = Math.min(closedPosition, unappliedAttempts.getFirstPosition() - 1);

@@ -71,8 +71,11 @@ final class SerialCellRules {
     return new Conflict(first.rule(), first.slot(), first.cell(), first.layer(), 0, null, core);
   }
 
+  /** Where the plan adds no load only its own limit counts: it cannot make another limit fail. */
   boolean isViolated(Footprint footprint, Conflict location, Predicate<AdmittedPlan> isCounted) {
-    long limit = Math.min(getOwnLimit(footprint, location), getLimit(location, isCounted));
+    long otherLimit =
+        footprint.getLoad(location) == 0 ? Footprint.NO_LIMIT : getLimit(location, isCounted);
+    long limit = Math.min(getOwnLimit(footprint, location), otherLimit);
     return limit != Footprint.NO_LIMIT
         && footprint.getLoad(location) + getLoad(location, isCounted) > limit;
   }

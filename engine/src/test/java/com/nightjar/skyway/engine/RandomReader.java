@@ -1,0 +1,190 @@
+package com.nightjar.skyway.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.engine.RandomHistory.Entry;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Footprint;
+import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+
+/** Reads a {@link RandomRegion} while it runs, and compares the answers with the serial rule. */
+final class RandomReader {
+  private static final long READ_RETENTION =
+      Positions.createPosition(Engine.READ_RETENTION_MICROS, 0);
+
+  private record Check(long position, Consumer<SerialRule> compareAnswer) {}
+
+  private final RandomRegion region;
+  private final RandomHistory history;
+  private final Random random;
+  private final List<Entry> savedEntries;
+  private final List<Check> checks = new ArrayList<>();
+
+  RandomReader(RandomRegion region, long seed) {
+    this.region = region;
+    history = region.history;
+    random = new Random(seed);
+    savedEntries = history.entries.stream().filter(entry -> entry.verdict() != null).toList();
+  }
+
+  void readSometimes() {
+    if (random.nextInt(3) > 0) {
+      return;
+    }
+    RandomRegion.Shard shard = region.shards.get(random.nextInt(region.shards.size()));
+    long through = shard.engine.getThrough();
+    int nearIndex =
+        (int) history.entries.stream().filter(entry -> entry.position() < through).count();
+    int index = Math.clamp(nearIndex + random.nextInt(-5, 8), 0, history.entries.size() - 1);
+    long position =
+        Math.max(
+            history.entries.get(index).position(),
+            Math.max(through - READ_RETENTION, shard.loadedPosition));
+    switch (random.nextInt(4)) {
+      case 0 -> readOccupancy(shard, position);
+      case 1 -> readPlan(history.entries.get(random.nextInt(index + 1)).plan().id(), position);
+      case 2 -> listActivePlans(shard, Math.min(position, through));
+      default -> checkPlan(Math.min(position, region.getThrough()));
+    }
+  }
+
+  /** Replays the serial rule, and compares each answer with its state at the read's position. */
+  void checkAnswers() {
+    assertThat(checks).isNotEmpty();
+    checks.sort(Comparator.comparingLong(Check::position));
+    SerialRule serialRule = new SerialRule(history.airspace);
+    ArrayDeque<Entry> entries = new ArrayDeque<>(savedEntries);
+    for (Check check : checks) {
+      while (!entries.isEmpty() && entries.getFirst().position() <= check.position()) {
+        Entry entry = entries.removeFirst();
+        serialRule.applyPlan(entry.plan(), entry.position());
+      }
+      check.compareAnswer().accept(serialRule);
+    }
+  }
+
+  private static long getSeconds(long position) {
+    return Math.max(RandomHistory.BASE_SECONDS, Positions.getMicros(position) / 1_000_000);
+  }
+
+  private CellSet selectOwnCells(TestShard shard, CellSet cells) {
+    return CellSet.of(
+        cells.stream()
+            .filter(
+                cell -> region.shardMap.getShard(Zones.getCellZone(cell)) == shard.config.shard())
+            .toArray());
+  }
+
+  private void readOccupancy(TestShard shard, long position) {
+    CellSet cells = history.chooseCells(6);
+    Window window = history.createWindow(getSeconds(position));
+    List<OccupancyEntry> answer = shard.engine.readOccupancy(cells, window, position);
+    assertThat(answer != null || position > shard.engine.getThrough()).isTrue();
+    if (answer != null) {
+      CellSet ownCells = selectOwnCells(shard, cells);
+      checks.add(
+          new Check(
+              position,
+              rule -> assertThat(answer).isEqualTo(rule.readOccupancy(ownCells, window))));
+    }
+  }
+
+  private void readPlan(PlanId id, long position) {
+    TestShard shard = region.shards.get(region.shardMap.getHomeShard(id));
+    PlanState answer = shard.engine.readPlan(id, position);
+    if (answer == null) {
+      assertThat(position).isGreaterThanOrEqualTo(shard.engine.getThrough());
+      return;
+    }
+    Entry saved = null;
+    PlanId replacedBy = null;
+    for (Entry entry : savedEntries) {
+      saved = entry.plan().id().equals(id) ? entry : saved;
+      if (entry.position() <= position
+          && entry.verdict().status() == Status.ADMITTED
+          && entry.plan().decodePlan().replaces().contains(id)) {
+        replacedBy = entry.plan().id();
+      }
+    }
+    assertThat(answer.replacedBy()).isEqualTo(replacedBy);
+    if (answer.decided() == null) {
+      assertThat(saved == null || saved.position() > position).isTrue();
+    } else {
+      assertThat(answer.decided().position()).isEqualTo(saved.position());
+      assertThat(answer.decided().verdict()).isEqualTo(saved.verdict());
+    }
+  }
+
+  private void listActivePlans(TestShard shard, long position) {
+    CellSet cells = history.chooseCells(3);
+    Window window = history.createWindow(getSeconds(position));
+    long after =
+        random.nextBoolean() ? 0 : savedEntries.get(random.nextInt(savedEntries.size())).position();
+    int limit = 1 + random.nextInt(10);
+    List<PlanId> answer =
+        shard.engine.listActivePlans(cells, window, position, after, limit).stream()
+            .map(DecidedPlan::getId)
+            .toList();
+    CellSet ownCells = selectOwnCells(shard, cells);
+    checks.add(
+        new Check(
+            position,
+            rule ->
+                assertThat(answer)
+                    .isEqualTo(
+                        savedEntries.stream()
+                            .filter(entry ->
+                                entry.position() > after && rule.isActive(entry.plan().id()))
+                            .filter(
+                                entry -> touchesArea(entry.plan().decodePlan(), ownCells, window))
+                            .map(entry -> entry.plan().id())
+                            .limit(limit)
+                            .toList())));
+  }
+
+  private boolean touchesArea(Plan plan, CellSet cells, Window window) {
+    Footprint footprint = new Footprint(plan, history.airspace);
+    var slots =
+        new Footprint.Interval<>(
+            history.airspace.getStartSlot(window), history.airspace.getEndSlot(window), cells);
+    return footprint.getLayerMasks().keySet().stream()
+            .anyMatch(key -> slots.containsSlot(key.slot()) && cells.contains(key.cell()))
+        || footprint.getCellConstraints().stream()
+            .filter(slots::overlapsInterval)
+            .anyMatch(constraint -> constraint.value().cells().stream().anyMatch(cells::contains));
+  }
+
+  private void checkPlan(long position) {
+    for (TestShard shard : region.shards) {
+      if (position < Math.max(shard.engine.getThrough() - READ_RETENTION, shard.loadedPosition)) {
+        return;
+      }
+    }
+    EncodedPlan plan = history.createPlan(getSeconds(position));
+    Verdict answer =
+        region.shards.stream()
+            .map(shard -> shard.engine.checkPlan(plan, position))
+            .reduce(Verdict::combineVotes)
+            .orElseThrow();
+    checks.add(
+        new Check(
+            position, rule -> assertThat(answer).isEqualTo(rule.checkPlan(plan.decodePlan()))));
+  }
+}

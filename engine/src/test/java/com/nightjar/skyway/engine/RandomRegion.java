@@ -1,0 +1,261 @@
+package com.nightjar.skyway.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.engine.RandomHistory.Entry;
+import com.nightjar.skyway.engine.certificate.ClassCertificates;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Zones;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * The shards of one region, fed a {@link RandomHistory} in a seeded order: entries, commits,
+ * watermarks, promises and votes arrive late and reordered, and shards restart or fetch snapshots.
+ */
+final class RandomRegion {
+  /** One shard's progress through its entries. */
+  final class Shard extends TestShard {
+    final List<Entry> ownEntries = new ArrayList<>();
+    final List<Entry> unseenEntries = new ArrayList<>();
+    final List<Entry> uncommittedEntries = new ArrayList<>();
+    final Map<Entry, Attempt> attemptByEntry = new HashMap<>();
+    final Map<Attempt, Entry> entryByAttempt = new HashMap<>();
+    final List<Entry> notifiedEntries = new ArrayList<>();
+
+    Shard(int index, ClassCertificates certificates) {
+      super(
+          new EngineConfig(history.airspace, shardMap, index, RandomHistory.STREAM_COUNT),
+          certificates);
+      for (Entry entry : history.entries) {
+        if (Arrays.binarySearch(shardMap.listShards(entry.zones()), index) >= 0) {
+          ownEntries.add(entry);
+        }
+      }
+      unseenEntries.addAll(ownEntries);
+    }
+
+    @Override
+    public void onVote(Attempt attempt, Verdict vote) {
+      super.onVote(attempt, vote);
+      Entry entry = entryByAttempt.get(attempt);
+      Verdict earlier =
+          votesByEntry.computeIfAbsent(entry, _ -> new HashMap<>()).put(config.shard(), vote);
+      assertThat(earlier).as("the vote before a restart").isIn(null, vote);
+      if (vote.status() != Status.ADMITTED) {
+        doomedEntries.add(entry);
+      }
+      notifyShards(entry);
+    }
+
+    @Override
+    public void onDoomed(Attempt attempt) {
+      super.onDoomed(attempt);
+      doomedEntries.add(entryByAttempt.get(attempt));
+      notifyShards(entryByAttempt.get(attempt));
+    }
+  }
+
+  final RandomHistory history;
+  final ShardMap shardMap;
+  final List<Shard> shards = new ArrayList<>();
+
+  private final Random random;
+  private final long endPosition;
+  private final int reorderCount;
+  private final Map<Entry, Map<Integer, Verdict>> votesByEntry = new HashMap<>();
+  private final Set<Entry> doomedEntries = new HashSet<>();
+  private final Set<Entry> restoredEntries = new HashSet<>();
+
+  RandomRegion(RandomHistory history, int shardCount, ClassCertificates certificates, long seed) {
+    this.history = history;
+    random = new Random(seed);
+    shardMap = ShardMap.createHashed(shardCount, history.airspace);
+    endPosition = history.entries.getLast().position() + 1;
+    reorderCount = new int[] {2, 10, 1000}[random.nextInt(3)];
+    for (int index = 0; index < shardCount; index++) {
+      shards.add(new Shard(index, certificates));
+    }
+  }
+
+  long getThrough() {
+    return shards.stream().mapToLong(shard -> shard.engine.getThrough()).min().orElseThrow();
+  }
+
+  /** Delivers everything, and calls {@code afterStep} after each step. */
+  void runSchedule(boolean hasRecoveries, Runnable afterStep) {
+    int commitWeight = 1 + random.nextInt(30);
+    for (int step = 0; getThrough() < endPosition; step++) {
+      assertThat(step).as("steps without completion").isLessThan(2000 * history.entries.size());
+      Shard shard = shards.get(random.nextInt(shards.size()));
+      int choice = random.nextInt(70 + commitWeight);
+      if (choice < 25) {
+        addEntry(shard);
+      } else if (choice < 37) {
+        advanceWatermark(shard);
+      } else if (choice < 42) {
+        addPromise(shard);
+      } else if (choice < 57) {
+        deliverOutcome(shard);
+      } else if (choice < 69) {
+        shard.engine.evaluateAttempts();
+      } else if (choice >= 70) {
+        settleEntry(shard);
+      } else if (hasRecoveries && random.nextInt(8) == 0) {
+        restartShard(shard);
+      } else if (hasRecoveries && random.nextInt(4) == 0) {
+        restoreSnapshot(shard);
+      }
+      afterStep.run();
+    }
+  }
+
+  private Entry removeRandom(List<Entry> entries) {
+    return entries.remove(random.nextInt(Math.min(entries.size(), reorderCount)));
+  }
+
+  private int getShardCount(Entry entry) {
+    return shardMap.listShards(entry.zones()).length;
+  }
+
+  private void addEntry(Shard shard) {
+    if (shard.unseenEntries.isEmpty()) {
+      return;
+    }
+    Entry entry = removeRandom(shard.unseenEntries);
+    if (entry.position() > shard.engine.getThrough()) {
+      Attempt attempt =
+          shard.engine.addAttempt(
+              entry.position(), entry.plan(), entry.zones(), getShardCount(entry) > 1);
+      shard.attemptByEntry.put(entry, attempt);
+      shard.entryByAttempt.put(attempt, entry);
+      shard.uncommittedEntries.add(entry);
+      shard.notifiedEntries.add(entry);
+    }
+  }
+
+  /** A void entry of several shards may still commit in some of them. */
+  private void settleEntry(Shard shard) {
+    if (shard.uncommittedEntries.isEmpty()) {
+      return;
+    }
+    Entry entry = removeRandom(shard.uncommittedEntries);
+    Attempt attempt = shard.attemptByEntry.get(entry);
+    if (!entry.isVoid()) {
+      shard.engine.commitAttempt(attempt);
+    } else if (shardMap.listShards(entry.zones())[0] != shard.config.shard()
+        && random.nextBoolean()) {
+      shard.engine.commitAttempt(attempt);
+      shard.uncommittedEntries.add(entry);
+    } else {
+      shard.engine.voidAttempt(attempt);
+    }
+  }
+
+  private void advanceWatermark(Shard shard) {
+    int stream = random.nextInt(RandomHistory.STREAM_COUNT);
+    shard.engine.advanceWatermark(
+        stream, findSeenPosition(shard, entry -> entry.stream() == stream));
+  }
+
+  private void addPromise(Shard shard) {
+    int stream = random.nextInt(RandomHistory.STREAM_COUNT);
+    Set<Integer> activeZones = new TreeSet<>();
+    shard.unseenEntries.stream()
+        .filter(entry -> entry.stream() == stream)
+        .limit(1 + random.nextInt(2))
+        .forEach(entry -> listOwnCoarseZones(shard, entry).forEach(activeZones::add));
+    long position =
+        findSeenPosition(
+            shard,
+            entry ->
+                entry.stream() == stream
+                    && !listOwnCoarseZones(shard, entry).allMatch(activeZones::contains));
+    shard.engine.addQuietPromise(
+        stream, position, activeZones.stream().mapToInt(zone -> zone).toArray());
+  }
+
+  private IntStream listOwnCoarseZones(Shard shard, Entry entry) {
+    return Arrays.stream(entry.zones())
+        .filter(zone -> shardMap.getShard(zone) == shard.config.shard())
+        .map(Zones::getCoarseZone);
+  }
+
+  private long findSeenPosition(Shard shard, Predicate<Entry> isRelevant) {
+    return shard.unseenEntries.stream()
+        .filter(isRelevant)
+        .findFirst()
+        .map(entry -> entry.position() - 1)
+        .orElse(endPosition);
+  }
+
+  private void notifyShards(Entry entry) {
+    for (int index : shardMap.listShards(entry.zones())) {
+      shards.get(index).notifiedEntries.add(entry);
+    }
+  }
+
+  private void deliverOutcome(Shard shard) {
+    if (shard.notifiedEntries.isEmpty()) {
+      return;
+    }
+    Entry entry = removeRandom(shard.notifiedEntries);
+    Attempt attempt = shard.attemptByEntry.get(entry);
+    if (attempt == null || getShardCount(entry) == 1) {
+      return;
+    }
+    Map<Integer, Verdict> entryVotes = votesByEntry.getOrDefault(entry, Map.of());
+    if (entryVotes.size() == getShardCount(entry)) {
+      shard.engine.resolveAttempt(
+          attempt, entryVotes.values().stream().reduce(Verdict::combineVotes).orElseThrow());
+    } else if (restoredEntries.contains(entry)) {
+      shard.engine.resolveAttempt(attempt, entry.verdict());
+    } else if (doomedEntries.contains(entry)) {
+      shard.engine.doomAttempt(attempt);
+    }
+  }
+
+  private void restartShard(Shard shard) {
+    shard.restartEngine();
+    shard.attemptByEntry.clear();
+    shard.uncommittedEntries.clear();
+    shard.unseenEntries.clear();
+    shard.ownEntries.stream()
+        .filter(entry -> entry.position() > shard.engine.getThrough())
+        .forEach(shard.unseenEntries::add);
+  }
+
+  /** Applies the next plans as a peer in another region decided them. */
+  private void restoreSnapshot(Shard shard) {
+    List<Entry> entries =
+        shard.ownEntries.stream()
+            .filter(
+                entry -> entry.position() > shard.engine.getThrough() && entry.verdict() != null)
+            .limit(2 + random.nextInt(20))
+            .toList();
+    if (entries.size() < 2) {
+      return;
+    }
+    for (Entry entry : entries.subList(0, entries.size() - 1)) {
+      Evidence evidence = new Evidence(Evidence.Path.RESIDUE, entry.position() - 1, 0);
+      shard.engine.restorePlan(
+          new DecidedPlan(entry.plan(), entry.position(), entry.verdict(), evidence));
+      restoredEntries.add(entry);
+      notifyShards(entry);
+    }
+    shard.engine.skipThrough(entries.getLast().position() - 1);
+  }
+}

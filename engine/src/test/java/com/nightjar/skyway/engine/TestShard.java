@@ -1,0 +1,102 @@
+package com.nightjar.skyway.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.engine.certificate.ClassCertificates;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanHistory;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** An engine with an in-memory history and a record of its outputs. */
+class TestShard implements EngineListener, PlanHistory {
+  final EngineConfig config;
+  final TreeMap<Long, DecidedPlan> appliedPlans = new TreeMap<>();
+  final Map<Attempt, DecidedPlan> decisions = new HashMap<>();
+  final Map<Attempt, Verdict> votes = new HashMap<>();
+  final Set<Attempt> doomedAttempts = new HashSet<>();
+  final Set<Attempt> droppedAttempts = new HashSet<>();
+  Engine engine;
+  long loadedPosition;
+
+  private final ClassCertificates certificates;
+  private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
+  private final Map<PlanId, Replacement> replacementByTarget = new HashMap<>();
+
+  TestShard(EngineConfig config, ClassCertificates certificates) {
+    this.config = config;
+    this.certificates = certificates;
+    engine = Engines.createEngine(config, certificates, this, this);
+  }
+
+  /** Replaces the engine by one that loads the plans whose windows may still matter. */
+  void restartEngine() {
+    long through = engine.getThrough();
+    long minEndSeconds = Positions.getMicros(through) / 1_000_000 - PlanValidator.MAX_PAST_SECONDS;
+    engine = Engines.createEngine(config, certificates, this, this);
+    for (DecidedPlan plan : appliedPlans.values()) {
+      if (PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds() >= minEndSeconds) {
+        engine.loadPlan(plan, findReplacement(plan.getId()));
+      }
+    }
+    engine.skipThrough(through);
+    loadedPosition = through;
+  }
+
+  @Override
+  public void onVote(Attempt attempt, Verdict vote) {
+    assertThat(votes.put(attempt, vote)).isNull();
+  }
+
+  @Override
+  public void onDoomed(Attempt attempt) {
+    assertThat(doomedAttempts.add(attempt)).isTrue();
+  }
+
+  @Override
+  public void onDecided(Attempt attempt, DecidedPlan plan) {
+    assertThat(decisions.put(attempt, plan) == null && !droppedAttempts.contains(attempt)).isTrue();
+  }
+
+  @Override
+  public void onDropped(Attempt attempt) {
+    assertThat(droppedAttempts.add(attempt) && !decisions.containsKey(attempt)).isTrue();
+  }
+
+  @Override
+  public void onApplied(DecidedPlan plan) {
+    assertThat(plan.position()).isGreaterThan(engine.getThrough());
+    assertThat(planById.put(plan.getId(), plan)).isNull();
+    appliedPlans.put(plan.position(), plan);
+    if (plan.verdict().status() == Status.ADMITTED) {
+      for (PlanId target : PlanCodec.decodeHeader(plan.plan().content()).replaces()) {
+        replacementByTarget.put(target, new Replacement(plan.getId(), plan.position()));
+      }
+    }
+  }
+
+  @Override
+  public DecidedPlan findPlanById(PlanId id) {
+    return planById.get(id);
+  }
+
+  @Override
+  public DecidedPlan findPlanAtPosition(long position) {
+    return appliedPlans.get(position);
+  }
+
+  @Override
+  public Replacement findReplacement(PlanId target) {
+    return replacementByTarget.get(target);
+  }
+}

@@ -5,9 +5,10 @@ import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineConfig;
 import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.Engines;
+import com.nightjar.skyway.engine.certificate.ClassCertificates;
+import com.nightjar.skyway.engine.certificate.Commutativity;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanHistory;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import java.lang.reflect.InvocationHandler;
@@ -21,7 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Wraps the production engine and its listener so that they have a {@link PlantedBug}. */
 final class BuggyEngine {
-  private static final long WATERMARK_ERROR = Positions.createPosition(200_000, 0);
+  /** Claims that all effects commute, so that a plan is checked against decided plans only. */
+  private static final ClassCertificates FALSE_CERTIFICATES =
+      new ClassCertificates(
+          ClassCertificates.STANDARD.listEntries().stream()
+              .map(entry ->
+                  new ClassCertificates.Entry(
+                      entry.first(), entry.second(), Commutativity.ALWAYS, "planted bug"))
+              .toList());
 
   private final PlantedBug bug;
   private final Engine engine;
@@ -34,6 +42,7 @@ final class BuggyEngine {
     engine =
         Engines.createEngine(
             config,
+            bug == PlantedBug.STALE_CERTIFICATES ? FALSE_CERTIFICATES : ClassCertificates.STANDARD,
             history,
             createProxy(
                 EngineListener.class,
@@ -49,9 +58,7 @@ final class BuggyEngine {
 
   private @Nullable Object interceptInput(Method method, Object[] arguments) throws Throwable {
     String name = method.getName();
-    if (bug == PlantedBug.STALE_CERTIFICATES && name.equals("advanceWatermark")) {
-      engine.addQuietPromise((int) arguments[0], (long) arguments[1] + WATERMARK_ERROR, new int[0]);
-    } else if (bug == PlantedBug.OVERBROAD_PROMISE && name.equals("addQuietPromise")) {
+    if (bug == PlantedBug.OVERBROAD_PROMISE && name.equals("addQuietPromise")) {
       arguments[2] = new int[0];
     } else if (bug == PlantedBug.IGNORED_VOTES && name.equals("resolveAttempt")) {
       arguments[1] = ownVotes.getOrDefault((Attempt) arguments[0], (Verdict) arguments[1]);

@@ -4,7 +4,7 @@ package com.nightjar.skyway.simulator;
 public enum PlantedBug {
   NONE,
 
-  /** Certifies against the current state only: the engine does not wait for watermarks. */
+  /** Certifies against the current state only: undecided plans do not count. */
   STALE_CERTIFICATES,
 
   /** The log reports records as durable without syncing them. */

@@ -2,6 +2,10 @@ package com.nightjar.skyway.cli;
 
 import com.nightjar.skyway.cli.bench.BenchCommand;
 import com.nightjar.skyway.cli.dev.DevCommand;
+import com.nightjar.skyway.cli.maintenance.BackupCommand;
+import com.nightjar.skyway.cli.maintenance.ReconfigureCommand;
+import com.nightjar.skyway.cli.maintenance.ReshardCommand;
+import com.nightjar.skyway.cli.maintenance.RestoreCommand;
 import com.nightjar.skyway.cli.user.CancelCommand;
 import com.nightjar.skyway.cli.user.CloseAreaCommand;
 import com.nightjar.skyway.cli.user.ClusterCommand;
@@ -48,6 +52,10 @@ public final class SkywayCommand {
     commandLine.addSubcommand(WatchCommand.class);
     commandLine.addSubcommand(CloseAreaCommand.class);
     commandLine.addSubcommand(ClusterCommand.class);
+    commandLine.addSubcommand(BackupCommand.class);
+    commandLine.addSubcommand(RestoreCommand.class);
+    commandLine.addSubcommand(ReshardCommand.class);
+    commandLine.addSubcommand(ReconfigureCommand.class);
     commandLine.addSubcommand(HelpCommand.class);
     commandLine.addSubcommand(DevCommand.class);
     commandLine.addSubcommand(InitCommand.class);

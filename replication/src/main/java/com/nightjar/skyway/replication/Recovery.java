@@ -152,7 +152,7 @@ final class Recovery {
   private int getRequiredDiskCount() {
     return isFirstStart()
         ? member.memberCount
-        : Math.max(member.majority, 2 * member.getFaultLimit() + 1);
+        : Replicators.getRequiredDiskCount(member.memberCount);
   }
 
   private boolean isFirstStart() {

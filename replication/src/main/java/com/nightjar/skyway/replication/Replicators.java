@@ -22,6 +22,12 @@ public final class Replicators {
     return new GroupReplicator(config, environment, listener);
   }
 
+  /** Returns how many disks include an intact copy of whatever a majority has stored. */
+  public static int getRequiredDiskCount(int memberCount) {
+    int majority = memberCount / 2 + 1;
+    return Math.max(majority, 2 * (memberCount - majority) + 1);
+  }
+
   private static void requireRange(String name, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(

@@ -39,7 +39,7 @@ final class BlockWriter implements Closeable {
     Path descriptorFile = directory.resolve(DESCRIPTOR_FILE_NAME);
     truncateFile(dataFile, dataByteCount);
     truncateFile(descriptorFile, blockCount * BlockDescriptor.BYTES);
-    DurableFiles.syncDirectory(directory);
+    DurableFiles.syncPath(directory);
     dataChannel = FileChannel.open(dataFile, StandardOpenOption.WRITE);
     descriptorChannel = FileChannel.open(descriptorFile, StandardOpenOption.WRITE);
   }

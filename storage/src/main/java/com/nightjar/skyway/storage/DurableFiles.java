@@ -7,15 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
-/** File operations that survive a power loss once they return, and complete reads and writes. */
+/** File operations that, unless stated otherwise, survive a power loss once they return. */
 public final class DurableFiles {
   private DurableFiles() {}
 
-  /** Makes the creations, renames and deletions in {@code directory} durable. */
-  public static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+  /** Makes a file's content, or the creations, renames and deletions in a directory, durable. */
+  public static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }
@@ -26,14 +27,14 @@ public final class DurableFiles {
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectory(parent);
       Files.createDirectories(directory);
-      syncDirectory(parent);
+      syncPath(parent);
     }
   }
 
   /** Renames atomically, replacing an existing file. */
   public static void renameFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(target.toAbsolutePath().resolveSibling("."));
+    syncPath(target.toAbsolutePath().resolveSibling("."));
   }
 
   /** Replaces the content of {@code file} atomically. */
@@ -46,6 +47,20 @@ public final class DurableFiles {
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
     renameFile(temporaryFile, file);
+  }
+
+  /** Copies a directory tree to the new directory {@code target}, without a sync. */
+  public static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+  }
+
+  /** Returns the CRC32C of {@code bytes}. */
+  public static int computeChecksum(byte[] bytes) {
+    return computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length);
   }
 
   /** Writes all remaining bytes of {@code buffer} at {@code offset}, without a sync. */

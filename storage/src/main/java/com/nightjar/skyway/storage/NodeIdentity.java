@@ -2,7 +2,6 @@ package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.ShardMap;
-import java.nio.ByteBuffer;
 import java.util.UUID;
 
 /** The node that owns a data directory, and the shard map that selects the plans in it. */
@@ -14,11 +13,9 @@ public record NodeIdentity(UUID clusterId, String nodeName, int shard, ShardMap 
       writer.writeList(shardMap.firstZones(), (zone, output) -> output.writeVarint(zone));
       writer.writeList(shardMap.networkZones(), (zone, output) -> output.writeVarint(zone));
     }
-    byte[] bytes = writer.toByteArray();
+
     return "%d/%d/%08x"
         .formatted(
-            shard,
-            shardMap.shardCount(),
-            DurableFiles.computeChecksum(ByteBuffer.wrap(bytes), 0, bytes.length));
+            shard, shardMap.shardCount(), DurableFiles.computeChecksum(writer.toByteArray()));
   }
 }

@@ -63,7 +63,7 @@ final class SegmentPool implements AutoCloseable {
       spareFiles.add(spareFile);
     } else {
       Files.delete(segment.file());
-      DurableFiles.syncDirectory(directory);
+      DurableFiles.syncPath(directory);
     }
     return segment;
   }

@@ -44,7 +44,7 @@ final class SegmentWriter implements Closeable {
       channel = LogSegment.openForWriting(segment.file());
       // A killed process may have left a replayed frame or a rename in a volatile cache.
       channel.force(false);
-      DurableFiles.syncDirectory(directory);
+      DurableFiles.syncPath(directory);
       nextSegment = pool.prepareSegment(segment.number() + 1);
     } catch (IOException exception) {
       pool.close();

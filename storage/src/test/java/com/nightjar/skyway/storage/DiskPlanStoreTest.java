@@ -63,7 +63,7 @@ class DiskPlanStoreTest extends PlanStoreContract {
   @Override
   void crashStore() throws IOException {
     Path copy = root.resolve("copy");
-    TestFiles.copyDirectory(directory, copy);
+    DurableFiles.copyDirectory(directory, copy);
     closeStore();
     directory = copy;
     store = openStore();
@@ -84,7 +84,7 @@ class DiskPlanStoreTest extends PlanStoreContract {
   void discardsBlocksOfCheckpointThatTheIndexDidNotCommit() throws IOException {
     writePlans(plans.subList(0, 100));
     Path copy = root.resolve("copy");
-    TestFiles.copyDirectory(directory, copy);
+    DurableFiles.copyDirectory(directory, copy);
     store = openStore();
     writePlans(plans.subList(100, 300));
     for (String name : List.of(BlockWriter.DATA_FILE_NAME, BlockWriter.DESCRIPTOR_FILE_NAME)) {

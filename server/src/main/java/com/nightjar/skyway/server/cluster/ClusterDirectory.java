@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.storage.NodeIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -144,6 +145,11 @@ public final class ClusterDirectory {
 
   public ShardMap getShardMap() {
     return shardMap;
+  }
+
+  /** Returns what the data directory of {@code node} must belong to. */
+  public NodeIdentity createIdentity(Topology.Node node) {
+    return new NodeIdentity(getClusterId(), node.name(), node.shard(), shardMap);
   }
 
   /** Returns the locations of the keys, which exist if {@link #isSecure}. */

@@ -31,8 +31,7 @@ final class NodeConfigs {
   }
 
   NodeIdentity createIdentity() {
-    return new NodeIdentity(
-        cluster.getClusterId(), node.name(), node.shard(), cluster.getShardMap());
+    return cluster.createIdentity(node);
   }
 
   ReplicaConfig createReplicaConfig() {

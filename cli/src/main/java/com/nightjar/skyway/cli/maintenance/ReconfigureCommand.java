@@ -1,0 +1,122 @@
+package com.nightjar.skyway.cli.maintenance;
+
+import com.nightjar.skyway.api.TopologyJson;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.TokenKeys;
+import com.nightjar.skyway.server.maintenance.ClusterEditor;
+import com.nightjar.skyway.server.maintenance.StoppedCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Changes a cluster's configuration and keeps every verdict. */
+@Command(
+    name = "reconfigure",
+    description = "Changes the airspace, the addresses or the keys, and keeps every verdict.")
+public final class ReconfigureCommand {
+  private static final String CLUSTER_DESCRIPTION = "The cluster directory, with private/.";
+
+  @Spec private CommandSpec spec;
+
+  @Command(
+      name = "airspace",
+      description = {
+        "Raises capacities, or adds corridors or corridor cells, in a stopped cluster.",
+        "It writes a new cluster directory and new data directories, and keeps the old ones."
+      })
+  void changeAirspace(
+      @Option(
+              names = "--cluster",
+              required = true,
+              paramLabel = "CLUSTER_DIR",
+              description = CLUSTER_DESCRIPTION)
+          Path clusterDirectory,
+      @Option(
+              names = "--data-root",
+              required = true,
+              paramLabel = "DIRECTORY",
+              description = SuccessorOptions.DATA_ROOT_DESCRIPTION)
+          Path dataRoot,
+      @Option(
+              names = "--airspace",
+              required = true,
+              paramLabel = "FILE",
+              description = "The whole new airspace, with new networks last.")
+          Path airspaceFile,
+      @Mixin SuccessorOptions successor)
+      throws IOException, GeneralSecurityException {
+    ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
+    try (StoppedCluster history = new StoppedCluster(cluster, dataRoot)) {
+      successor.buildSuccessor(cluster, history, null, airspaceFile, spec.commandLine().getOut());
+    }
+  }
+
+  @Command(name = "addresses", description = "Moves nodes to other hosts or ports.")
+  void moveNodes(
+      @Option(
+              names = "--cluster",
+              required = true,
+              paramLabel = "CLUSTER_DIR",
+              description = CLUSTER_DESCRIPTION)
+          Path clusterDirectory,
+      @Option(
+              names = "--topology",
+              required = true,
+              paramLabel = "FILE",
+              description = "The same regions and nodes with their new addresses.")
+          Path topologyFile)
+      throws IOException, GeneralSecurityException {
+    ClusterEditor.moveNodes(
+        ClusterDirectory.open(clusterDirectory), TopologyJson.readFile(topologyFile));
+    printNextStep("Changed the addresses", clusterDirectory);
+  }
+
+  @Command(
+      name = "certificates",
+      description = "Gives every node a new key and certificate from the same CA.")
+  void renewCertificates(
+      @Option(
+              names = "--cluster",
+              required = true,
+              paramLabel = "CLUSTER_DIR",
+              description = CLUSTER_DESCRIPTION)
+          Path clusterDirectory)
+      throws IOException, GeneralSecurityException {
+    ClusterEditor.renewCertificates(openSecureCluster(clusterDirectory));
+    printNextStep("Renewed the node certificates", clusterDirectory);
+  }
+
+  @Command(
+      name = "token-keys",
+      description = "Replaces the token key, which revokes every token that it signed.")
+  void renewTokenKeys(
+      @Option(
+              names = "--cluster",
+              required = true,
+              paramLabel = "CLUSTER_DIR",
+              description = CLUSTER_DESCRIPTION)
+          Path clusterDirectory)
+      throws IOException, GeneralSecurityException {
+    TokenKeys.generateKeys(openSecureCluster(clusterDirectory).getSecurityFiles());
+    printNextStep("Replaced the token key", clusterDirectory);
+  }
+
+  private static ClusterDirectory openSecureCluster(Path directory) throws IOException {
+    ClusterDirectory cluster = ClusterDirectory.open(directory);
+    if (!cluster.isSecure()) {
+      throw new IOException(directory + " is an insecure cluster, which has no keys");
+    }
+    return cluster;
+  }
+
+  private void printNextStep(String result, Path clusterDirectory) {
+    spec.commandLine()
+        .getOut()
+        .printf("%s. Copy %s to every node and restart it.%n", result, clusterDirectory);
+  }
+}

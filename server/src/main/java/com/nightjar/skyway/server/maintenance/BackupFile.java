@@ -1,0 +1,158 @@
+package com.nightjar.skyway.server.maintenance;
+
+import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.storage.DurableFiles;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * A {@link History} in one file, independent of regions and shards.
+ *
+ * <p>Layout: magic number (8 bytes), version (4), then chunks of length (4), CRC32C (4) and
+ * content. The first chunk holds the position and the airspace as JSON. Chunks of plans follow,
+ * then an empty chunk, then the {@link StateSummary}.
+ */
+public final class BackupFile implements History {
+  private static final long MAGIC = 0x534b59574159424bL;
+  private static final int VERSION = 1;
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final Path file;
+  private final long through;
+  private final Airspace airspace;
+
+  /** Reads the header of {@code file}. */
+  public BackupFile(Path file) throws IOException {
+    this.file = file;
+    try (DataInputStream input = openInput()) {
+      BinaryReader header = readChunk(input);
+      this.through = header.readLong();
+      this.airspace = AirspaceJson.parseAirspace(header.readBytes());
+    }
+  }
+
+  /** Writes a new file that only its owner can read. It appears once it is complete and durable. */
+  public static StateSummary writeFile(Path file, History history) throws IOException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file + " exists; choose a new file name");
+    }
+    Path directory = file.toAbsolutePath().resolveSibling("");
+    DurableFiles.createDirectory(directory);
+    Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
+    try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+      StateSummary summary =
+          writeContent(new DataOutputStream(Channels.newOutputStream(channel)), history);
+      channel.force(true);
+      DurableFiles.renameFile(temporaryFile, file);
+      return summary;
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  @Override
+  public Airspace getAirspace() {
+    return airspace;
+  }
+
+  @Override
+  public long getThrough() {
+    return through;
+  }
+
+  @Override
+  public StateSummary scanPlans(Visitor visitor) throws IOException {
+    DigestCheck check = new DigestCheck(visitor);
+    try (DataInputStream input = openInput()) {
+      readChunk(input);
+      for (BinaryReader plans = readChunk(input); plans.hasRemaining(); plans = readChunk(input)) {
+        while (plans.hasRemaining()) {
+          check.visitPlan(DecidedPlan.readFrom(plans));
+        }
+      }
+      return check.requireDigest(
+          StateSummary.readFrom(readChunk(input)).formatDigest(), file.toString());
+    }
+  }
+
+  private static StateSummary writeContent(DataOutputStream output, History history)
+      throws IOException {
+    output.writeLong(MAGIC);
+    output.writeInt(VERSION);
+    BinaryWriter chunk = new BinaryWriter(2 * CHUNK_BYTES);
+    chunk.writeLong(history.getThrough());
+    chunk.writeBytes(AirspaceJson.formatAirspace(history.getAirspace().getConfig()));
+    writeChunk(output, chunk);
+    StateSummary summary =
+        history.scanPlans(plan -> {
+          plan.writeTo(chunk);
+          if (chunk.getByteCount() >= CHUNK_BYTES) {
+            writeChunk(output, chunk);
+          }
+        });
+    if (chunk.getByteCount() > 0) {
+      writeChunk(output, chunk);
+    }
+    writeChunk(output, chunk);
+    summary.writeTo(chunk);
+    writeChunk(output, chunk);
+    return summary;
+  }
+
+  /** Writes and clears {@code chunk}. */
+  private static void writeChunk(DataOutputStream output, BinaryWriter chunk) throws IOException {
+    byte[] content = chunk.toByteArray();
+    output.writeInt(content.length);
+    output.writeInt(DurableFiles.computeChecksum(content));
+    output.write(content);
+    chunk.clear();
+  }
+
+  private DataInputStream openInput() throws IOException {
+    DataInputStream input = new DataInputStream(Files.newInputStream(file));
+    try {
+      ByteBuffer start = ByteBuffer.wrap(input.readNBytes(Long.BYTES + Integer.BYTES));
+      if (start.limit() < Long.BYTES + Integer.BYTES || start.getLong() != MAGIC) {
+        throw new IOException(file + " is not a Skyway backup");
+      }
+      int version = start.getInt();
+      if (version != VERSION) {
+        throw new IOException(
+            "%s has format version %d, but this program reads version %d"
+                .formatted(file, version, VERSION));
+      }
+      return input;
+    } catch (IOException exception) {
+      input.close();
+      throw exception;
+    }
+  }
+
+  private BinaryReader readChunk(DataInputStream input) throws IOException {
+    try {
+      int byteCount = input.readInt();
+      int checksum = input.readInt();
+      byte[] content = input.readNBytes(Math.max(0, byteCount));
+      if (content.length != byteCount || DurableFiles.computeChecksum(content) != checksum) {
+        throw new IOException(file + " is damaged or incomplete: a checksum does not match");
+      }
+      return new BinaryReader(content);
+    } catch (EOFException exception) {
+      throw new IOException(file + " is damaged or incomplete: it ends early", exception);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package com.nightjar.skyway.server.maintenance;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.MalformedDataException;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.server.cluster.CertificateAuthority;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.storage.DataDirectory;
+import com.nightjar.skyway.storage.DiskPlanStore;
+import com.nightjar.skyway.storage.DurableFiles;
+import com.nightjar.skyway.storage.PlanStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the successor of a cluster from a {@link History}: a cluster directory, and data
+ * directories with complete stores and empty logs. The successor has a new id, so no node and no
+ * disk of its predecessor can join it, but it keeps the CA and the token keys.
+ *
+ * @param predecessor supplies the security mode and the keys
+ * @param region the only region whose data directories are written, or null for all regions
+ */
+public record ClusterBuilder(
+    ClusterDirectory predecessor,
+    Topology topology,
+    Airspace airspace,
+    Path outputDirectory,
+    Path outputDataRoot,
+    @Nullable String region) {
+
+  /** The traffic of this period before the end of the history balances the shards. */
+  private static final Duration BALANCING_PERIOD = Duration.ofDays(7);
+
+  /** Bounds the plans that all stores together keep in memory. */
+  private static final int PLANS_PER_CHECKPOINT = 200_000;
+
+  /** Writes both outputs, which must be new. A failure removes them. */
+  public StateSummary buildCluster(History history) throws IOException, GeneralSecurityException {
+    List<String> regionNames = topology.regions().stream().map(Topology.Region::name).toList();
+    if (region != null && !regionNames.contains(region)) {
+      throw RequestException.createInvalid(
+          "region is \"%s\", expected one of %s", region, regionNames);
+    }
+    Path clusterPath = outputDirectory.toAbsolutePath().normalize();
+    Path dataPath = outputDataRoot.toAbsolutePath().normalize();
+    if (clusterPath.startsWith(dataPath) || dataPath.startsWith(clusterPath)) {
+      throw RequestException.createInvalid(
+          "the outputs %s and %s must not contain each other", outputDirectory, outputDataRoot);
+    }
+    AirspaceChange.checkChange(history, airspace);
+    try (StagedDirectory stagedCluster = new StagedDirectory(outputDirectory);
+        StagedDirectory stagedData = new StagedDirectory(outputDataRoot)) {
+      ClusterDirectory cluster =
+          ClusterDirectory.create(
+              stagedCluster.getPath(),
+              topology,
+              airspace,
+              createShardMap(history),
+              predecessor.isSecure());
+      if (cluster.isSecure()) {
+        inheritKeys(cluster.getSecurityFiles());
+      }
+      StateSummary summary = writeDataDirectories(history, cluster, stagedData.getPath());
+      stagedData.publishDirectory();
+      stagedCluster.publishDirectory();
+      return summary;
+    }
+  }
+
+  private ShardMap createShardMap(History history) throws IOException {
+    if (topology.getShardCount() == 1) {
+      return ShardMap.createHashed(1, airspace);
+    }
+    long minMicros =
+        Positions.getMicros(history.getThrough()) - TimeUnit.MICROSECONDS.convert(BALANCING_PERIOD);
+    Map<Integer, Double> weightByZone = new HashMap<>();
+    history.scanPlans(plan -> {
+      if (Positions.getMicros(plan.position()) >= minMicros) {
+        int[] zones =
+            Zones.listPlanZones(plan.getId(), plan.plan().decodePlan(), List.of(), airspace);
+        for (int zone : zones) {
+          weightByZone.merge(zone, 1.0 / zones.length, Double::sum);
+        }
+      }
+    });
+    return ShardMap.createBalanced(topology.getShardCount(), airspace, weightByZone);
+  }
+
+  private void inheritKeys(SecurityFiles files) throws IOException, GeneralSecurityException {
+    List<Function<SecurityFiles, Path>> inheritedFiles =
+        List.of(
+            SecurityFiles::getCaCertificate,
+            SecurityFiles::getCaKey,
+            SecurityFiles::getTokenKeySet,
+            SecurityFiles::getTokenSigningKey);
+    for (Function<SecurityFiles, Path> file : inheritedFiles) {
+      Files.copy(
+          file.apply(predecessor.getSecurityFiles()),
+          file.apply(files),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    CertificateAuthority authority = CertificateAuthority.load(files);
+    for (Topology.Node node : topology.nodes()) {
+      authority.issueNodeCertificate(node.name(), node.host());
+    }
+  }
+
+  /** Builds one store for each shard, and copies it to the shard's other nodes. */
+  private StateSummary writeDataDirectories(
+      History history, ClusterDirectory cluster, Path dataRoot) throws IOException {
+    TreeMap<Integer, List<Path>> storesByShard = new TreeMap<>();
+    for (Topology.Node node : topology.nodes()) {
+      if (region == null || region.equals(node.region())) {
+        try (DataDirectory directory =
+            DataDirectory.open(dataRoot.resolve(node.name()), cluster.createIdentity(node))) {
+          Files.createDirectories(directory.getLogDirectory());
+          storesByShard
+              .computeIfAbsent(node.shard(), _ -> new ArrayList<>())
+              .add(directory.getStoreDirectory());
+        }
+      }
+    }
+    StateSummary summary =
+        writeStores(
+            history,
+            cluster.getShardMap(),
+            storesByShard.values().stream().map(List::getFirst).toList());
+    for (List<Path> stores : storesByShard.values()) {
+      for (Path copy : stores.subList(1, stores.size())) {
+        DurableFiles.copyDirectory(stores.getFirst(), copy);
+      }
+    }
+    return summary;
+  }
+
+  private StateSummary writeStores(History history, ShardMap shardMap, List<Path> directories)
+      throws IOException {
+    try (Resources resources = new Resources()) {
+      List<PlanStore> stores = new ArrayList<>();
+      for (Path directory : directories) {
+        // A failed checkpoint is also raised by close.
+        stores.add(
+            resources.addResource(DiskPlanStore.open(directory, shardMap, stores.size(), _ -> {})));
+      }
+      long[] planCount = {0};
+      StateSummary summary =
+          history.scanPlans(plan -> {
+            for (int shard : listShards(plan, shardMap, stores)) {
+              stores.get(shard).appendPlan(plan);
+              stores.get(shard).advanceThrough(plan.position());
+            }
+            if (++planCount[0] % PLANS_PER_CHECKPOINT == 0) {
+              stores.forEach(PlanStore::requestCheckpoint);
+            }
+          });
+      stores.forEach(store -> store.advanceThrough(history.getThrough()));
+      return summary;
+    }
+  }
+
+  private int[] listShards(DecidedPlan decided, ShardMap shardMap, List<PlanStore> stores) {
+    if (shardMap.shardCount() == 1) {
+      return new int[] {0};
+    }
+    Plan plan = decided.plan().decodePlan();
+    List<EncodedPlan> targets = new ArrayList<>();
+    for (PlanId id : plan.replaces()) {
+      DecidedPlan target = stores.get(shardMap.getHomeShard(id)).findPlanById(id);
+      if (target == null) {
+        throw new MalformedDataException(
+            "plan %s replaces %s, which does not precede it".formatted(decided.getId(), id));
+      }
+      targets.add(target.plan());
+    }
+    return shardMap.listShards(Zones.listPlanZones(decided.getId(), plan, targets, airspace));
+  }
+}

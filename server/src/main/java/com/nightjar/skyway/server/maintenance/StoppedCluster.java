@@ -1,0 +1,177 @@
+package com.nightjar.skyway.server.maintenance;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replication.LogInspector;
+import com.nightjar.skyway.replication.Replicators;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.storage.DataDirectory;
+import com.nightjar.skyway.storage.DiskPlanStore;
+import com.nightjar.skyway.storage.LogReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * The {@link History} in the data directories of a stopped cluster. They stay locked until {@link
+ * #close}.
+ *
+ * <p>An acknowledged plan is in the logs of a majority of each of its shards. So if the logs of as
+ * many disks as a recovery needs hold nothing above the shard's most advanced store, that store has
+ * every acknowledged plan. Otherwise the data is refused.
+ */
+public final class StoppedCluster implements History, Closeable {
+  private static final int PAGE_SIZE = 1000;
+
+  private final ClusterDirectory cluster;
+  private final Path dataRoot;
+  private final List<DiskPlanStore> stores = new ArrayList<>();
+  private final Resources resources = new Resources();
+
+  /** Opens the directories in {@code dataRoot} that are named after the nodes. */
+  public StoppedCluster(ClusterDirectory cluster, Path dataRoot) throws IOException {
+    this.cluster = cluster;
+    this.dataRoot = dataRoot;
+    try {
+      for (int shard = 0; shard < cluster.getTopology().getShardCount(); shard++) {
+        stores.add(openShard(shard));
+      }
+    } catch (IOException | RuntimeException exception) {
+      resources.close();
+      throw exception;
+    }
+  }
+
+  @Override
+  public Airspace getAirspace() {
+    return cluster.getAirspace();
+  }
+
+  /** No shard has a plan above its own position, so the highest position holds for all. */
+  @Override
+  public long getThrough() {
+    return stores.stream().mapToLong(DiskPlanStore::getDurableThrough).max().orElseThrow();
+  }
+
+  @Override
+  public StateSummary scanPlans(Visitor visitor) throws IOException {
+    PriorityQueue<Deque<DecidedPlan>> pages =
+        new PriorityQueue<>(Comparator.comparingLong(page -> page.getFirst().position()));
+    StateSummary expected = StateSummary.EMPTY;
+    for (int shard = 0; shard < stores.size(); shard++) {
+      addPage(pages, shard, Positions.ORIGIN);
+      expected = expected.addSummary(stores.get(shard).getSummary(Long.MAX_VALUE));
+    }
+    DigestCheck check = new DigestCheck(visitor);
+    while (!pages.isEmpty()) {
+      Deque<DecidedPlan> page = pages.remove();
+      DecidedPlan plan = page.removeFirst();
+      check.visitPlan(plan);
+      if (page.isEmpty()) {
+        addPage(pages, cluster.getShardMap().getHomeShard(plan.getId()), plan.position());
+      } else {
+        pages.add(page);
+      }
+    }
+    return check.requireDigest(expected.formatDigest(), dataRoot.toString());
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+
+  /** Adds the shard's next home plans, if it has any. */
+  private void addPage(PriorityQueue<Deque<DecidedPlan>> pages, int shard, long after) {
+    Deque<DecidedPlan> page = new ArrayDeque<>();
+    stores
+        .get(shard)
+        .scanPlans(
+            after,
+            Long.MAX_VALUE,
+            plan -> {
+              if (cluster.getShardMap().getHomeShard(plan.getId()) == shard) {
+                page.add(plan);
+              }
+              return page.size() < PAGE_SIZE;
+            });
+    if (!page.isEmpty()) {
+      pages.add(page);
+    }
+  }
+
+  private DiskPlanStore openShard(int shard) throws IOException {
+    Path bestStore = null;
+    long bestThrough = -1;
+    long requiredPosition = Positions.ORIGIN;
+    for (DataDirectory directory : lockDirectories(shard)) {
+      requiredPosition = Math.max(requiredPosition, readRequiredPosition(directory));
+      if (Files.exists(directory.getStoreDirectory())) {
+        try (DiskPlanStore store = openStore(directory.getStoreDirectory(), shard)) {
+          if (store.getDurableThrough() > bestThrough) {
+            bestThrough = store.getDurableThrough();
+            bestStore = directory.getStoreDirectory();
+          }
+        }
+      }
+    }
+    if (bestStore == null) {
+      throw new IOException("%s has no plan store of shard %d".formatted(dataRoot, shard));
+    }
+    if (requiredPosition > bestThrough) {
+      throw new IOException(
+          ("acknowledged plans may be missing: a log of shard %d reaches position %s, but its stores"
+                  + " end at %s. Start the cluster, stop the clients, wait 10 s, and stop it again")
+              .formatted(
+                  shard,
+                  Positions.formatPosition(requiredPosition),
+                  Positions.formatPosition(bestThrough)));
+    }
+    return resources.addResource(openStore(bestStore, shard));
+  }
+
+  private List<DataDirectory> lockDirectories(int shard) throws IOException {
+    List<DataDirectory> directories = new ArrayList<>();
+    List<String> missingNames = new ArrayList<>();
+    for (Topology.Node node : cluster.getTopology().nodes()) {
+      if (node.shard() != shard) {
+        continue;
+      }
+      Path root = dataRoot.resolve(node.name());
+      if (DataDirectory.isInitialized(root)) {
+        directories.add(
+            resources.addResource(DataDirectory.open(root, cluster.createIdentity(node))));
+      } else {
+        missingNames.add(node.name());
+      }
+    }
+    int requiredCount = Replicators.getRequiredDiskCount(cluster.getTopology().regions().size());
+    if (directories.size() < requiredCount) {
+      throw new IOException(
+          "%s has %d data directories of shard %d, expected at least %d; missing: %s"
+              .formatted(dataRoot, directories.size(), shard, requiredCount, missingNames));
+    }
+    return directories;
+  }
+
+  private long readRequiredPosition(DataDirectory directory) throws IOException {
+    LogInspector inspector = new LogInspector(cluster.getTopology().regions().size());
+    LogReader.replayLog(
+        directory.getLogDirectory(), (_, record) -> inspector.inspectRecord(record));
+    return inspector.getRequiredPosition();
+  }
+
+  private DiskPlanStore openStore(Path directory, int shard) throws IOException {
+    return DiskPlanStore.open(directory, cluster.getShardMap(), shard, _ -> {});
+  }
+}

@@ -22,5 +22,12 @@
       <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -47,6 +47,15 @@ final class CardinalitySolver {
   }
 
   private static boolean searchAssignment(List<CorridorClause> clauses) {
+    BitSet corridors = new BitSet();
+    clauses.forEach(clause -> corridors.or(clause.corridors()));
+    return corridors.cardinality() <= BitParallelSearch.MAX_CORRIDOR_COUNT
+        ? BitParallelSearch.isSatisfiable(clauses, corridors)
+        : searchWithCuttingPlanes(clauses);
+  }
+
+  /** Resolution, Sat4j's default, needs exponential time for formulas that count. */
+  static boolean searchWithCuttingPlanes(List<CorridorClause> clauses) {
     ISolver solver = SolverFactory.newCuttingPlanes();
     // A limit in conflicts replaces the default wall-clock timeout and its timer thread.
     solver.setTimeoutOnConflicts(Integer.MAX_VALUE);

@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -81,8 +81,8 @@ final class SerialCorridorRule {
    * Lists the slots in which the result can first become worse: those with a reservation, and those
    * in which a clause starts or ends.
    */
-  private SortedSet<Footprint.NetworkSlot> listLocations(Footprint footprint) {
-    SortedSet<Footprint.NetworkSlot> locations =
+  private NavigableSet<Footprint.NetworkSlot> listLocations(Footprint footprint) {
+    NavigableSet<Footprint.NetworkSlot> locations =
         new TreeSet<>(footprint.getReservedCorridors().keySet());
     for (var clause : footprint.getClauses()) {
       int networkIndex = clause.value().networkIndex();

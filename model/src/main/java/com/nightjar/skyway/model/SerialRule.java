@@ -6,10 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +147,7 @@ public final class SerialRule {
                     || plan.replacementPosition == AdmittedPlan.NOT_REPLACED);
     List<OccupancyEntry> entries = new ArrayList<>();
     for (long cell : cells.stream().toArray()) {
-      SortedSet<Long> slots = new TreeSet<>();
+      NavigableSet<Long> slots = new TreeSet<>();
       cellRules.visitReservedSlots(
           cell, airspace.getStartSlot(window), airspace.getEndSlot(window), slots::add);
       for (long slot : slots) {

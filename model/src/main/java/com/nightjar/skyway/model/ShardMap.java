@@ -18,8 +18,16 @@ public record ShardMap(int shardCount, List<Integer> firstZones, List<Integer> n
   /** A hashed block is the ancestor two resolutions above a zone: about 45 km across. */
   private static final int BLOCK_BITS = 2 * Cells.DIGIT_BITS;
 
-  /** Checks that {@code firstZones} matches {@code shardCount}. */
+  /** Checks that {@code firstZones} rises and matches {@code shardCount}. */
   public ShardMap {
+    PlanValidator.requireRange("shard_count", shardCount, 1, Positions.MAX_NODE_COUNT);
+    for (int index = 1; index < firstZones.size(); index++) {
+      if (firstZones.get(index) <= firstZones.get(index - 1)) {
+        throw RequestException.createInvalid(
+            "first_zones has %d after %d, expected rising zones",
+            firstZones.get(index), firstZones.get(index - 1));
+      }
+    }
     if (!firstZones.isEmpty() && firstZones.size() != shardCount - 1) {
       throw RequestException.createInvalid(
           "first_zones has %d elements, expected %d", firstZones.size(), shardCount - 1);

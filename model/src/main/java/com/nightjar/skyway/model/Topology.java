@@ -16,7 +16,16 @@ public record Topology(List<Region> regions, List<Node> nodes) {
   public static final int MAX_REGION_COUNT = 32;
 
   /** A region and its coordinates in degrees. */
-  public record Region(String name, double latitude, double longitude) {}
+  public record Region(String name, double latitude, double longitude) {
+    /** Checks the ranges of the coordinates. */
+    public Region {
+      if (!(Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180)) {
+        throw RequestException.createInvalid(
+            "region %s has lat %s and lng %s, expected -90 to 90 and -180 to 180",
+            name, latitude, longitude);
+      }
+    }
+  }
 
   /** A node's addresses. {@code grpcPort} is 0 if the node serves no gRPC. */
   public record Node(

@@ -1,0 +1,225 @@
+package com.nightjar.skyway.model;
+
+import static com.nightjar.skyway.model.TestPlans.CELLS;
+import static com.nightjar.skyway.model.TestPlans.createWindow;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The serial rule with no index, solver or invariant: it evaluates every rule at every location for
+ * a whole set of plans, and tries every assignment of corridors.
+ */
+final class ExhaustiveRule {
+  private final Airspace airspace;
+  private final List<Conflict> locations = new ArrayList<>();
+  private final Map<PlanId, Plan> activePlans = new LinkedHashMap<>();
+
+  ExhaustiveRule(Airspace airspace, int cellCount, int slotCount) {
+    this.airspace = airspace;
+    long firstSlot = airspace.getStartSlot(createWindow(0, 1));
+    for (long slot = firstSlot; slot < firstSlot + slotCount; slot++) {
+      for (long cell : CELLS.subList(0, cellCount)) {
+        locations.add(Conflict.createCapacity(slot, cell, 0, List.of()));
+        locations.add(Conflict.createCapacity(slot, cell, 1, List.of()));
+        locations.add(Conflict.createNoise(slot, cell, List.of()));
+        locations.add(Conflict.createFreeze(slot, cell, List.of()));
+      }
+      locations.add(Conflict.createCorridor(slot, 0, List.of()));
+      locations.add(Conflict.createCorridor(slot, 1, List.of()));
+    }
+    locations.sort(Conflict.REPORT_ORDER);
+  }
+
+  Verdict applyPlan(PlanId id, Plan plan) {
+    for (PlanId target : new TreeSet<>(plan.replaces())) {
+      if (!activePlans.containsKey(target)) {
+        return Verdict.createExcluded(Conflict.createTargetInactive(target));
+      }
+    }
+    List<PlanId> others = new ArrayList<>(activePlans.keySet());
+    others.removeAll(plan.replaces());
+    for (Conflict location : locations) {
+      if (isViolated(plan, others, location)) {
+        return Verdict.createExcluded(createConflict(plan, others, location));
+      }
+    }
+    for (Conflict location : locations) {
+      if (location.rule() == Rule.CORRIDOR
+          && listComponents(listPlans(plan, others), location).stream()
+              .anyMatch(this::isOverLimit)) {
+        return Verdict.QUARANTINED;
+      }
+    }
+    plan.replaces().forEach(activePlans::remove);
+    activePlans.put(id, plan);
+    return Verdict.ADMITTED;
+  }
+
+  Set<OccupancyEntry> readOccupancy() {
+    List<Plan> plans = List.copyOf(activePlans.values());
+    return locations.stream()
+        .filter(location -> location.rule() == Rule.CAPACITY && getUnits(plans, location) > 0)
+        .map(location ->
+            new OccupancyEntry(
+                location.cell(),
+                location.layer(),
+                location.slot(),
+                getUnits(plans, location),
+                getCapacity(plans, location)))
+        .collect(Collectors.toSet());
+  }
+
+  private Conflict createConflict(Plan plan, List<PlanId> others, Conflict location) {
+    List<PlanId> core = others;
+    List<PlanId> previousCore;
+    do {
+      previousCore = core;
+      for (PlanId member : previousCore) {
+        List<PlanId> remainder = core.stream().filter(id -> !id.equals(member)).toList();
+        core = isViolated(plan, remainder, location) ? remainder : core;
+      }
+    } while (core.size() < previousCore.size());
+    return new Conflict(
+        location.rule(),
+        location.slot(),
+        location.cell(),
+        location.layer(),
+        location.networkIndex(),
+        null,
+        core);
+  }
+
+  private boolean isViolated(Plan plan, List<PlanId> others, Conflict location) {
+    List<Plan> plans = listPlans(plan, others);
+    return switch (location.rule()) {
+      case CAPACITY -> getUnits(plans, location) > getCapacity(plans, location);
+      case NOISE -> {
+        long energy =
+            plans.stream()
+                .filter(other -> isReserved(other, location.cell(), -1, location.slot()))
+                .mapToLong(other -> Noise.getEnergy(other.noiseDb()))
+                .sum();
+        yield listConstraints(plans, Constraint.NoiseCap.class, location)
+            .anyMatch(cap -> energy > Noise.getEnergy(cap.limitDb()));
+      }
+      case FREEZE ->
+          !plan.isEmergency()
+              && isReserved(plan, location.cell(), -1, location.slot())
+              && listConstraints(plans.subList(1, plans.size()), Constraint.Freeze.class, location)
+                  .findAny()
+                  .isPresent();
+      case CORRIDOR ->
+          listComponents(plans, location).stream()
+              .anyMatch(names -> !isOverLimit(names) && !isSatisfiable(plans, location, names));
+      case TARGET_INACTIVE -> throw new IllegalArgumentException("the rule has no location");
+    };
+  }
+
+  private long getUnits(List<Plan> plans, Conflict location) {
+    return plans.stream()
+        .filter(plan -> isReserved(plan, location.cell(), 1L << location.layer(), location.slot()))
+        .mapToLong(Plan::units)
+        .sum();
+  }
+
+  private long getCapacity(List<Plan> plans, Conflict location) {
+    return listConstraints(plans, Constraint.CapacityCap.class, location)
+        .filter(cap -> (cap.layerMask() & 1L << location.layer()) != 0)
+        .mapToLong(Constraint.CapacityCap::limit)
+        .reduce(airspace.getCapacity(location.cell()), Math::min);
+  }
+
+  private Set<Set<String>> listComponents(List<Plan> plans, Conflict location) {
+    Set<Set<String>> components = new HashSet<>();
+    listCorridors(location).forEach(corridor -> components.add(Set.of(corridor.name())));
+    for (var choice :
+        listConstraints(plans, Constraint.CorridorConstraint.class, location).toList()) {
+      if (choice.isChoice()) {
+        List<Set<String>> linked =
+            components.stream()
+                .filter(names -> !Collections.disjoint(names, choice.corridors()))
+                .toList();
+        linked.forEach(components::remove);
+        components.add(linked.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+      }
+    }
+    return components;
+  }
+
+  private boolean isSatisfiable(List<Plan> plans, Conflict location, Set<String> component) {
+    List<String> names = List.copyOf(component);
+    var constraints =
+        listConstraints(plans, Constraint.CorridorConstraint.class, location).toList();
+    int reservedMask = 0;
+    for (AirspaceConfig.Corridor corridor : listCorridors(location)) {
+      for (long cell : corridor.cells().stream().toArray()) {
+        if (component.contains(corridor.name())
+            && plans.stream().anyMatch(plan -> isReserved(plan, cell, -1, location.slot()))) {
+          reservedMask |= 1 << names.indexOf(corridor.name());
+        }
+      }
+    }
+    for (int openMask = 0; openMask < 1 << names.size(); openMask++) {
+      boolean isSatisfied = (reservedMask & ~openMask) == 0;
+      for (Constraint.CorridorConstraint constraint : constraints) {
+        int count = 0;
+        for (String name : constraint.corridors()) {
+          int index = names.indexOf(name);
+          // A corridor of another component is that component's concern.
+          count += index < 0 || ((openMask >> index & 1) == 0) == constraint.isClosure() ? 1 : 0;
+        }
+        isSatisfied &= count >= constraint.atLeast();
+      }
+      if (isSatisfied) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<AirspaceConfig.Corridor> listCorridors(Conflict location) {
+    return airspace.getConfig().corridorNetworks().get(location.networkIndex()).corridors();
+  }
+
+  private boolean isOverLimit(Set<String> component) {
+    return component.size() > airspace.getConfig().maxLinkedCorridors();
+  }
+
+  private <T extends Constraint> Stream<T> listConstraints(
+      List<Plan> plans, Class<T> type, Conflict location) {
+    return plans.stream()
+        .flatMap(plan -> plan.constraints().stream())
+        .filter(constraint -> isInSlot(constraint.window(), location.slot()))
+        .filter(constraint ->
+            !(constraint instanceof Constraint.CellConstraint cellConstraint)
+                || cellConstraint.cells().contains(location.cell()))
+        .filter(type::isInstance)
+        .map(type::cast);
+  }
+
+  private List<Plan> listPlans(Plan plan, List<PlanId> others) {
+    return Stream.concat(Stream.of(plan), others.stream().map(activePlans::get)).toList();
+  }
+
+  private static boolean isReserved(Plan plan, long cell, long layerMask, long slot) {
+    return plan.reservations().stream()
+        .anyMatch(reservation ->
+            reservation.cells().contains(cell)
+                && (reservation.layerMask() & layerMask) != 0
+                && isInSlot(reservation.window(), slot));
+  }
+
+  private static boolean isInSlot(Window window, long slot) {
+    long slotNanos = 60 * Window.NANOS_PER_SECOND;
+    return window.startNanos() < (slot + 1) * slotNanos && slot * slotNanos < window.endNanos();
+  }
+}

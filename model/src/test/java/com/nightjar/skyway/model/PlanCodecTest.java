@@ -1,0 +1,178 @@
+package com.nightjar.skyway.model;
+
+import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
+import static com.nightjar.skyway.model.TestPlans.CELLS;
+import static com.nightjar.skyway.model.TestPlans.createCancellation;
+import static com.nightjar.skyway.model.TestPlans.createChoice;
+import static com.nightjar.skyway.model.TestPlans.createConstraintPlan;
+import static com.nightjar.skyway.model.TestPlans.createFlight;
+import static com.nightjar.skyway.model.TestPlans.createWindow;
+import static com.nightjar.skyway.model.TestPlans.getCells;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class PlanCodecTest {
+  @Property(tries = 200)
+  void decodesWhatItEncodes(@ForAll long seed) {
+    RandomPlans generator = new RandomPlans(seed, AIRSPACE, CELLS.size(), 30, 2);
+    for (int index = 0; index < 10; index++) {
+      Plan plan = generator.createPlan();
+      PlanValidator.validatePlan(plan, AIRSPACE);
+      EncodedPlan encoded = PlanCodec.encodePlan(plan, AIRSPACE);
+      Plan decoded = encoded.decodePlan();
+      assertThat(listFields(decoded)).isEqualTo(listFields(plan));
+      assertThat(PlanCodec.encodePlan(decoded, AIRSPACE).content()).isEqualTo(encoded.content());
+      assertThat(PlanCodec.decodeHeader(encoded.content()).replaces())
+          .isEqualTo(decoded.replaces());
+      assertThat(PlanId.parseId(encoded.id().toString())).isEqualTo(encoded.id());
+    }
+  }
+
+  @Property(tries = 200)
+  void idIgnoresListOrderAndRepetition(@ForAll long seed) {
+    RandomPlans generator = new RandomPlans(seed, AIRSPACE, CELLS.size(), 30, 2);
+    Random random = new Random(seed);
+    for (int index = 0; index < 10; index++) {
+      Plan plan = generator.createPlan();
+      Plan shuffled =
+          new Plan(
+              plan.operator(),
+              plan.reference(),
+              plan.units(),
+              plan.noiseDb(),
+              plan.isEmergency(),
+              repeatShuffled(plan.reservations(), random),
+              repeatShuffled(plan.constraints(), random),
+              repeatShuffled(plan.replaces(), random));
+      assertThat(getId(shuffled)).isEqualTo(getId(plan));
+    }
+  }
+
+  @Test
+  void idIgnoresOrderOfCellsAndCorridors() {
+    assertThat(getCells(2, 0, 1, 2)).isEqualTo(getCells(0, 1, 2));
+    assertThat(getId(createConstraintPlan("c", createChoice(true, 1, "n1", "n0"))))
+        .isEqualTo(getId(createConstraintPlan("c", createChoice(true, 1, "n0", "n1"))));
+  }
+
+  @Test
+  void idDependsOnEveryField() {
+    Window window = createWindow(0, 1);
+    Window later = new Window(window.startNanos() + 1, window.endNanos());
+    List<Reservation> reservations = List.of(new Reservation(getCells(0), 1, window));
+    List<Plan> plans =
+        new ArrayList<>(
+            List.of(
+                createFlight("a", 0, 1, 0),
+                createFlight("b", 0, 1, 0),
+                createFlight("a", 1, 1, 0),
+                createFlight("a", 0, 2, 0),
+                createFlight("a", 0, 1, Noise.SILENT),
+                new Plan("acm", "ea", 1, 0, false, reservations, List.of(), List.of()),
+                new Plan("acme", "a", 1, 0, true, reservations, List.of(), List.of()),
+                createCancellation("a", new PlanId(0, 0, 1)),
+                createCancellation("a", new PlanId(0, 0, 2))));
+    Stream.of(new Reservation(getCells(0), 2, window), new Reservation(getCells(0), 1, later))
+        .map(other -> new Plan("acme", "a", 1, 0, false, List.of(other), List.of(), List.of()))
+        .forEach(plans::add);
+    Stream.of(
+            new Constraint.CapacityCap(window, getCells(0), 1, 1),
+            new Constraint.CapacityCap(window, getCells(0), 1, 2),
+            new Constraint.CapacityCap(window, getCells(0), 2, 1),
+            new Constraint.NoiseCap(window, getCells(0), 1),
+            new Constraint.NoiseCap(window, getCells(0), 2),
+            new Constraint.Freeze(window, getCells(0)),
+            new Constraint.Freeze(later, getCells(0)),
+            createChoice(true, 1, "n0", "n1"),
+            createChoice(true, 2, "n0", "n1"),
+            createChoice(false, 1, "n0", "n1"))
+        .forEach(constraint -> plans.add(createConstraintPlan("a", constraint)));
+    assertThat(plans.stream().map(PlanCodecTest::getId)).doesNotHaveDuplicates();
+  }
+
+  /** Ids are permanent: a change of these values breaks every stored history. */
+  @Test
+  void idsKeepPinnedValues() {
+    PlanId flight = getId(createFlight("order-1842", 0, 2, 60));
+    Plan constraints =
+        createConstraintPlan(
+            "event",
+            new Constraint.CapacityCap(createWindow(0, 9), getCells(0, 5), 3, 2),
+            new Constraint.NoiseCap(new Window(1, 1_500_000_000), getCells(7), 61),
+            new Constraint.Freeze(createWindow(2, 3), getCells(18)),
+            createChoice(true, 1, "n0", "n1"));
+    assertThat(
+            Stream.of(flight, getId(constraints), getId(createCancellation("cancel", flight)))
+                .map(PlanId::toString))
+        .containsExactly(
+            "ba1455fc4c4d972289688a88bcfc2abe733b5cf3b84156a1",
+            "a854f7c6904d972222578a3b8aa60b73e3bbc08199c77128",
+            "81abac06584d972297fa0b1b7318f8d878ce0aba72b952fa");
+  }
+
+  @Test
+  void idEncodesHomeZoneAndReference() {
+    PlanId flight = getId(createFlight("a", 0, 1, 60));
+    assertThat(flight.getHomeZone()).isEqualTo(Zones.getCellZone(CELLS.getFirst()));
+    assertThat(flight.prefix() & PlanId.REFERENCE_MASK)
+        .isEqualTo(PlanCodec.hashReference("acme", "a"));
+    assertThat(getId(createCancellation("b", flight)).getHomeZone())
+        .isEqualTo(flight.getHomeZone());
+    assertThat(getId(createConstraintPlan("c", createChoice(true, 1, "s0"))).getHomeZone())
+        .isEqualTo(Zones.getNetworkZone(1));
+  }
+
+  @Test
+  void rejectsTruncatedContentAndUnknownVersion() {
+    byte[] content = PlanCodec.encodePlan(createFlight("a", 0, 1, 60), AIRSPACE).content();
+    for (int length = 0; length < content.length; length++) {
+      byte[] prefix = Arrays.copyOf(content, length);
+      assertThatThrownBy(() -> PlanCodec.decodePlan(prefix))
+          .isInstanceOf(MalformedDataException.class);
+    }
+    content[0] = 2;
+    assertThatThrownBy(() -> PlanCodec.decodePlan(content)).hasMessageContaining("version is 2");
+  }
+
+  @Test
+  void reportsMalformedIdAsNotFound() {
+    for (String text : List.of("", "abc", "g".repeat(48), "0".repeat(49))) {
+      assertThatThrownBy(() -> PlanId.parseId(text))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+    }
+  }
+
+  private static PlanId getId(Plan plan) {
+    return PlanCodec.encodePlan(plan, AIRSPACE).id();
+  }
+
+  private static List<Object> listFields(Plan plan) {
+    return List.of(
+        plan.operator(),
+        plan.reference(),
+        plan.units(),
+        plan.noiseDb(),
+        plan.isEmergency(),
+        Set.copyOf(plan.reservations()),
+        Set.copyOf(plan.constraints()),
+        Set.copyOf(plan.replaces()));
+  }
+
+  private static <T> List<T> repeatShuffled(List<T> values, Random random) {
+    List<T> result = new ArrayList<>(values);
+    result.addAll(values);
+    Collections.shuffle(result, random);
+    return result;
+  }
+}

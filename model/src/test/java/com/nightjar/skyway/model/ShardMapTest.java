@@ -1,0 +1,79 @@
+package com.nightjar.skyway.model;
+
+import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
+import static com.nightjar.skyway.model.TestPlans.CELLS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class ShardMapTest {
+  @Property(tries = 200)
+  void givesEveryShardOneContiguousRangeWithTraffic(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 83) int shardCount) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Map<Integer, Double> weights = new TreeMap<>();
+    int zoneCount = shardCount + random.nextInt(100);
+    while (weights.size() < zoneCount) {
+      weights.put(random.nextInt(1 << 24), Math.pow(random.nextDouble(0.001, 1), -2));
+    }
+    ShardMap map = ShardMap.createBalanced(shardCount, AIRSPACE, weights);
+    List<Integer> shards = weights.keySet().stream().map(map::getShard).toList();
+    assertThat(shards).isSorted();
+    assertThat(Set.copyOf(shards)).hasSize(shardCount).allMatch(shard -> shard < shardCount);
+  }
+
+  @Test
+  void balancesEqualWeights() {
+    Map<Integer, Double> weights = new HashMap<>();
+    IntStream.range(0, 1000).forEach(zone -> weights.put(zone, 1.0));
+    ShardMap map = ShardMap.createBalanced(7, AIRSPACE, weights);
+    assertThat(countZones(map, weights.keySet().stream()))
+        .hasSize(7)
+        .allMatch(count -> count == 142 || count == 143);
+  }
+
+  @Test
+  void spreadsZonesByHashWithoutSample() {
+    ShardMap map = ShardMap.createBalanced(8, AIRSPACE, Map.of());
+    Stream<Integer> zones =
+        Cells.H3.gridDisk(Cells.H3.cellToParent(CELLS.getFirst(), 4), 30).stream()
+            .map(block -> Zones.getCellZone(Cells.H3.cellToCenterChild(block, 9)));
+    assertThat(countZones(map, zones)).hasSize(8).allMatch(count -> count > 280 && count < 420);
+  }
+
+  @Test
+  void assignsNetworkToShardOfItsCells() {
+    ShardMap map = ShardMap.createHashed(83, AIRSPACE);
+    int[] zones = {Zones.getCellZone(CELLS.getFirst()), Zones.getNetworkZone(1)};
+    assertThat(map.listShards(zones)).containsExactly(map.getShard(zones[0]));
+    assertThat(map.getHomeShard(new PlanId(-1, 0, 0))).isBetween(0, 82);
+  }
+
+  @Test
+  void rejectsInvalidFields() {
+    assertThatThrownBy(() -> new ShardMap(3, List.of(5), List.of()))
+        .hasMessageContaining("first_zones has 1");
+    assertThatThrownBy(() -> new ShardMap(3, List.of(5, 5), List.of()))
+        .hasMessageContaining("first_zones has 5 after 5");
+    assertThatThrownBy(() -> new ShardMap(0, List.of(), List.of()))
+        .hasMessageContaining("shard_count is 0");
+  }
+
+  private static Collection<Long> countZones(ShardMap map, Stream<Integer> zones) {
+    return zones.collect(Collectors.groupingBy(map::getShard, Collectors.counting())).values();
+  }
+}

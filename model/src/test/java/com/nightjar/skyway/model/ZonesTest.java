@@ -1,0 +1,60 @@
+package com.nightjar.skyway.model;
+
+import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
+import static com.nightjar.skyway.model.TestPlans.CELLS;
+import static com.nightjar.skyway.model.TestPlans.createCancellation;
+import static com.nightjar.skyway.model.TestPlans.createConstraintPlan;
+import static com.nightjar.skyway.model.TestPlans.createFlight;
+import static com.nightjar.skyway.model.TestPlans.createWindow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class ZonesTest {
+  @Property(tries = 500)
+  void zoneIdentifiesAncestorAtEveryResolution(
+      @ForAll long seed, @ForAll @IntRange(max = Cells.MAX_RESOLUTION) int resolution) {
+    SplittableRandom random = new SplittableRandom(seed);
+    long cell =
+        Cells.H3.latLngToCell(random.nextDouble(-90, 90), random.nextDouble(-180, 180), resolution);
+    assertThat(Cells.createCell(Cells.getPath(cell, resolution), resolution)).isEqualTo(cell);
+    int zone = Zones.getCellZone(cell);
+    assertThat(zone).isNotNegative().isLessThan(Zones.getNetworkZone(0));
+    int zoneResolution = Zones.getZoneResolution(resolution);
+    for (long other : Cells.H3.gridDisk(cell, 3)) {
+      int otherZone = Zones.getCellZone(other);
+      assertThat(Integer.compare(zone, otherZone))
+          .isEqualTo(compareAncestors(cell, other, zoneResolution));
+      assertThat(Integer.compare(Zones.getCoarseZone(zone), Zones.getCoarseZone(otherZone)))
+          .isEqualTo(compareAncestors(cell, other, Math.min(3, zoneResolution)));
+    }
+  }
+
+  @Test
+  void footprintHasNetworksAndTargetsButNotTheirTargets() {
+    long remoteCell = Cells.H3.latLngToCell(47.6, -122.3, 9);
+    Plan freeze =
+        createConstraintPlan(
+            "f", new Constraint.Freeze(createWindow(0, 1), CellSet.of(remoteCell)));
+    Plan flight = createFlight("a", 0, 1, 50);
+    List<PlanId> freezeIds = List.of(PlanCodec.encodePlan(freeze, AIRSPACE).id());
+    EncodedPlan amendment =
+        PlanCodec.encodePlan(
+            new Plan("acme", "a", 1, 50, false, flight.reservations(), List.of(), freezeIds),
+            AIRSPACE);
+    Plan cancellation = createCancellation("c", amendment.id());
+    PlanId id = PlanCodec.encodePlan(cancellation, AIRSPACE).id();
+    assertThat(Zones.listPlanZones(id, cancellation, List.of(amendment), AIRSPACE))
+        .containsExactly(Zones.getCellZone(CELLS.getFirst()), Zones.getNetworkZone(1));
+  }
+
+  private static int compareAncestors(long first, long second, int resolution) {
+    return Long.compare(
+        Cells.H3.cellToParent(first, resolution), Cells.H3.cellToParent(second, resolution));
+  }
+}

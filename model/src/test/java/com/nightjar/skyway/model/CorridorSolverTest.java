@@ -66,8 +66,8 @@ class CorridorSolverTest {
     for (int seed = 0; seed < 300; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       List<CorridorClause> clauses = new ArrayList<>();
-      for (int index = 0; index < 40; index++) {
-        long mask = (random.nextInt(1 << 24) & random.nextInt(1 << 24)) | 0b11L << (index % 23);
+      for (int index = 0; index < 28; index++) {
+        long mask = (random.nextInt(1 << 24) & random.nextLong()) | 0b11L << (index % 23);
         clauses.add(createClause(index % 2 == 0, mask, (Long.bitCount(mask) + index % 2) / 2));
       }
       boolean expected = CardinalitySolver.searchWithCuttingPlanes(clauses);

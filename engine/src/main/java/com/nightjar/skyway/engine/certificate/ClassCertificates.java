@@ -59,7 +59,6 @@ public final class ClassCertificates {
 
   private final List<Entry> entries;
   private final Commutativity[][] table = new Commutativity[CLASS_COUNT][CLASS_COUNT];
-  private final int[] dependencyMasks = new int[1 << CLASS_COUNT];
 
   /** A pair without an entry has no certificate. A later entry overrides an earlier one. */
   public ClassCertificates(List<Entry> entries) {
@@ -71,15 +70,6 @@ public final class ClassCertificates {
       table[entry.first().ordinal()][entry.second().ordinal()] = entry.commutativity();
       table[entry.second().ordinal()][entry.first().ordinal()] = entry.commutativity();
     }
-    for (int mask = 0; mask < dependencyMasks.length; mask++) {
-      for (EffectClass first : EffectClass.values()) {
-        for (EffectClass second : EffectClass.values()) {
-          if ((mask & first.getMask()) != 0 && getCommutativity(first, second) != ALWAYS) {
-            dependencyMasks[mask] |= second.getMask();
-          }
-        }
-      }
-    }
   }
 
   public List<Entry> listEntries() {
@@ -88,13 +78,5 @@ public final class ClassCertificates {
 
   public Commutativity getCommutativity(EffectClass first, EffectClass second) {
     return table[first.ordinal()][second.ordinal()];
-  }
-
-  /**
-   * Returns the mask of the classes that do not always commute with every class of {@code
-   * effectMask}. An undecided plan without such a class cannot affect the plan's status.
-   */
-  public int getDependencyMask(int effectMask) {
-    return dependencyMasks[effectMask];
   }
 }

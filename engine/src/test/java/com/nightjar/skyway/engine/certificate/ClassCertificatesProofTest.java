@@ -81,9 +81,6 @@ class ClassCertificatesProofTest {
       assertThat(table.getCommutativity(entry.second(), entry.first()))
           .isEqualTo(entry.commutativity());
     }
-    assertThat(
-            table.getDependencyMask(EffectClass.FREEZE.getMask() | EffectClass.NOISE_CAP.getMask()))
-        .isEqualTo(EffectClass.RESERVE.getMask() | EffectClass.RELEASE.getMask());
   }
 
   /** {@code NEVER} claims nothing; the test of falsified entries shows its order dependence. */

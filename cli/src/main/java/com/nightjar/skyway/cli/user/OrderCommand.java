@@ -1,0 +1,124 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.analysis.order.DotWriter;
+import com.nightjar.skyway.analysis.order.PartialOrder;
+import com.nightjar.skyway.analysis.order.PartialOrderBuilder;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Exports the partial-order plan of a range of positions. */
+@Command(
+    name = "order",
+    description = "Exports the partial-order plan of a range. Needs the authority scope.")
+public final class OrderCommand implements Callable<Integer> {
+  private static final int MAX_PLAN_COUNT = 100_000;
+  private static final int PAGE_SIZE = 1000;
+
+  private enum Format {
+    JSON,
+    DOT
+  }
+
+  @Spec private CommandSpec command;
+  @Mixin private ConnectionOptions connection;
+
+  @Option(
+      names = "--after",
+      paramLabel = "POSITION",
+      description = "The range starts above this position. Default: the beginning.")
+  private String after = Positions.formatPosition(Positions.ORIGIN);
+
+  @Option(
+      names = "--through",
+      paramLabel = "POSITION",
+      description = "The range ends at this position. Default: the last decided plan.")
+  private @Nullable String through;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "COUNT",
+      description = "The most plans in the range, up to 100000. Default: ${DEFAULT-VALUE}.")
+  private int limit = 1000;
+
+  @Option(names = "--format", paramLabel = "json|dot", description = "Default: json.")
+  private Format format = Format.JSON;
+
+  @Override
+  public Integer call() throws IOException {
+    PlanValidator.requireRange("--limit", limit, 1, MAX_PLAN_COUNT);
+    long afterPosition = Positions.parsePosition("--after", after);
+    long throughPosition =
+        through == null ? Long.MAX_VALUE : Positions.parsePosition("--through", through);
+    if (throughPosition < afterPosition) {
+      throw RequestException.createInvalid(
+          "--through is %s, expected a position at or above --after %s",
+          Positions.formatPosition(throughPosition), after);
+    }
+    PartialOrder order;
+    try (SkywayClient client = connection.openClient()) {
+      List<DecidedPlan> range = new ArrayList<>();
+      readPlans(client, afterPosition, throughPosition, limit + 1L, range::add);
+      if (range.size() > limit) {
+        range.removeLast();
+        Output.printWarning(
+            command,
+            "stopped at --limit %d; continue with --after %s"
+                .formatted(limit, Positions.formatPosition(range.getLast().position())));
+      }
+      PartialOrderBuilder builder = new PartialOrderBuilder(client.getAirspace(), range);
+      if (!range.isEmpty()) {
+        readPlans(client, Positions.ORIGIN, afterPosition, Long.MAX_VALUE, builder::addEarlierPlan);
+      }
+      order = builder.buildOrder();
+    }
+    String text = format == Format.DOT ? DotWriter.formatOrder(order) : Output.formatJson(order);
+    command.commandLine().getOut().println(text.stripTrailing());
+    return CommandLine.ExitCode.OK;
+  }
+
+  private static void readPlans(
+      SkywayClient client,
+      long afterPosition,
+      long throughPosition,
+      long maxCount,
+      Consumer<DecidedPlan> consumer) {
+    long count = 0;
+    String nextAfter = Positions.formatPosition(afterPosition);
+    while (nextAfter != null) {
+      ListingAnswer page = client.listPlans(nextAfter, PAGE_SIZE, true);
+      for (ListedPlan listed : page.plans()) {
+        if (Positions.parsePosition("position", listed.position()) > throughPosition
+            || count++ == maxCount) {
+          return;
+        }
+        if (listed.plan() == null) {
+          throw new RequestException(
+              ErrorCode.FORBIDDEN,
+              "plan %s belongs to another operator; expected a token with scope authority"
+                  .formatted(listed.id()));
+        }
+        consumer.accept(listed.toDecidedPlan(client.getAirspace()));
+      }
+      nextAfter = page.nextAfter();
+    }
+  }
+}

@@ -4,12 +4,11 @@ import java.util.Arrays;
 
 /**
  * The monotonic clock for timeouts, and the steered clock for stamps: the monotonic clock plus the
- * median offset of the members' wall clocks. Members exchange their unsteered clocks, so an error
- * is never fed back.
+ * median offset of the members' wall clocks. Voters follow the unsteered clocks, so an error is
+ * never fed back.
  */
 final class MemberClock {
-  /** Two middle clocks that differ by more than this are not both right. */
-  private static final long MAX_MEDIAN_SPREAD_MICROS = 100_000;
+  private static final long MAX_SMALL_CORRECTION_MICROS = 100_000;
 
   private final ReplicationEnvironment environment;
   private final long originMicros;
@@ -45,18 +44,30 @@ final class MemberClock {
         nowMicros + offsetMicros, anchorSteeredMicros + (nowMicros - anchorNowMicros) / 2);
   }
 
-  /**
-   * Steers toward the median of the first {@code count} wall clock offsets, sorting them.
-   *
-   * @param canStepBack whether nothing has been stamped yet, so that the clock may decrease
-   */
-  void steerClock(long[] offsets, int count, boolean canStepBack) {
-    anchorSteeredMicros = canStepBack ? 0 : getSteeredMicros();
+  /** Sets the clock to the median of the first {@code count} offsets. Nothing is stamped yet. */
+  void setClock(long[] offsets, int count) {
+    anchorSteeredMicros = 0;
     anchorNowMicros = nowMicros;
+    offsetMicros = sortAndGetMedian(offsets, count);
+  }
+
+  /**
+   * Steers toward the median of the first {@code count} offsets, which are at least a majority. The
+   * median of some members can be a wrong clock, so a large correction goes only as far as a
+   * majority of all members agrees.
+   */
+  void steerClock(long[] offsets, int count, int majority) {
+    anchorSteeredMicros = getSteeredMicros();
+    anchorNowMicros = nowMicros;
+    long median = sortAndGetMedian(offsets, count);
+    offsetMicros =
+        Math.abs(median - offsetMicros) <= MAX_SMALL_CORRECTION_MICROS
+            ? median
+            : Math.clamp(offsetMicros, offsets[count - majority], offsets[majority - 1]);
+  }
+
+  private static long sortAndGetMedian(long[] offsets, int count) {
     Arrays.sort(offsets, 0, count);
-    long lower = offsets[(count - 1) / 2];
-    long upper = offsets[count / 2];
-    boolean isUpperCloser = Math.abs(upper - offsetMicros) < Math.abs(lower - offsetMicros);
-    offsetMicros = upper - lower > MAX_MEDIAN_SPREAD_MICROS && isUpperCloser ? upper : lower;
+    return offsets[(count - 1) / 2];
   }
 }

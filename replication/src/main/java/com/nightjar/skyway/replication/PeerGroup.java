@@ -133,6 +133,9 @@ final class PeerGroup {
   }
 
   private void steerClock(long now) {
+    if (!member.isVoting && copyVoterClocks(now)) {
+      return;
+    }
     int count = 0;
     sortBuffer[count++] = clock.getWallMicros() - now;
     for (PeerLink link : links) {
@@ -140,10 +143,26 @@ final class PeerGroup {
         sortBuffer[count++] = link.getWallOffsetMicros();
       }
     }
-    // A minority's median may be a wrong clock, and a voter could not step back from it.
-    if (count >= member.majority || !member.isVoting) {
-      clock.steerClock(sortBuffer, count, !member.isVoting);
+    if (!member.isVoting) {
+      clock.setClock(sortBuffer, count);
+    } else if (count >= member.majority) {
+      clock.steerClock(sortBuffer, count, member.majority);
     }
+  }
+
+  /** Starts from the steered clocks of the voters, as the first peers heard may all be wrong. */
+  private boolean copyVoterClocks(long now) {
+    int count = 0;
+    for (PeerLink link : links) {
+      if (link.getReport().isVoting()
+          && link.getLatenessMicros(now) < CLOCK_SAMPLE_LIFETIME_MICROS) {
+        sortBuffer[count++] = link.getSteeredOffsetMicros();
+      }
+    }
+    if (count > 0) {
+      clock.setClock(sortBuffer, count);
+    }
+    return count > 0;
   }
 
   private void updateQuorumRoundTrip(long now) {

@@ -33,7 +33,7 @@ final class PeerLink {
     if (frame.sequence() <= sequence) {
       return false;
     }
-    suspicionTimeout.recordLateness(nowMicros, getLatenessMicros(nowMicros));
+    suspicionTimeout.recordGap(nowMicros, nowMicros - receivedAtMicros);
     sequence = frame.sequence();
     clocks = frame.clocks();
     receivedAtMicros = nowMicros;

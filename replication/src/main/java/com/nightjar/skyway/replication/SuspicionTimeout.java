@@ -17,8 +17,8 @@ final class SuspicionTimeout {
   private long windowStartMicros;
   private long timeoutMicros = Timing.MIN_SUSPICION_TIMEOUT_MICROS;
 
-  /** Records how late the link was just before a frame arrived. */
-  void recordLateness(long nowMicros, long latenessMicros) {
+  /** Records the time between two frames. */
+  void recordGap(long nowMicros, long gapMicros) {
     if (nowMicros - windowStartMicros >= WINDOW_MICROS) {
       long[] sorted = windowMaxima.clone();
       Arrays.sort(sorted);
@@ -31,8 +31,8 @@ final class SuspicionTimeout {
       windowIndex = (windowIndex + 1) % WINDOW_COUNT;
       windowMaxima[windowIndex] = 0;
     }
-    if (latenessMicros <= Timing.MAX_SUSPICION_TIMEOUT_MICROS) {
-      windowMaxima[windowIndex] = Math.max(windowMaxima[windowIndex], latenessMicros);
+    if (gapMicros <= Timing.MAX_SUSPICION_TIMEOUT_MICROS) {
+      windowMaxima[windowIndex] = Math.max(windowMaxima[windowIndex], gapMicros);
     }
   }
 

@@ -1,0 +1,163 @@
+package com.nightjar.skyway.replication;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** Applies random faults to a group, staying within the fault model for lost disks. */
+final class FaultSchedule {
+  private enum Fault {
+    CRASH,
+    RESTART,
+    START_ALL,
+    POWER_LOSS,
+    DISK_LOSS,
+    BACKUP,
+    PAUSE,
+    ISOLATE,
+    ISOLATE_LEADER,
+    PARTITION,
+    BREAK_LINKS,
+    UNRELIABLE_LINKS,
+    HEAL,
+    CLOCK_JUMP,
+    SLOW_DISK,
+    HANDOVER
+  }
+
+  private final SimulatedGroup group;
+  private final SplittableRandom random;
+  private final int memberCount;
+  private final List<Fault> enabledFaults = new ArrayList<>(List.of(Fault.START_ALL, Fault.HEAL));
+  private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
+
+  /** Enables a random subset of the faults, so that rare combinations get enough time. */
+  FaultSchedule(SimulatedGroup group) {
+    this.group = group;
+    this.random = group.random;
+    this.memberCount = group.members.size();
+    for (Fault fault : Fault.values()) {
+      if (random.nextInt(fault == Fault.POWER_LOSS ? 4 : 2) == 0) {
+        enabledFaults.add(fault);
+      }
+    }
+  }
+
+  void applyFaults(long durationMicros) {
+    long endMicros = group.getNowMicros() + durationMicros;
+    long maxGapMicros = 100_000L << random.nextInt(5);
+    while (group.getNowMicros() < endMicros) {
+      applyFault(enabledFaults.get(random.nextInt(enabledFaults.size())), pickMember());
+      group.runFor(random.nextLong(maxGapMicros));
+    }
+  }
+
+  void removeFaults() {
+    group.network.healLinks();
+    group.members.forEach(member -> member.syncMicros = 1_000);
+    group.startAllMembers();
+    // Every pause and handover ends within this time.
+    group.runFor(3 * SimulatedGroup.SECOND_MICROS);
+    group.startAllMembers();
+  }
+
+  private SimulatedMember pickMember() {
+    return group.getMember(random.nextInt(memberCount));
+  }
+
+  private void applyFault(Fault fault, SimulatedMember member) {
+    SimulatedNetwork network = group.network;
+    switch (fault) {
+      case CRASH -> member.crashProcess();
+      case RESTART -> {
+        member.crashProcess();
+        member.startProcess();
+      }
+      case START_ALL -> group.startAllMembers();
+      case POWER_LOSS -> {
+        group.members.forEach(SimulatedMember::crashProcess);
+        group.startAllMembers();
+      }
+      case DISK_LOSS -> damageDisk(member);
+      case BACKUP -> backups.put(member.index, member.disk.copyWithStore(member.disk));
+      case PAUSE -> member.pauseProcess(random.nextLong(20_000L << random.nextInt(8)));
+      case ISOLATE -> isolateMember(member.index);
+      case ISOLATE_LEADER -> {
+        if (member.isRunning()) {
+          isolateMember(member.replicator.getStatus().streams().getFirst().leader());
+        }
+      }
+      case PARTITION -> partitionGroup();
+      case BREAK_LINKS -> {
+        for (int count = 0; count < memberCount; count++) {
+          network.isBlocked[pickMember().index][pickMember().index] = true;
+        }
+      }
+      case UNRELIABLE_LINKS -> {
+        network.lossRate = random.nextDouble(0.5);
+        network.duplicationRate = random.nextDouble(0.05);
+        network.jitterMicros = random.nextLong(2_000L << random.nextInt(8));
+      }
+      case HEAL -> network.healLinks();
+      case CLOCK_JUMP -> jumpClock(member);
+      case SLOW_DISK -> member.syncMicros = 1 + random.nextLong(1_000L << random.nextInt(10));
+      case HANDOVER -> {
+        member.runTask(() -> member.replicator.startHandover());
+        member.scheduleTask(
+            random.nextLong(400_000), () -> group.scheduleEvent(0, member::crashProcess));
+      }
+    }
+  }
+
+  private void isolateMember(int member) {
+    int direction = random.nextInt(3);
+    group.network.isolateMember(member, direction != 0, direction != 1);
+  }
+
+  private void partitionGroup() {
+    int sideMask = random.nextInt();
+    boolean isOneWay = random.nextInt(4) == 0;
+    for (int from = 0; from < memberCount; from++) {
+      for (int to = 0; to < memberCount; to++) {
+        boolean fromSide = MemberMasks.containsMember(sideMask, from);
+        group.network.isBlocked[from][to] =
+            fromSide != MemberMasks.containsMember(sideMask, to) && (fromSide || !isOneWay);
+      }
+    }
+  }
+
+  /** Only member 0 is ever hours off, since a majority of such clocks would delay progress. */
+  private void jumpClock(SimulatedMember member) {
+    boolean isLarge = member.index == 0 && memberCount >= 5;
+    long rangeMicros = isLarge ? 10_000 * SimulatedGroup.SECOND_MICROS : 1_000_000;
+    member.clockErrorMicros = random.nextLong(-rangeMicros, rangeMicros);
+  }
+
+  private void damageDisk(SimulatedMember member) {
+    long damagedCount = group.members.stream().filter(other -> other.isDamaged).count();
+    if (!member.isDamaged && damagedCount >= (memberCount - 1) / 2) {
+      return;
+    }
+    member.crashProcess();
+    SimulatedDisk old = backups.getOrDefault(member.index, new SimulatedDisk());
+    member.replaceDisk(
+        switch (random.nextInt(5)) {
+          case 0 -> new SimulatedDisk();
+          case 1 -> old.copyWithStore(member.disk);
+          case 2 -> member.disk.copyWithStore(old);
+          case 3 -> cutLogTail(member.disk.copyWithStore(member.disk));
+          default -> old.copyWithStore(old);
+        });
+    member.startProcess();
+  }
+
+  private SimulatedDisk cutLogTail(SimulatedDisk disk) {
+    for (int count = random.nextInt(disk.records.size() + 1); count > 0; count--) {
+      disk.records.removeLast();
+    }
+    disk.recountEntries();
+    return disk;
+  }
+}

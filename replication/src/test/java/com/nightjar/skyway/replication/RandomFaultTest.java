@@ -1,0 +1,49 @@
+package com.nightjar.skyway.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs seeded fault schedules. {@code -Dreplication.seeds=N} multiplies the number of seeds. */
+class RandomFaultTest {
+  private static final int SEED_FACTOR = Integer.getInteger("replication.seeds", 1);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 12})
+  void keepsInvariantsUnderFaultsAndThenMakesProgress(int memberCount) {
+    int seedCount = SEED_FACTOR * (memberCount == 12 ? 6 : 30);
+    LongStream.range(0, seedCount)
+        .parallel()
+        .forEach(seed -> {
+          try {
+            runSchedule(memberCount, seed);
+          } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError(memberCount + " members, seed " + seed + ": " + e, e);
+          }
+        });
+  }
+
+  @Test
+  void replaysSeedExactly() {
+    SimulatedGroup first = runSchedule(5, 7);
+    SimulatedGroup second = runSchedule(5, 7);
+    assertThat(second.getEventCount()).isEqualTo(first.getEventCount());
+    assertThat(second.getMember(0).disk.store).isEqualTo(first.getMember(0).disk.store);
+  }
+
+  static SimulatedGroup runSchedule(int memberCount, long seed) {
+    SimulatedGroup group = new SimulatedGroup(memberCount, seed);
+    group.flushIntervalMicros = memberCount == 12 ? 10_000 : 2_000 + group.random.nextLong(8_000);
+    group.appendIntervalMicros = 10_000;
+    group.startAllMembers();
+    group.runFor(group.random.nextLong(2 * SimulatedGroup.SECOND_MICROS));
+    FaultSchedule faults = new FaultSchedule(group);
+    faults.applyFaults(25 * SimulatedGroup.SECOND_MICROS);
+    faults.removeFaults();
+    group.verifyConvergence();
+    return group;
+  }
+}

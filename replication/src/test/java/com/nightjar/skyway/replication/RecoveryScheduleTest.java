@@ -1,0 +1,65 @@
+package com.nightjar.skyway.replication;
+
+import static com.nightjar.skyway.replication.ScriptedMember.createBallot;
+import static com.nightjar.skyway.replication.ScriptedMember.createHorizon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Rare interleavings as a member with an empty disk sees them, in a group of 12. */
+class RecoveryScheduleTest {
+  private static final long BALLOT = createBallot(1, 1);
+
+  private final ScriptedMember member = new ScriptedMember(12, 1);
+
+  /** CASSANDRA-20908: a node that lost its log must not answer for what it may have answered. */
+  @Test
+  void votesOnlyAfterStoringLogsOfSixVoters() {
+    member.receiveVotes(BALLOT, 1, 1, 2, 3, 4, 5, 6);
+    member.syncAndFlush();
+    assertThat(member.replicator.isVoting()).isFalse();
+    member.receiveLog(7, 0, 0, createHorizon(BALLOT, 800));
+    member.flushAfter(10_000);
+    assertThat(member.replicator.isVoting()).isFalse();
+    member.syncAndFlush();
+    assertThat(member.replicator.isVoting()).isTrue();
+  }
+
+  @Test
+  void votesOnlyAfterStoringHighestPromise() {
+    receivePromises(1, 6);
+    member.flushAfter(10_000);
+    assertThat(member.replicator.isVoting()).isFalse();
+    member.syncAndFlush();
+    assertThat(member.replicator.isVoting()).isTrue();
+  }
+
+  @Test
+  void discardsAnswerOfPeerThatRestartedSince() {
+    receivePromises(1, 5);
+    member.incarnations[1]++;
+    receivePromises(6, 6);
+    member.syncAndFlush();
+    assertThat(member.replicator.getStatus().recoveryDetail()).contains("5 of the 6 voting peers");
+    assertThat(member.replicator.isVoting()).isFalse();
+  }
+
+  /** etcd 20418 accepted a late response because a retry reused the request's identifier. */
+  @Test
+  void ignoresAnswersToEarlierStart() {
+    Frame stale = member.createFrame(true, new StreamReport(BALLOT, LogTail.EMPTY, 0), List.of());
+    member.restartProcess(0);
+    for (int peer = 1; peer < 12; peer++) {
+      member.receiveFrame(peer, stale);
+    }
+    member.syncAndFlush();
+    assertThat(member.replicator.isVoting()).isFalse();
+  }
+
+  private void receivePromises(int firstPeer, int lastPeer) {
+    for (int peer = firstPeer; peer <= lastPeer; peer++) {
+      member.receiveReport(peer, BALLOT, LogTail.EMPTY);
+    }
+  }
+}

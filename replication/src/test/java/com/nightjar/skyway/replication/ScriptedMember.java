@@ -1,0 +1,203 @@
+package com.nightjar.skyway.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Member 0 of a group whose other members are frames that a test writes. */
+final class ScriptedMember implements ReplicationEnvironment, ReplicationListener<Long> {
+  static final long START_MICROS = 1_800_000_000_000_000L;
+
+  /** The stream that the scripted reports and segments describe. */
+  final int stream;
+
+  final List<Long> seenPositions = new ArrayList<>();
+  final List<Long> committedPositions = new ArrayList<>();
+  final List<Long> discardedPositions = new ArrayList<>();
+  final long[] incarnations;
+  Replicator replicator;
+  long watermark;
+  Frame lastFrame;
+
+  private final int memberCount;
+  private final FrameCodec codec;
+  private final List<byte[]> records = new ArrayList<>();
+  private int syncedCount;
+  private long nowMicros;
+  private long frameSequence;
+
+  ScriptedMember(int memberCount, int stream) {
+    this.memberCount = memberCount;
+    this.stream = stream;
+    this.codec = new FrameCodec(memberCount);
+    this.incarnations = new long[memberCount];
+    restartProcess(0);
+  }
+
+  /** Returns a member that votes, in a group whose logs are empty. */
+  static ScriptedMember createVoter(int memberCount, int stream) {
+    ScriptedMember member = new ScriptedMember(memberCount, stream);
+    for (int peer = 1; peer < memberCount; peer++) {
+      member.receiveReport(peer, 0, LogTail.EMPTY);
+    }
+    member.syncAndFlush();
+    assertThat(member.replicator.isVoting()).isTrue();
+    return member;
+  }
+
+  static long createBallot(int round, int leader) {
+    return ((long) round << 16) | leader;
+  }
+
+  static long getPosition(long offsetMillis) {
+    return (START_MICROS + offsetMillis * 1_000) << 10;
+  }
+
+  static LogEntry createHorizon(long ballot, long offsetMillis) {
+    return LogEntry.createHorizon(ballot, getPosition(offsetMillis), 0, new byte[0]);
+  }
+
+  static LogEntry createPayload(long ballot, long offsetMillis) {
+    return new LogEntry(ballot, EntryKind.PAYLOAD, getPosition(offsetMillis), new byte[] {1});
+  }
+
+  /** Drops the unsynced records and the listener's state, and starts a new process. */
+  void restartProcess(long storedPosition) {
+    records.subList(syncedCount, records.size()).clear();
+    seenPositions.clear();
+    committedPositions.clear();
+    watermark = 0;
+    ReplicationConfig config = new ReplicationConfig(memberCount, 0, nowMicros, 2_000, false);
+    replicator = Replicators.createReplicator(config, this, this);
+    for (int sequence = 0; sequence < records.size(); sequence++) {
+      replicator.replayRecord(sequence, ByteBuffer.wrap(records.get(sequence)));
+    }
+    replicator.startRecovery(storedPosition);
+    syncAndFlush();
+  }
+
+  void flushAfter(long elapsedMicros) {
+    nowMicros += elapsedMicros;
+    replicator.flushOutput();
+  }
+
+  void syncAndFlush() {
+    syncedCount = records.size();
+    replicator.handleLogSynced(syncedCount - 1);
+    flushAfter(10_000);
+  }
+
+  StreamReport getSentReport() {
+    return lastFrame.report().streams().get(stream);
+  }
+
+  void receiveReport(int peer, long promisedBallot, LogTail tail) {
+    receiveFrame(peer, createFrame(true, new StreamReport(promisedBallot, tail, 0), List.of()));
+  }
+
+  void receiveVotes(long ballot, long index, int... voters) {
+    for (int voter : voters) {
+      receiveReport(voter, ballot, new LogTail(ballot, index));
+    }
+  }
+
+  /** Receives a whole log from {@code peer}, whose own report is empty. */
+  void receiveLog(int peer, long commitIndex, long segmentWatermark, LogEntry... entries) {
+    long ballot = entries[entries.length - 1].ballot;
+    Segment segment =
+        new Segment(stream, ballot, commitIndex, 0, 0, segmentWatermark, List.of(entries));
+    receiveFrame(peer, createFrame(true, StreamReport.EMPTY, List.of(segment)));
+  }
+
+  /** Returns the frame of a timely peer that has stored this member's incarnation. */
+  Frame createFrame(boolean isVoting, StreamReport report, List<Segment> segments) {
+    incarnations[0] = Math.max(incarnations[0], lastFrame.incarnations()[0]);
+    List<StreamReport> reports = new ArrayList<>();
+    for (int index = 0; index < memberCount; index++) {
+      reports.add(index == stream ? report : StreamReport.EMPTY);
+    }
+    long echoedMicros = lastFrame.clocks().monotonicMicros();
+    return new Frame(
+        frameSequence++,
+        false,
+        incarnations.clone(),
+        new ClockSample(nowMicros, getWallClockMicros(), getWallClockMicros(), echoedMicros, 0),
+        new PeerReport(isVoting, false, false, incarnations[0], 0, 0, 0, -1, 0, 0, reports),
+        segments,
+        List.of(),
+        List.of());
+  }
+
+  void receiveFrame(int peer, Frame frame) {
+    replicator.receiveFrame(peer, codec.encodeFrame(frame));
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return START_MICROS + nowMicros;
+  }
+
+  @Override
+  public long getMonotonicMicros() {
+    return nowMicros;
+  }
+
+  @Override
+  public void sendFrame(int peer, ByteBuffer frame) {
+    lastFrame = codec.decodeFrame(frame);
+  }
+
+  @Override
+  public void sendBulkFrame(int peer, ByteBuffer frame) {
+    sendFrame(peer, frame);
+  }
+
+  @Override
+  public long appendRecord(ByteBuffer record) {
+    byte[] bytes = new byte[record.remaining()];
+    record.get(bytes);
+    records.add(bytes);
+    return records.size() - 1;
+  }
+
+  @Override
+  public void truncateLogBefore(long sequence) {}
+
+  @Override
+  public Long onEntrySeen(int entryStream, long position, byte[] payload) {
+    seenPositions.add(position);
+    return position;
+  }
+
+  @Override
+  public void onEntryCommitted(Long position) {
+    committedPositions.add(position);
+  }
+
+  @Override
+  public void onEntryDiscarded(Long position) {
+    discardedPositions.add(position);
+  }
+
+  @Override
+  public void onWatermark(int watermarkStream, long position) {
+    if (watermarkStream == stream) {
+      watermark = position;
+    }
+  }
+
+  @Override
+  public void onHorizonCommitted(int horizonStream, long position, byte[] annotation) {}
+
+  @Override
+  public byte[] createHorizonAnnotation(long position) {
+    return new byte[0];
+  }
+
+  @Override
+  public void onSnapshotRequired(int peer, long position) {
+    throw new AssertionError("unexpected snapshot request for position " + position);
+  }
+}

@@ -1,0 +1,180 @@
+package com.nightjar.skyway.replication;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+
+/** One member's machine: its disk, its clocks and the process that currently runs on it. */
+final class SimulatedMember implements ReplicationEnvironment {
+  private static final long STORE_INTERVAL_MICROS = 200_000;
+
+  final int index;
+  SimulatedDisk disk = new SimulatedDisk();
+  Replicator replicator;
+  CheckingListener listener;
+  long clockErrorMicros;
+  long syncMicros = 1_000;
+  long sentFrameCount;
+  long sentBulkFrameCount;
+
+  /** The disk has lost synced data, and recovery has not finished since. */
+  boolean isDamaged;
+
+  private final SimulatedGroup group;
+  private boolean isRunning;
+  private boolean isSyncing;
+  private int processId;
+  private long pausedUntilMicros;
+  private final ArrayDeque<Runnable> pausedTasks = new ArrayDeque<>();
+
+  SimulatedMember(SimulatedGroup group, int index) {
+    this.group = group;
+    this.index = index;
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  boolean canAppend() {
+    return isRunning && group.getNowMicros() >= pausedUntilMicros && replicator.canAppend();
+  }
+
+  void startProcess() {
+    startProcess(false);
+  }
+
+  void startProcess(boolean isRecoveryForced) {
+    isRunning = true;
+    listener = new CheckingListener(group, this);
+    ReplicationConfig config =
+        new ReplicationConfig(
+            group.members.size(),
+            index,
+            group.random.nextLong(),
+            group.flushIntervalMicros,
+            isRecoveryForced);
+    replicator = Replicators.createReplicator(config, this, listener);
+    for (SimulatedDisk.StoredRecord record : disk.records) {
+      replicator.replayRecord(record.sequence(), ByteBuffer.wrap(record.bytes()));
+    }
+    replicator.startRecovery(disk.storedPosition);
+    repeatTask(group.flushIntervalMicros, this::flushOutput);
+    repeatTask(STORE_INTERVAL_MICROS, listener::storeDecidedEntries);
+  }
+
+  void crashProcess() {
+    isRunning = false;
+    isSyncing = false;
+    processId++;
+    pausedUntilMicros = 0;
+    pausedTasks.clear();
+    disk.losePower(group.random);
+  }
+
+  void replaceDisk(SimulatedDisk replacement) {
+    disk = replacement;
+    isDamaged = true;
+  }
+
+  void pauseProcess(long durationMicros) {
+    pausedUntilMicros = Math.max(pausedUntilMicros, group.getNowMicros() + durationMicros);
+    scheduleTask(durationMicros, () -> {});
+  }
+
+  /** Appends an entry at the steered clock plus {@code leadMicros}, or as low as allowed. */
+  SimulatedEntry appendEntry(long leadMicros, int payloadBytes) {
+    long lowestMicros = Positions.getMicros(replicator.getLowestAppendPosition()) + 1;
+    long micros = Math.max(replicator.getClockMicros() + leadMicros, lowestMicros);
+    SimulatedEntry entry = group.createEntry(index, (micros << 10) | index);
+    replicator.appendEntry(
+        entry.position(), ByteBuffer.allocate(payloadBytes).putLong(entry.id()).array());
+    return entry;
+  }
+
+  /** Runs {@code task} later in the current process, after any pause, unless it has crashed. */
+  void scheduleTask(long delayMicros, Runnable task) {
+    int expectedProcessId = processId;
+    group.scheduleEvent(
+        delayMicros,
+        () -> {
+          if (processId == expectedProcessId) {
+            runTask(task);
+          }
+        });
+  }
+
+  void runTask(Runnable task) {
+    if (!isRunning) {
+      return;
+    }
+    pausedTasks.add(task);
+    while (group.getNowMicros() >= pausedUntilMicros && !pausedTasks.isEmpty()) {
+      pausedTasks.remove().run();
+    }
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return group.getWallMicros() + clockErrorMicros;
+  }
+
+  @Override
+  public long getMonotonicMicros() {
+    return group.getNowMicros() - 1_000_000_000L * index;
+  }
+
+  @Override
+  public void sendFrame(int peer, ByteBuffer frame) {
+    sentFrameCount++;
+    group.network.sendFrame(index, peer, frame, 0);
+  }
+
+  @Override
+  public void sendBulkFrame(int peer, ByteBuffer frame) {
+    sentBulkFrameCount++;
+    group.network.sendFrame(index, peer, frame, frame.remaining() / 100);
+  }
+
+  @Override
+  public long appendRecord(ByteBuffer record) {
+    long sequence = disk.appendRecord(record, group.members.size());
+    startSync();
+    return sequence;
+  }
+
+  @Override
+  public void truncateLogBefore(long sequence) {
+    disk.truncateBefore(sequence - group.random.nextInt(3) * group.random.nextInt(20));
+  }
+
+  private void flushOutput() {
+    replicator.flushOutput();
+    isDamaged &= !replicator.isVoting();
+  }
+
+  private void startSync() {
+    if (isSyncing || !disk.hasUnsyncedRecords()) {
+      return;
+    }
+    isSyncing = true;
+    long sequence = disk.getLastSequence();
+    scheduleTask(
+        syncMicros,
+        () -> {
+          isSyncing = false;
+          disk.syncThrough(sequence);
+          replicator.handleLogSynced(sequence);
+          startSync();
+        });
+  }
+
+  private void repeatTask(long intervalMicros, Runnable task) {
+    scheduleTask(
+        1 + group.random.nextLong(intervalMicros), () -> runPeriodic(intervalMicros, task));
+  }
+
+  private void runPeriodic(long intervalMicros, Runnable task) {
+    task.run();
+    scheduleTask(intervalMicros, () -> runPeriodic(intervalMicros, task));
+  }
+}

@@ -1,0 +1,66 @@
+package com.nightjar.skyway.replication;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** Directed links that delay, lose, duplicate and reorder frames. */
+final class SimulatedNetwork {
+  final long[][] delayMicros;
+  final boolean[][] isBlocked;
+  double lossRate;
+  double duplicationRate;
+  long jitterMicros;
+
+  private final SimulatedGroup group;
+
+  /** Places the members on a circle, with round trips of 40 to 120 ms. */
+  SimulatedNetwork(SimulatedGroup group, int memberCount) {
+    this.group = group;
+    this.delayMicros = new long[memberCount][memberCount];
+    this.isBlocked = new boolean[memberCount][memberCount];
+    for (int from = 0; from < memberCount; from++) {
+      for (int to = 0; to < memberCount; to++) {
+        int distance = Math.min(Math.abs(from - to), memberCount - Math.abs(from - to));
+        delayMicros[from][to] = 12_000 + 8_000L * distance;
+      }
+    }
+  }
+
+  void isolateMember(int member, boolean isInboundBlocked, boolean isOutboundBlocked) {
+    for (int peer = 0; peer < isBlocked.length; peer++) {
+      isBlocked[peer][member] |= isInboundBlocked;
+      isBlocked[member][peer] |= isOutboundBlocked;
+    }
+  }
+
+  void healLinks() {
+    for (boolean[] row : isBlocked) {
+      Arrays.fill(row, false);
+    }
+    lossRate = 0;
+    duplicationRate = 0;
+    jitterMicros = 0;
+  }
+
+  void sendFrame(int from, int to, ByteBuffer frame, long transferMicros) {
+    SplittableRandom random = group.random;
+    if (isBlocked[from][to] || random.nextDouble() < lossRate) {
+      return;
+    }
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(bytes);
+    long latencyMicros = delayMicros[from][to] + transferMicros + random.nextLong(jitterMicros + 1);
+    deliverFrame(from, to, bytes, latencyMicros);
+    if (random.nextDouble() < duplicationRate) {
+      deliverFrame(from, to, bytes, latencyMicros + random.nextLong(2_000_000));
+    }
+  }
+
+  private void deliverFrame(int from, int to, byte[] bytes, long latencyMicros) {
+    SimulatedMember target = group.members.get(to);
+    group.scheduleEvent(
+        latencyMicros,
+        () -> target.runTask(() -> target.replicator.receiveFrame(from, ByteBuffer.wrap(bytes))));
+  }
+}

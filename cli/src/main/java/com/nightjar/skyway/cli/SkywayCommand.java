@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli;
 
 import com.nightjar.skyway.cli.bench.BenchCommand;
+import com.nightjar.skyway.cli.bench.VerifyCommand;
 import com.nightjar.skyway.cli.dev.DevCommand;
 import com.nightjar.skyway.cli.maintenance.BackupCommand;
 import com.nightjar.skyway.cli.maintenance.ReconfigureCommand;
@@ -67,6 +68,7 @@ public final class SkywayCommand {
     commandLine.addSubcommand(InitCommand.class);
     commandLine.addSubcommand(NodeCommand.class);
     commandLine.addSubcommand(BenchCommand.class);
+    commandLine.addSubcommand(VerifyCommand.class);
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(SkywayCommand::reportUsageError)

@@ -58,6 +58,7 @@ final class ConflictScenario implements Scenario {
   private final int bookingDelayCount;
   private String operator = "";
   private int regionIndex;
+  private boolean isBooking;
 
   ConflictScenario(WorkloadConfig config, SplittableRandom random) {
     this.random = random;
@@ -83,7 +84,6 @@ final class ConflictScenario implements Scenario {
 
   @Override
   public Operation createOperation(long index, long atMicros) {
-    String reference = "k" + index;
     if (group.isEmpty()) {
       Site site = sites.get(random.nextInt(sites.size()));
       Window window = Plans.createSlotWindow(random.nextInt(slotCount), random.nextInt(1, 3));
@@ -93,9 +93,14 @@ final class ConflictScenario implements Scenario {
         return new Operation.Read(
             atMicros, regions.get(regionIndex).name(), Plans.AUTHORITY, cells, window);
       }
-      fillGroup(site, window, reference);
+      fillGroup(site, window);
     }
     Member member = group.removeFirst();
+    String reference = "k" + index;
+    if (isBooking) {
+      reference = Plans.TARGET_PREFIX + index;
+      bookings.addLast(new Booking(reference, member.reservations().getFirst()));
+    }
     // A stride of 5 visits all twelve regions, and consecutive senders are far apart.
     regionIndex = (regionIndex + (regions.size() % 5 == 0 ? 1 : 5)) % regions.size();
     int noiseDb = member.reservations().isEmpty() ? Noise.SILENT : FLIGHT_NOISE_DB;
@@ -112,7 +117,8 @@ final class ConflictScenario implements Scenario {
     return new Operation.Submit(atMicros, regions.get(regionIndex).name(), plan, member.targets());
   }
 
-  private void fillGroup(Site site, Window window, String firstReference) {
+  private void fillGroup(Site site, Window window) {
+    isBooking = false;
     int size = random.nextInt(MIN_GROUP_SIZE, MAX_GROUP_SIZE + 1);
     int draw = random.nextInt(100);
     operator = "operator-" + random.nextInt(100);
@@ -142,7 +148,7 @@ final class ConflictScenario implements Scenario {
       Reservation reservation = drawReservation(site, MIN_GROUP_SIZE - 1, window);
       operator = Plans.AUTHORITY;
       addFlights(members, 1, reservation);
-      bookings.addLast(new Booking(firstReference, reservation));
+      isBooking = true;
     } else {
       operator = Plans.AUTHORITY;
       addReplacementRace(members, bookings.removeFirst());

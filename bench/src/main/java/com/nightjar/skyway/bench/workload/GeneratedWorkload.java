@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class GeneratedWorkload implements Workload {
   public Stream<Plan> streamPlans(long baseSeconds) {
     Airspace airspace = new Airspace(getAirspace());
     Map<String, PlanId> idByReference = new HashMap<>();
+    Predicate<String> isTarget = createTargetFilter();
     return Stream.generate(this::readOperation)
         .takeWhile(Objects::nonNull)
         .filter(Operation.Submit.class::isInstance)
@@ -59,7 +61,9 @@ public final class GeneratedWorkload implements Workload {
                   .map(reference -> Objects.requireNonNull(idByReference.get(reference)))
                   .toList();
           Plan plan = submit.resolvePlan(baseSeconds, targets);
-          idByReference.put(plan.reference(), PlanCodec.encodePlan(plan, airspace).id());
+          if (isTarget.test(plan.reference())) {
+            idByReference.put(plan.reference(), PlanCodec.encodePlan(plan, airspace).id());
+          }
           return plan;
         });
   }
@@ -67,6 +71,11 @@ public final class GeneratedWorkload implements Workload {
   @Override
   public AirspaceConfig getAirspace() {
     return scenario.getAirspace();
+  }
+
+  @Override
+  public Predicate<String> createTargetFilter() {
+    return reference -> reference.startsWith(Plans.TARGET_PREFIX);
   }
 
   @Override

@@ -75,7 +75,9 @@ final class IncidentScenario implements Scenario {
       List<Reservation> reservations = new ArrayList<>();
       long startSeconds = quietSeconds + survey * SURVEY_INTERVAL_SECONDS;
       Plans.addLeg(layout.getGrid(), route, 1, startSeconds, reservations);
-      Plan plan = Plans.createFlight(Plans.AUTHORITY, "survey" + survey, 1, 57, reservations);
+      Plan plan =
+          Plans.createFlight(
+              Plans.AUTHORITY, Plans.TARGET_PREFIX + "-survey" + survey, 1, 57, reservations);
       long index = operationCount / 4 * survey / surveyCount;
       events.add(new Event(index, layout.getNearestRegion(), plan, List.of()));
       references.add(plan.reference());

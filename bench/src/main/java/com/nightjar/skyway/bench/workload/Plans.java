@@ -23,6 +23,10 @@ final class Plans {
   static final int USABLE_SLOT_COUNT = 42_000;
 
   static final String AUTHORITY = "authority";
+
+  /** Starts the reference of every plan that a later plan may replace. */
+  static final String TARGET_PREFIX = "t";
+
   private static final int SEGMENT_CELL_COUNT = 6;
 
   /** The time to cross a cell at 20 m/s. */

@@ -55,7 +55,10 @@ final class RushScenario implements Scenario {
 
   @Override
   public Operation createOperation(long index, long atMicros) {
-    String reference = "r" + index;
+    boolean isReplaceable =
+        random.nextDouble() < REPLACEABLE_SHARE
+            && replaceableFlights.size() < MAX_REPLACEABLE_COUNT;
+    String reference = (isReplaceable ? Plans.TARGET_PREFIX : "r") + index;
     double draw = random.nextDouble();
     if (draw < AMENDMENT_SHARE + CANCELLATION_SHARE) {
       Flight target = replaceableFlights.peekFirst();
@@ -104,8 +107,7 @@ final class RushScenario implements Scenario {
   }
 
   private Operation submitFlight(Flight flight, List<String> targets) {
-    if (random.nextDouble() < REPLACEABLE_SHARE
-        && replaceableFlights.size() < MAX_REPLACEABLE_COUNT) {
+    if (flight.reference().startsWith(Plans.TARGET_PREFIX)) {
       replaceableFlights.addLast(flight);
     }
     HexGrid grid = flight.hub().layout().getGrid();

@@ -18,7 +18,10 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and opens workload directories: {@code airspace.json} and {@code plans.jsonl}. */
@@ -147,11 +150,32 @@ public final class WorkloadFiles {
     }
 
     @Override
+    public Predicate<String> createTargetFilter() throws IOException {
+      Set<String> references = new HashSet<>();
+      try (FileWorkload scan = new FileWorkload(path, airspace, part)) {
+        Predicate<String> hasTargets = line -> line.contains("replaces_references");
+        for (Operation next = scan.readLine(hasTargets);
+            next != null;
+            next = scan.readLine(hasTargets)) {
+          if (next instanceof Operation.Submit submit) {
+            references.addAll(submit.targetReferences());
+          }
+        }
+      }
+      return references::contains;
+    }
+
+    @Override
     public @Nullable Operation readOperation() {
+      return readLine(line -> !line.isBlank());
+    }
+
+    /** Returns the next operation of the part whose line {@code isSelected} accepts. */
+    private @Nullable Operation readLine(Predicate<String> isSelected) {
       try {
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
           lineNumber++;
-          if (!line.isBlank()) {
+          if (isSelected.test(line)) {
             Operation operation =
                 JsonInput.parseDocument(
                     line.getBytes(StandardCharsets.UTF_8),

@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Generates workloads and measures a cluster.",
-    subcommands = {GenerateCommand.class})
+    subcommands = {
+      GenerateCommand.class,
+      RunCommand.class,
+      ReportCommand.class,
+      CompareCommand.class,
+      BaselineNodeCommand.class
+    })
 public final class BenchCommand {}

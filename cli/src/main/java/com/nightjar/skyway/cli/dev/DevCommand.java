@@ -90,7 +90,7 @@ public final class DevCommand implements Callable<Integer> {
         keptDirectory == null ? Files.createTempDirectory("skyway-dev-") : keptDirectory;
     ClusterDirectory cluster = prepareCluster(directory.resolve("cluster"), topology, airspace);
     Path delaysFile = directory.resolve("link-delays.json");
-    createDelays().writeFile(delaysFile);
+    RoundTripMatrix.createReference().writeFile(delaysFile);
     LocalCluster nodes =
         new LocalCluster(
             cluster,
@@ -146,14 +146,6 @@ public final class DevCommand implements Callable<Integer> {
           path);
     }
     return cluster;
-  }
-
-  private static RoundTripMatrix createDelays() {
-    return new RoundTripMatrix(
-        ReferenceNetwork.REGIONS.stream().map(Topology.Region::name).toList(),
-        ReferenceNetwork.ROUND_TRIP_MILLIS.stream()
-            .map(row -> row.stream().map(Integer::doubleValue).toList())
-            .toList());
   }
 
   private static void printAddresses(

@@ -2,7 +2,9 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.JsonOutput;
+import com.nightjar.skyway.model.ReferenceNetwork;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +23,15 @@ public record RoundTripMatrix(List<String> regionNames, List<List<Double>> round
       throw RequestException.createInvalid(
           "rtt_ms must have %d rows of %d numbers, one for each region", regionCount, regionCount);
     }
+  }
+
+  /** Returns the matrix of {@link ReferenceNetwork}. */
+  public static RoundTripMatrix createReference() {
+    return new RoundTripMatrix(
+        ReferenceNetwork.REGIONS.stream().map(Topology.Region::name).toList(),
+        ReferenceNetwork.ROUND_TRIP_MILLIS.stream()
+            .map(row -> row.stream().map(Integer::doubleValue).toList())
+            .toList());
   }
 
   public static RoundTripMatrix readFile(Path file) throws IOException {

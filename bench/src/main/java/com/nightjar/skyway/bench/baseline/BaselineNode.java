@@ -1,0 +1,181 @@
+package com.nightjar.skyway.bench.baseline;
+
+import com.nightjar.skyway.bench.load.LatencyFloors;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Topology;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.ratis.client.RaftClient;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+
+/**
+ * One voter of the baseline, on the loopback address. Ratis listens on the node's peer port. The
+ * leader reaches a follower through a delay proxy on that follower's gRPC port, and each follower
+ * submits to the leader through a proxy of its own.
+ */
+public final class BaselineNode implements Closeable {
+  public static final int DEFAULT_BATCH_MICROS = 2000;
+
+  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  private static final Duration ELECTION_TIMEOUT = Duration.ofMinutes(2);
+  private static final int HTTP_THREAD_COUNT = 2;
+
+  private final EventLoopGroup proxyLoop =
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  private final EventLoopGroup httpLoops =
+      new MultiThreadIoEventLoopGroup(HTTP_THREAD_COUNT, EpollIoHandler.newFactory());
+  private final RaftServer server;
+  private final BatchSender sender;
+
+  /** Returns once the leader is elected and the API listens. {@code topology} has one shard. */
+  public BaselineNode(
+      Topology topology,
+      Airspace airspace,
+      int nodeIndex,
+      Path dataDirectory,
+      Duration batchInterval)
+      throws IOException, InterruptedException {
+    int leaderIndex = chooseLeader(topology.regions());
+    Topology.Node node = topology.nodes().get(nodeIndex);
+    Topology.Node leader = topology.nodes().get(leaderIndex);
+    InetSocketAddress leaderAddress = createAddress(leader.peerPort());
+    if (nodeIndex != leaderIndex) {
+      int roundTripMillis =
+          LatencyFloors.getRoundTripMillis(
+              topology.regions().get(nodeIndex), topology.regions().get(leaderIndex));
+      DelayProxy.startProxy(
+          proxyLoop, node.grpcPort(), createAddress(node.peerPort()), roundTripMillis);
+      leaderAddress = DelayProxy.startProxy(proxyLoop, 0, leaderAddress, roundTripMillis);
+    }
+    List<RaftPeer> voters =
+        topology.nodes().stream()
+            .map(voter ->
+                createPeer(
+                    voter,
+                    createAddress(voter.equals(leader) ? voter.peerPort() : voter.grpcPort())))
+            .toList();
+    RaftProperties properties =
+        RatisSettings.createProperties(
+            dataDirectory.resolve("log"), createAddress(node.peerPort()), nodeIndex == leaderIndex);
+    EngineStateMachine stateMachine =
+        new EngineStateMachine(airspace, Files.createDirectories(dataDirectory.resolve("store")));
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(node.name()))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, voters))
+            .setProperties(properties)
+            .setStateMachine(stateMachine)
+            .setOption(RaftStorage.StartupOption.FORMAT)
+            .build();
+    server.start();
+    waitForLeader();
+    RaftClient client =
+        RaftClient.newBuilder()
+            .setProperties(properties)
+            .setRaftGroup(RaftGroup.valueOf(GROUP_ID, createPeer(leader, leaderAddress)))
+            .setLeaderId(RaftPeerId.valueOf(leader.name()))
+            .build();
+    sender = new BatchSender(client, batchInterval);
+    startApi(node.apiPort(), () -> new BaselineHandler(airspace, sender, stateMachine));
+  }
+
+  /**
+   * Returns the region whose worst client has the lowest latency: to the leader, plus its floor.
+   */
+  public static int chooseLeader(List<Topology.Region> regions) {
+    Map<String, Integer> floors = LatencyFloors.computeFloors(regions);
+    return regions.indexOf(
+        Collections.min(
+            regions,
+            Comparator.comparingInt(leader ->
+                Objects.requireNonNull(
+                        floors.get(leader.name()), "the baseline needs reference regions")
+                    + regions.stream()
+                        .mapToInt(region -> LatencyFloors.getRoundTripMillis(region, leader))
+                        .max()
+                        .orElseThrow())));
+  }
+
+  @Override
+  public void close() throws IOException {
+    httpLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    try (server) {
+      sender.close();
+    } finally {
+      proxyLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
+  /** An entry commits only once the leader accepts requests. */
+  private void waitForLeader() throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
+    while (server.getDivision(GROUP_ID).getRaftLog().getLastCommittedIndex() < 0) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException("no leader after %d s".formatted(ELECTION_TIMEOUT.toSeconds()));
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  private void startApi(int port, Supplier<BaselineHandler> handlerFactory) {
+    new ServerBootstrap()
+        .group(httpLoops)
+        .channel(EpollServerSocketChannel.class)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childHandler(
+            new ChannelInitializer<Channel>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                channel
+                    .pipeline()
+                    .addLast(
+                        new HttpServerCodec(),
+                        new HttpObjectAggregator(PlanValidator.MAX_REQUEST_BYTES),
+                        handlerFactory.get());
+              }
+            })
+        .bind(createAddress(port))
+        .syncUninterruptibly();
+  }
+
+  private static RaftPeer createPeer(Topology.Node node, InetSocketAddress address) {
+    return RaftPeer.newBuilder()
+        .setId(node.name())
+        .setAddress(address.getAddress().getHostAddress() + ":" + address.getPort())
+        .build();
+  }
+
+  private static InetSocketAddress createAddress(int port) {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  }
+}

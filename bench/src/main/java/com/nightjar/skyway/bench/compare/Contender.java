@@ -1,0 +1,14 @@
+package com.nightjar.skyway.bench.compare;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A system in a comparison.
+ *
+ * @param launcher the {@code bin/skyway} of its checkout
+ * @param nodeArguments the subcommand that runs one node, before the options that name it
+ * @param hasListing whether {@code skyway verify} can check its answers
+ */
+public record Contender(
+    String name, Path launcher, List<String> nodeArguments, boolean hasListing) {}

@@ -1,0 +1,54 @@
+package com.nightjar.skyway.bench.load;
+
+import com.nightjar.skyway.model.PlanValidator;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a run.
+ *
+ * @param startTime the time of {@code at_ms} 0, which all parts share, or null for as soon as ready
+ * @param attemptTimeout the time after which a silent node is abandoned for the next region
+ * @param operationTimeout the time after the first attempt at which an operation is not retried
+ * @param maxConnectionCount the bound on connections to all nodes together
+ */
+public record LoadConfig(
+    @Nullable Instant startTime,
+    Duration warmUp,
+    Duration attemptTimeout,
+    Duration operationTimeout,
+    int threadCount,
+    int maxConnectionCount,
+    @Nullable Path historyFile) {
+  public static final int DEFAULT_ATTEMPT_TIMEOUT_MILLIS = 5000;
+  public static final int DEFAULT_OPERATION_TIMEOUT_MILLIS = 30_000;
+  public static final int DEFAULT_MAX_CONNECTION_COUNT = 16_000;
+
+  /** Checks the ranges. */
+  public LoadConfig {
+    PlanValidator.requireRange("warm-up-seconds", warmUp.toSeconds(), 0, Integer.MAX_VALUE);
+    PlanValidator.requireRange("attempt-timeout-ms", attemptTimeout.toMillis(), 10, 60_000);
+    PlanValidator.requireRange("timeout-ms", operationTimeout.toMillis(), 0, 600_000);
+    PlanValidator.requireRange("threads", threadCount, 1, 256);
+    PlanValidator.requireRange("max-connections", maxConnectionCount, threadCount, 1_000_000);
+  }
+
+  /** Returns the default timeouts, threads and connections. */
+  public static LoadConfig createDefault(
+      @Nullable Instant startTime, Duration warmUp, @Nullable Path historyFile) {
+    return new LoadConfig(
+        startTime,
+        warmUp,
+        Duration.ofMillis(DEFAULT_ATTEMPT_TIMEOUT_MILLIS),
+        Duration.ofMillis(DEFAULT_OPERATION_TIMEOUT_MILLIS),
+        getDefaultThreadCount(),
+        DEFAULT_MAX_CONNECTION_COUNT,
+        historyFile);
+  }
+
+  public static int getDefaultThreadCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  }
+}

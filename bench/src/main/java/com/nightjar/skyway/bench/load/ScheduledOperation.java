@@ -1,0 +1,27 @@
+package com.nightjar.skyway.bench.load;
+
+import com.nightjar.skyway.bench.workload.Operation;
+import com.nightjar.skyway.model.PlanId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation with the shared state that it needs. Whichever thread sends it owns it.
+ *
+ * @param acknowledgement completed when the plan is acknowledged, or with null if it never is
+ * @param targets the {@code acknowledgement} of each plan that it replaces
+ */
+record ScheduledOperation(
+    Operation operation,
+    long dueMicros,
+    Client client,
+    @Nullable CompletableFuture<@Nullable Receipt> acknowledgement,
+    List<CompletableFuture<@Nullable Receipt>> targets) {
+  /** One operator in one region. {@code session} is the highest token that it has received. */
+  record Client(int region, @Nullable String bearerToken, AtomicLong session) {}
+
+  /** What a replacement needs of its target. */
+  record Receipt(PlanId id, long session, long atMicros) {}
+}

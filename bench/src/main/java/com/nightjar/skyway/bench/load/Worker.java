@@ -1,0 +1,127 @@
+package com.nightjar.skyway.bench.load;
+
+import com.nightjar.skyway.model.Topology;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoop;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** Sends its share of the operations when they are due. All its state belongs to one event loop. */
+final class Worker {
+  /** Operations that are due within this interval share a wake-up. */
+  private static final long MIN_TICK_MICROS = 200;
+
+  private static final long MAX_TICK_MICROS = 10_000;
+  private static final long EMPTY_TICK_MICROS = 1000;
+  private static final int MAX_STARTS_PER_TICK = 256;
+  private static final int QUEUE_CAPACITY = 8192;
+  private static final long SUSPICION_MICROS = 1_000_000;
+
+  private final RunContext context;
+  private final EventLoop eventLoop;
+  private final BlockingQueue<ScheduledOperation> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
+  private final List<ConnectionPool> pools;
+  private final long[] suspicionEndMicros;
+
+  /** In the order of their deadlines, because all have the same timeout. */
+  private final Deque<HttpAttempt> attempts = new ArrayDeque<>();
+
+  Worker(RunContext context, EventLoop eventLoop) {
+    this.context = context;
+    this.eventLoop = eventLoop;
+    List<Topology.Node> nodes = context.getCluster().topology().nodes();
+    LoadConfig config = context.getConfig();
+    ConnectionPool.Budget budget =
+        new ConnectionPool.Budget(config.maxConnectionCount() / config.threadCount(), nodes.size());
+    pools =
+        nodes.stream()
+            .map(node -> new ConnectionPool(eventLoop, node, context.getSslContext(), budget))
+            .toList();
+    suspicionEndMicros = new long[nodes.size()];
+  }
+
+  void startTicking() {
+    scheduleTask(this::runTick, 0);
+  }
+
+  /** Blocks the calling thread while the queue is full. */
+  void enqueueOperation(ScheduledOperation operation) throws InterruptedException {
+    queue.put(operation);
+  }
+
+  /** Runs {@code task} on the event loop. Any thread may call it. An exception ends the run. */
+  void scheduleTask(Runnable task, long delayMicros) {
+    if (!eventLoop.isShuttingDown()) {
+      var _ =
+          eventLoop.schedule(() -> context.runGuarded(task), delayMicros, TimeUnit.MICROSECONDS);
+    }
+  }
+
+  /** Returns the first node of {@code shard}, from {@code firstRank} on, that is not suspected. */
+  int selectNode(int region, int shard, int firstRank) {
+    Topology topology = context.getCluster().topology();
+    List<Integer> regions = context.listRegionsByDistance(region);
+    long nowMicros = RunClock.getMicros();
+    for (int rank = firstRank; rank < firstRank + regions.size(); rank++) {
+      int node = topology.getNodeIndex(shard, regions.get(rank % regions.size()));
+      if (suspicionEndMicros[node] <= nowMicros) {
+        return node;
+      }
+    }
+    return topology.getNodeIndex(shard, regions.get(firstRank % regions.size()));
+  }
+
+  void suspectNode(int node) {
+    suspicionEndMicros[node] = RunClock.getMicros() + SUSPICION_MICROS;
+  }
+
+  /** Posts {@code body} after {@code headers}, which end without the empty line. */
+  void sendRequest(int node, String headers, byte[] body, HttpAttempt.Listener listener) {
+    long deadlineMicros =
+        RunClock.getMicros() + context.getConfig().attemptTimeout().toMillis() * 1000;
+    HttpAttempt attempt =
+        new HttpAttempt(
+            deadlineMicros,
+            () -> encodeRequest(node, headers, body),
+            (status, answer) -> context.runGuarded(() -> listener.onComplete(status, answer)));
+    attempts.addLast(attempt);
+    pools.get(node).sendAttempt(attempt);
+  }
+
+  private ByteBuf encodeRequest(int node, String headers, byte[] body) {
+    String head =
+        headers
+            + "Host: "
+            + context.getAuthority(node)
+            + "\r\nContent-Type: application/json\r\nContent-Length: "
+            + body.length
+            + "\r\n\r\n";
+    ByteBuf request = ByteBufAllocator.DEFAULT.directBuffer(head.length() + body.length);
+    return request.writeBytes(head.getBytes(StandardCharsets.ISO_8859_1)).writeBytes(body);
+  }
+
+  private void runTick() {
+    long nowMicros = RunClock.getMicros();
+    while (!attempts.isEmpty()
+        && (attempts.getFirst().isComplete() || attempts.getFirst().deadlineMicros <= nowMicros)) {
+      attempts.removeFirst().failAttempt("no answer within the attempt timeout");
+    }
+    ScheduledOperation next = queue.peek();
+    int startCount = 0;
+    while (next != null && next.dueMicros() <= nowMicros && startCount++ < MAX_STARTS_PER_TICK) {
+      new OperationSender(context, this, queue.remove()).startOperation();
+      next = queue.peek();
+    }
+    long delayMicros =
+        next == null
+            ? EMPTY_TICK_MICROS
+            : Math.clamp(next.dueMicros() - RunClock.getMicros(), MIN_TICK_MICROS, MAX_TICK_MICROS);
+    scheduleTask(this::runTick, delayMicros);
+  }
+}

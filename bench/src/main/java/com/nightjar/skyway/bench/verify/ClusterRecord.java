@@ -1,0 +1,93 @@
+package com.nightjar.skyway.bench.verify;
+
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.StateAnswer;
+import com.nightjar.skyway.bench.history.HistoryEntry;
+import com.nightjar.skyway.bench.load.TargetCluster;
+import com.nightjar.skyway.client.ClientConfig;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * What a cluster holds after a run.
+ *
+ * @param plans every decided plan, in position order
+ * @param stateByNode the answers to {@code /v1/state}, none above the last of {@code plans}
+ */
+public record ClusterRecord(List<DecidedPlan> plans, Map<String, StateAnswer> stateByNode) {
+  private static final int PAGE_SIZE = 5000;
+  private static final long PROGRESS_INTERVAL_COUNT = 100_000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration STATE_TIMEOUT = Duration.ofSeconds(10);
+  private static final String OPERATOR = "verifier";
+
+  /** Reads a record that reflects every plan and read of {@code history}. */
+  public static ClusterRecord readCluster(
+      TargetCluster cluster, List<HistoryEntry> history, Consumer<String> progress) {
+    String session =
+        Positions.formatPosition(
+            history.stream()
+                .mapToLong(entry ->
+                    switch (entry) {
+                      case HistoryEntry.Submission submission -> submission.session();
+                      case HistoryEntry.Read read -> read.through();
+                    })
+                .max()
+                .orElse(Positions.ORIGIN));
+    Map<String, StateAnswer> states = readStates(cluster, session, progress);
+    List<DecidedPlan> plans = new ArrayList<>();
+    try (SkywayClient client =
+        SkywayClient.connect(
+            cluster.createClientConfig(0, OPERATOR).withTimeouts(TIMEOUT, TIMEOUT.dividedBy(3)))) {
+      client.getSession().advanceToken(session);
+      states
+          .values()
+          .forEach(state -> client.getSession().advanceToken(state.appliedSet().through()));
+      ListingAnswer page = client.listPlans(null, PAGE_SIZE, true);
+      while (!page.plans().isEmpty()) {
+        String after = page.plans().getLast().position();
+        CompletableFuture<ListingAnswer> nextPage =
+            client.callAsync(() -> client.listPlans(after, PAGE_SIZE, true));
+        long previousCount = plans.size();
+        plans.addAll(
+            page.plans().parallelStream()
+                .map(plan -> plan.toDecidedPlan(cluster.airspace()))
+                .toList());
+        if (plans.size() / PROGRESS_INTERVAL_COUNT > previousCount / PROGRESS_INTERVAL_COUNT) {
+          progress.accept("listed %d plans".formatted(plans.size()));
+        }
+        page = nextPage.join();
+      }
+    }
+    return new ClusterRecord(plans, states);
+  }
+
+  /** A region that is down is reported and left out, because a minority may be. */
+  private static Map<String, StateAnswer> readStates(
+      TargetCluster cluster, String session, Consumer<String> progress) {
+    Map<String, StateAnswer> states = new TreeMap<>();
+    for (int region = 0; region < cluster.topology().regions().size(); region++) {
+      int node = cluster.topology().getNodeIndex(0, region);
+      String name = cluster.topology().nodes().get(node).name();
+      ClientConfig config =
+          cluster.createNodeConfig(node, OPERATOR).withTimeouts(STATE_TIMEOUT, STATE_TIMEOUT);
+      try (SkywayClient client = SkywayClient.connect(config)) {
+        client.getSession().advanceToken(session);
+        states.put(name, client.readState());
+      } catch (RequestException exception) {
+        progress.accept(
+            "the state of %s is not checked: %s".formatted(name, exception.getMessage()));
+      }
+    }
+    return states;
+  }
+}

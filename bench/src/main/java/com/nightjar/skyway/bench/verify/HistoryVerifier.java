@@ -1,0 +1,218 @@
+package com.nightjar.skyway.bench.verify;
+
+import com.nightjar.skyway.api.StateAnswer;
+import com.nightjar.skyway.bench.history.HistoryEntry;
+import com.nightjar.skyway.bench.history.Outcome;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.StateSummary;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Checks every promise that histories and a listing can witness. It uses no engine code. */
+public final class HistoryVerifier {
+  private final Airspace airspace;
+  private final List<DecidedPlan> plans;
+  private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
+
+  /** The earliest submission of each plan, since histories may repeat one. */
+  private final Map<PlanId, HistoryEntry.Submission> submissionById = new HashMap<>();
+
+  private final List<HistoryEntry.Submission> submissions = new ArrayList<>();
+  private final List<HistoryEntry.Read> answeredReads = new ArrayList<>();
+  private final Findings findings = new Findings();
+
+  private HistoryVerifier(Airspace airspace, List<DecidedPlan> plans) {
+    this.airspace = airspace;
+    this.plans = plans;
+  }
+
+  /**
+   * Verifies the entries of one or several histories, in any order.
+   *
+   * @param clockSkew the largest difference between the clocks of the histories' machines
+   */
+  public static Findings verifyHistory(
+      Airspace airspace, List<HistoryEntry> history, ClusterRecord record, Duration clockSkew) {
+    HistoryVerifier verifier = new HistoryVerifier(airspace, record.plans());
+    // The other checks presume distinct plans in position order.
+    if (verifier.indexListing()) {
+      history.forEach(verifier::indexEntry);
+      verifier.checkSubmissions();
+      verifier.checkSessions();
+      record.stateByNode().forEach(verifier::checkState);
+      verifier.replayComponents(clockSkew);
+    }
+    return verifier.findings;
+  }
+
+  private boolean indexListing() {
+    long previousPosition = Positions.ORIGIN;
+    for (DecidedPlan plan : plans) {
+      if (plan.position() <= previousPosition || planById.put(plan.getId(), plan) != null) {
+        findings.addViolation(
+            Violation.WRONG_LISTING, "plan %s is repeated or out of order".formatted(plan.getId()));
+      }
+      previousPosition = plan.position();
+    }
+    findings.addCoverage("listed plans", plans.size());
+    return findings.getViolations().isEmpty();
+  }
+
+  private void indexEntry(HistoryEntry entry) {
+    Outcome outcome = entry.exchange().outcome();
+    if (outcome == Outcome.REJECTED) {
+      findings.addViolation(
+          Violation.REJECTED_REQUEST,
+          entry instanceof HistoryEntry.Submission submission
+              ? "plan " + submission.id()
+              : "an occupancy read");
+    }
+    if (entry instanceof HistoryEntry.Submission submission) {
+      submissions.add(submission);
+      submissionById.merge(
+          submission.id(),
+          submission,
+          (first, second) ->
+              first.exchange().sendMicros() <= second.exchange().sendMicros() ? first : second);
+    } else if (entry instanceof HistoryEntry.Read read && outcome == Outcome.ANSWERED) {
+      answeredReads.add(read);
+    }
+  }
+
+  private void checkSubmissions() {
+    Set<PlanId> refusedIds =
+        submissions.stream()
+            .filter(HistoryVerifier::isRefused)
+            .map(HistoryEntry.Submission::id)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    for (HistoryEntry.Submission submission : submissions) {
+      DecidedPlan listed = planById.get(submission.id());
+      if (!isRefused(submission)) {
+        refusedIds.remove(submission.id());
+      }
+      if (listed == null && isAcknowledged(submission)) {
+        findings.addViolation(Violation.LOST_PLAN, "plan " + submission.id());
+      } else if (listed != null
+          && submission.verdict() != null
+          && (listed.position() != submission.position()
+              || !listed.verdict().equals(submission.verdict()))) {
+        findings.addViolation(
+            Violation.CHANGED_VERDICT,
+            "plan %s was answered %s at %s, and is listed %s at %s"
+                .formatted(
+                    submission.id(),
+                    submission.verdict(),
+                    Positions.formatPosition(submission.position()),
+                    listed.verdict(),
+                    Positions.formatPosition(listed.position())));
+      }
+    }
+    refusedIds.stream()
+        .filter(planById::containsKey)
+        .forEach(id -> findings.addViolation(Violation.REFUSED_BUT_SAVED, "plan " + id));
+    findings.addCoverage(
+        "acknowledged plans", submissions.stream().filter(HistoryVerifier::isAcknowledged).count());
+    findings.addCoverage("refused plans", refusedIds.size());
+    findings.addCoverage(
+        "listed plans in no history",
+        plans.stream().filter(plan -> !submissionById.containsKey(plan.getId())).count());
+  }
+
+  /** A token covers every plan that was acknowledged with that token or a lower one. */
+  private void checkSessions() {
+    TreeMap<Long, Long> coveredPositionByToken = new TreeMap<>();
+    for (HistoryEntry.Submission submission : submissions) {
+      DecidedPlan listed = planById.get(submission.id());
+      if (listed != null && isAcknowledged(submission)) {
+        coveredPositionByToken.merge(submission.session(), listed.position(), Math::max);
+      }
+    }
+    long highestPosition = Positions.ORIGIN;
+    for (Map.Entry<Long, Long> entry : coveredPositionByToken.entrySet()) {
+      highestPosition = Math.max(highestPosition, entry.getValue());
+      entry.setValue(highestPosition);
+    }
+    for (HistoryEntry.Read read : answeredReads) {
+      checkSession(coveredPositionByToken, read, read.through());
+    }
+    for (HistoryEntry.Submission submission : submissionById.values()) {
+      DecidedPlan listed = planById.get(submission.id());
+      if (listed != null) {
+        checkSession(coveredPositionByToken, submission, listed.position());
+      }
+    }
+  }
+
+  private void checkSession(
+      TreeMap<Long, Long> coveredPositionByToken, HistoryEntry entry, long position) {
+    Map.Entry<Long, Long> covered =
+        coveredPositionByToken.floorEntry(entry.exchange().requestSession());
+    if (covered != null) {
+      findings.addCoverage("requests with a session", 1);
+      if (position < covered.getValue()) {
+        findings.addViolation(
+            Violation.STALE_SESSION,
+            "%s is at %s, although its session covers %s"
+                .formatted(
+                    entry instanceof HistoryEntry.Submission submission
+                        ? "plan " + submission.id()
+                        : "a read",
+                    Positions.formatPosition(position),
+                    Positions.formatPosition(covered.getValue())));
+      }
+    }
+  }
+
+  private void checkState(String node, StateAnswer state) {
+    long through = Positions.parsePosition("through", state.appliedSet().through());
+    StateSummary summary =
+        plans.parallelStream()
+            .filter(plan -> plan.position() <= through)
+            .map(plan ->
+                StateSummary.EMPTY.addPlan(
+                    plan, PlanCodec.decodeHeader(plan.plan().content()).replaces()))
+            .reduce(StateSummary.EMPTY, StateSummary::addSummary);
+    StateAnswer expected =
+        new StateAnswer(
+            summary.admittedCount(),
+            summary.excludedCount(),
+            summary.quarantinedCount(),
+            summary.formatDigest(),
+            state.appliedSet());
+    findings.addCoverage("regional states", 1);
+    if (!state.equals(expected)) {
+      findings.addViolation(
+          Violation.WRONG_STATE, "%s has %s, expected %s".formatted(node, state, expected));
+    }
+  }
+
+  private void replayComponents(Duration clockSkew) {
+    ComponentSplitter.splitComponents(airspace, plans, answeredReads).parallelStream()
+        .forEach(component -> {
+          new RuleChecker(airspace, findings).checkComponent(component);
+          new RealTimeChecker(airspace, planById, submissionById, clockSkew, findings)
+              .checkPlans(component.plans());
+        });
+  }
+
+  private static boolean isAcknowledged(HistoryEntry.Submission submission) {
+    Outcome outcome = submission.exchange().outcome();
+    return outcome == Outcome.ANSWERED || outcome == Outcome.PENDING;
+  }
+
+  private static boolean isRefused(HistoryEntry.Submission submission) {
+    Outcome outcome = submission.exchange().outcome();
+    return outcome == Outcome.REFUSED || outcome == Outcome.REJECTED;
+  }
+}

@@ -1,0 +1,90 @@
+package com.nightjar.skyway.bench.verify;
+
+import com.nightjar.skyway.analysis.CertificateChecker;
+import com.nightjar.skyway.bench.history.HistoryEntry;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.model.Verdict;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Replays one component, and checks its ids, verdicts, conflicts, certificates and reads. */
+final class RuleChecker {
+  private final Airspace airspace;
+  private final Findings findings;
+  private final SerialRule rule;
+  private final CertificateChecker certificateChecker;
+
+  RuleChecker(Airspace airspace, Findings findings) {
+    this.airspace = airspace;
+    this.findings = findings;
+    rule = new SerialRule(airspace);
+    certificateChecker = new CertificateChecker(rule);
+  }
+
+  void checkComponent(ComponentSplitter.Component component) {
+    component.plans().forEach(this::checkPlan);
+    component.reads().forEach(this::checkRead);
+    findings.addCoverage("occupancy reads", component.reads().size());
+    findings.addCoverage(
+        "conflicts",
+        component.plans().stream().filter(plan -> plan.verdict().conflict() != null).count());
+    findings.addCoverage(
+        "instance certificates",
+        component.plans().stream()
+            .filter(plan -> plan.evidence().path() == Evidence.Path.CERTIFIED)
+            .count());
+  }
+
+  private void checkPlan(DecidedPlan listed) {
+    Plan plan = listed.plan().decodePlan();
+    if (!PlanCodec.encodePlan(plan, airspace).id().equals(listed.getId())) {
+      reportDefect(Violation.WRONG_LISTING, listed, "the id is not that of the listed content");
+    }
+    Conflict conflict = listed.verdict().conflict();
+    String conflictDefect = conflict == null ? null : rule.findConflictDefect(plan, conflict);
+    String certificateDefect =
+        certificateChecker.findDefect(plan, listed.position(), listed.evidence());
+    Verdict expected = rule.applyPlan(listed.getId(), plan, listed.position());
+    if (expected.status() != listed.verdict().status()) {
+      reportDefect(
+          Violation.WRONG_VERDICT,
+          listed,
+          "it is %s, expected %s".formatted(listed.verdict().status().getApiName(), expected));
+    } else if (conflictDefect != null) {
+      reportDefect(Violation.INVALID_CONFLICT, listed, conflictDefect);
+    } else if (certificateDefect != null) {
+      reportDefect(Violation.INVALID_CERTIFICATE, listed, certificateDefect);
+    }
+  }
+
+  private void checkRead(HistoryEntry.Read read) {
+    Set<OccupancyEntry> expected =
+        new HashSet<>(rule.readOccupancy(read.cells(), read.window(), read.through()));
+    Set<OccupancyEntry> actual = new HashSet<>(read.entries());
+    if (!actual.equals(expected) || actual.size() != read.entries().size()) {
+      findings.addViolation(
+          Violation.WRONG_OCCUPANCY,
+          "a read through %s with %d entries lacks %s and wrongly has %s"
+              .formatted(
+                  Positions.formatPosition(read.through()),
+                  read.entries().size(),
+                  expected.stream().filter(entry -> !actual.contains(entry)).limit(2).toList(),
+                  actual.stream().filter(entry -> !expected.contains(entry)).limit(2).toList()));
+    }
+  }
+
+  private void reportDefect(Violation violation, DecidedPlan plan, String defect) {
+    findings.addViolation(
+        violation,
+        "plan %s at %s: %s"
+            .formatted(plan.getId(), Positions.formatPosition(plan.position()), defect));
+  }
+}

@@ -295,9 +295,8 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm/common.options</argLine>
+            <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm/common.options -Dskyway.home=${maven.multiModuleProjectDirectory}</argLine>
             <systemPropertyVariables>
-              <skyway.home>${maven.multiModuleProjectDirectory}</skyway.home>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
             </systemPropertyVariables>

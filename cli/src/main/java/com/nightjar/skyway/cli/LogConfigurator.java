@@ -39,6 +39,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     context
         .getLogger("com.nightjar.skyway")
         .setLevel(Level.toLevel(System.getenv("SKYWAY_LOG_LEVEL"), Level.INFO));
+    // Netty warns if no interface has a hardware address, which it needs only for channel names.
+    context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 }

@@ -16,18 +16,25 @@ public final class NodeProcess {
 
   /** Starts the node. It stops by itself if this process dies. */
   NodeProcess(List<String> nodeArguments, Path logFile) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of("node", "--stop-on-end-of-input"));
+    arguments.addAll(nodeArguments);
+    process =
+        createCommand(arguments)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+            .start();
+  }
+
+  /** Returns a {@code skyway} command with a node's JVM options. */
+  static ProcessBuilder createCommand(List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + Path.of(System.getProperty("skyway.home"), "bin", "jvm", "node.options"));
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(SkywayCommand.class.getName(), "node", "--stop-on-end-of-input"));
-    command.addAll(nodeArguments);
-    process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
-            .start();
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), SkywayCommand.class.getName()));
+    command.addAll(arguments);
+    return new ProcessBuilder(command);
   }
 
   public boolean isRunning() {

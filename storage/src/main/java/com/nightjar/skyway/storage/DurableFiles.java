@@ -53,7 +53,7 @@ public final class DurableFiles {
   public static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.toList()) {
-        Files.copy(file, target.resolve(source.relativize(file)));
+        Files.copy(file, target.resolve(source.relativize(file).toString()));
       }
     }
   }

@@ -49,7 +49,7 @@ final class IdTable {
 
   private static int hashId(PlanId id) {
     return (int)
-        ((id.prefix() ^ id.hashHigh() ^ id.hashLow()) * 0x9e3779b97f4a7c15L >>> Integer.SIZE);
+        (((id.prefix() ^ id.hashHigh() ^ id.hashLow()) * 0x9e3779b97f4a7c15L) >>> Integer.SIZE);
   }
 
   private void insertSlot(long slot) {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class AirspaceChangeTest {
   private static final long NORTH_CELL = TestHistory.getCell(1);
   private static final long FREE_CELL = TestHistory.getCell(2);
-  private static final AirspaceConfig.CorridorNetwork NETWORK = createNetwork("dallas", "north", NORTH_CELL);
+  private static final AirspaceConfig.CorridorNetwork NETWORK =
+      createNetwork("dallas", "north", NORTH_CELL);
   private static final AirspaceConfig EXTENDED =
       createConfig(4, 12, createNetwork("dallas", "north", NORTH_CELL, FREE_CELL));
 
@@ -25,7 +27,8 @@ class AirspaceChangeTest {
   void acceptsHigherCapacitiesAndNewNetworks() throws IOException {
     history.closeCorridor("north");
     history.reserveCells(FREE_CELL);
-    assertThat(findRefusal(createConfig(5, 13, NETWORK, createNetwork("denver", "east", FREE_CELL))))
+    assertThat(
+            findRefusal(createConfig(5, 13, NETWORK, createNetwork("denver", "east", FREE_CELL))))
         .isNull();
   }
 
@@ -45,7 +48,8 @@ class AirspaceChangeTest {
 
   @Test
   void refusesMovedNetworksAndRemovedCorridorCells() throws IOException {
-    assertThat(findRefusal(createConfig(4, 12, createNetwork("denver", "east", FREE_CELL), NETWORK)))
+    assertThat(
+            findRefusal(createConfig(4, 12, createNetwork("denver", "east", FREE_CELL), NETWORK)))
         .startsWith("corridor_networks[0].name is denver, expected dallas");
     assertThat(findRefusal(createConfig(4, 12, createNetwork("dallas", "north", FREE_CELL))))
         .startsWith("corridor \"north\" must stay");
@@ -81,14 +85,17 @@ class AirspaceChangeTest {
     }
   }
 
-  private static AirspaceConfig.CorridorNetwork createNetwork(String name, String corridorName, long... cells) {
+  private static AirspaceConfig.CorridorNetwork createNetwork(
+      String name, String corridorName, long... cells) {
     return new AirspaceConfig.CorridorNetwork(
         name, List.of(new AirspaceConfig.Corridor(corridorName, CellSet.of(cells))));
   }
 
   private static AirspaceConfig createConfig(
       long defaultCapacity, long northCapacity, AirspaceConfig.CorridorNetwork... networks) {
-    AirspaceConfig.Capacity capacity = new AirspaceConfig.Capacity(CellSet.of(NORTH_CELL), northCapacity);
-    return new AirspaceConfig(9, 4, 30, 60, defaultCapacity, 24, List.of(capacity), List.of(networks));
+    AirspaceConfig.Capacity capacity =
+        new AirspaceConfig.Capacity(CellSet.of(NORTH_CELL), northCapacity);
+    return new AirspaceConfig(
+        9, 4, 30, 60, defaultCapacity, 24, List.of(capacity), List.of(networks));
   }
 }

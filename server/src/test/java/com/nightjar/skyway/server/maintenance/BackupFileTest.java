@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.StateSummary;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -48,7 +49,8 @@ class ClusterBuilderTest {
       for (DecidedPlan decided : history.plans) {
         Plan plan = decided.plan().decodePlan();
         List<EncodedPlan> targets = plan.replaces().stream().map(planById::get).toList();
-        if (Arrays.stream(Zones.listPlanZones(decided.getId(), plan, targets, cluster.getAirspace()))
+        if (Arrays.stream(
+                Zones.listPlanZones(decided.getId(), plan, targets, cluster.getAirspace()))
             .anyMatch(zone -> cluster.getShardMap().getShard(zone) == node.shard())) {
           expected.add(decided);
         }

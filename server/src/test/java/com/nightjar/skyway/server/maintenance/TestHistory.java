@@ -55,7 +55,7 @@ final class TestHistory implements History {
 
   /** Returns a cell of its own zone for each index below 343. */
   static long getCell(int index) {
-    long digits = index / 49 << 6 | index / 7 % 7 << 3 | index % 7;
+    long digits = (index / 49) * 64L + (index / 7 % 7) * 8L + index % 7;
     return Cells.createCell((Cells.getPath(FIRST_CELL, 9) & -1L << 18) | digits << 9, 9);
   }
 

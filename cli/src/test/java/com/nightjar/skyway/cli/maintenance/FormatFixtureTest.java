@@ -1,0 +1,116 @@
+package com.nightjar.skyway.cli.maintenance;
+
+import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
+import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens the files that earlier versions wrote. A fixture of a released version is never changed: a
+ * new format adds one (docs/storage.md).
+ */
+class FormatFixtureTest {
+  private static final String OUTPUT_PROPERTY = "skyway.fixture.output";
+  private static final List<String> FIXTURE_ENTRIES =
+      List.of("cluster", "data", "backup", "digest");
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = "format-1.zip")
+  void opensDataDirectoryAndBackup(String fixtureName) throws Exception {
+    try (FileSystem fixture =
+        FileSystems.newFileSystem(Path.of(getClass().getResource("/" + fixtureName).toURI()))) {
+      copyEntries(fixture.getPath("/"), directory);
+    }
+    String digest = Files.readString(directory.resolve("digest"));
+    String clusterOption = "--cluster=" + directory.resolve("cluster");
+    Path topology = writeTopology(directory.resolve("topology.json"), 1, 1);
+    runCommand(0, "reconfigure", "addresses", clusterOption, "--topology=" + topology);
+
+    try (TestCluster cluster = new TestCluster(directory, "")) {
+      assertThat(
+              runCommand(0, "backup", clusterOption, "--output=" + directory.resolve("new-backup")))
+          .contains(digest);
+      for (ListedPlan plan : cluster.listPlans()) {
+        assertThat(cluster.client.submitPlan(plan.plan()).position()).isEqualTo(plan.position());
+      }
+    }
+    assertThat(
+            runCommand(
+                0,
+                "restore",
+                clusterOption,
+                "--backup=" + directory.resolve("backup"),
+                "--output=" + directory.resolve("restored"),
+                "--output-data-root=" + directory.resolve("restored-data")))
+        .contains(digest);
+  }
+
+  /** Writes a fixture with some plans in the store, and later ones only in the log. */
+  @Test
+  @EnabledIfSystemProperty(named = OUTPUT_PROPERTY, matches = ".+")
+  void writeFixture() throws Exception {
+    String clusterOption = "--cluster=" + directory.resolve("cluster");
+    runCommand(
+        0,
+        "init",
+        "--insecure",
+        "--topology=" + writeTopology(directory.resolve("topology.json"), 1, 1),
+        "--airspace=" + Files.writeString(directory.resolve("airspace.json"), "{}"),
+        "--output=" + directory.resolve("cluster"));
+    Window window = TestCluster.createWindow();
+    try (TestCluster cluster = new TestCluster(directory, "")) {
+      submitPlans(cluster.client, "stored", window);
+    }
+    try (TestCluster cluster = new TestCluster(directory, "")) {
+      submitPlans(cluster.client, "logged", window);
+      Files.writeString(directory.resolve("digest"), cluster.client.readState().digest());
+      runCommand(0, "backup", clusterOption, "--output=" + directory.resolve("backup"));
+      cluster.nodes.getProcess("r0-0").killProcess();
+    }
+    assertThat(
+            runCommand(
+                1,
+                "backup",
+                clusterOption,
+                "--data-root=" + directory.resolve("data"),
+                "--output=" + directory.resolve("refused")))
+        .contains("acknowledged plans may be missing");
+    Path file = Path.of(System.getProperty(OUTPUT_PROPERTY));
+    Files.deleteIfExists(file);
+    try (FileSystem fixture = FileSystems.newFileSystem(file, Map.of("create", true))) {
+      copyEntries(directory, fixture.getPath("/"));
+    }
+  }
+
+  private static void submitPlans(SkywayClient client, String reference, Window window) {
+    PlanId target = client.submitPlan(TestCluster.createFlight(reference, 0, window)).id();
+    client.submitPlan(TestCluster.createFlight(reference + "-excluded", 0, window));
+    client.submitPlan(TestCluster.createFlight(reference, 1, window));
+    client.submitPlan(TestCluster.createCancellation(target));
+  }
+
+  private static void copyEntries(Path source, Path target) throws IOException {
+    for (String name : FIXTURE_ENTRIES) {
+      DurableFiles.copyDirectory(source.resolve(name), target.resolve(name));
+    }
+  }
+}

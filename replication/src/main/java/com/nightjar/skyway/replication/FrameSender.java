@@ -91,7 +91,7 @@ final class FrameSender {
     }
   }
 
-  /** Answers with the entries after the part that both logs share, or with the log's base. */
+  /** Answers with the entries after the part that both logs share, or after the log's base. */
   void sendFetchResponse(int peer, FetchRequest request) {
     StreamReplica stream = leaders.get(request.stream()).stream;
     StreamLog log = stream.log;
@@ -100,8 +100,9 @@ final class FrameSender {
       commonIndex = Math.max(commonIndex, log.findCommonIndex(tail));
     }
     boolean isDropped = commonIndex < log.getBase().index();
-    List<Segment> segments =
-        isDropped ? List.of() : List.of(stream.createSegment(commonIndex, MAX_FETCH_ENTRY_BYTES));
+    // The base moves on within a round trip, so the entries after it must come with the offer.
+    long previousIndex = Math.max(commonIndex, log.getBase().index());
+    List<Segment> segments = List.of(stream.createSegment(previousIndex, MAX_FETCH_ENTRY_BYTES));
     List<BaseOffer> offers =
         isDropped ? List.of(new BaseOffer(stream.stream, log.getBase())) : List.of();
     ByteBuffer encoded =

@@ -224,6 +224,7 @@ final class GroupReplicator implements Replicator {
   private void applyFrame(PeerLink link, Frame frame) {
     PeerReport report = frame.report();
     member.originPosition = Math.max(member.originPosition, report.originPosition());
+    frame.offers().forEach(catchUp::acceptOffer);
     if (!writer.isBacklogFull()) {
       for (Segment segment : frame.segments()) {
         if (frame.isFetchResponse()) {
@@ -233,7 +234,6 @@ final class GroupReplicator implements Replicator {
         }
       }
     }
-    frame.offers().forEach(catchUp::acceptOffer);
     boolean isEchoValid = frame.incarnations()[member.memberIndex] == member.ownIncarnation;
     if (link.recordFrame(frame, clock.getNowMicros(), isEchoValid)) {
       for (StreamReplica stream : streams) {

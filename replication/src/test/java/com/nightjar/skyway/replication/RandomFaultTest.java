@@ -37,6 +37,7 @@ class RandomFaultTest {
   static SimulatedGroup runSchedule(int memberCount, long seed) {
     SimulatedGroup group = new SimulatedGroup(memberCount, seed);
     group.flushIntervalMicros = memberCount == 12 ? 10_000 : 2_000 + group.random.nextLong(8_000);
+    group.network.scaleDelays(group.random.nextDouble(0.01, 3));
     group.appendIntervalMicros = 10_000;
     group.startAllMembers();
     group.runFor(group.random.nextLong(2 * SimulatedGroup.SECOND_MICROS));

@@ -86,8 +86,9 @@ class RecoveryTest {
   }
 
   @Test
-  void requestsSnapshotAfterLongGap() {
+  void requestsSnapshotAfterLongGapAndOvertakesMovingLogBase() {
     SimulatedGroup group = SimulatedGroup.startGroup(3);
+    group.network.scaleDelays(4);
     group.getMember(0).crashProcess();
     group.runFor(15 * SECOND_MICROS);
     group.startAllMembers();

@@ -27,6 +27,12 @@ final class SimulatedNetwork {
     }
   }
 
+  void scaleDelays(double factor) {
+    for (long[] row : delayMicros) {
+      Arrays.setAll(row, to -> (long) (row[to] * factor));
+    }
+  }
+
   void isolateMember(int member, boolean isInboundBlocked, boolean isOutboundBlocked) {
     for (int peer = 0; peer < isBlocked.length; peer++) {
       isBlocked[peer][member] |= isInboundBlocked;

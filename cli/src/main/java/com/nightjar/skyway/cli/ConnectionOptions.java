@@ -96,7 +96,23 @@ public final class ConnectionOptions {
 
   /** Connects to the cluster. The caller closes the client. */
   public SkywayClient openClient() throws IOException {
-    return SkywayClient.connect(createConfig());
+    ClientConfig config = createConfig();
+    try {
+      return SkywayClient.connect(config);
+    } catch (RequestException error) {
+      if (error.getCode() == ErrorCode.UNAUTHENTICATED && config.tokenSupplier() == null) {
+        throw new RequestException(
+            error.getCode(), "the cluster needs a token; set SKYWAY_TOKEN or pass --token-file");
+      }
+      if (error.getCode() == ErrorCode.UNAVAILABLE
+          && endpoints == null
+          && clusterDirectory == null) {
+        throw new RequestException(
+            error.getCode(),
+            error.getMessage() + "; start 'skyway dev', or pass --endpoint or --cluster");
+      }
+      throw error;
+    }
   }
 
   public ClientConfig createConfig() throws IOException {

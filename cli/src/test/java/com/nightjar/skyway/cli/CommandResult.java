@@ -1,7 +1,12 @@
 package com.nightjar.skyway.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.nightjar.skyway.api.AnswerJson;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The outcome of a {@code skyway} command that ran in this process. */
@@ -16,5 +21,13 @@ public record CommandResult(int exitCode, String output, String errors) {
             .setErr(new PrintWriter(errors))
             .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
     return new CommandResult(exitCode, output.toString(), errors.toString());
+  }
+
+  /** Parses the output of {@code --json}. */
+  public List<JsonNode> parseLines() throws IOException {
+    try (MappingIterator<JsonNode> lines =
+        AnswerJson.MAPPER.readerFor(JsonNode.class).readValues(output)) {
+      return lines.readAll();
+    }
   }
 }

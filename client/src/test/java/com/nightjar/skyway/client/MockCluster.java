@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.Topology;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ final class MockCluster implements AutoCloseable {
         String name = region + "-" + shard;
         HttpServer server =
             HttpServer.create(
-                new InetSocketAddress("127.0.0.1", 0),
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
                 0,
                 "/",
                 exchange -> handleExchange(name, exchange));

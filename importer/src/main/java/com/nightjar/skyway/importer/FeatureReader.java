@@ -32,6 +32,7 @@ final class FeatureReader {
     return switch (findFirstCharacter(content)) {
       case '<' -> new KmlReader(context).readFeatures(content);
       case '{', '[' -> readJsonFeatures(parseJson(content), context);
+      case 0 -> throw RequestException.createInvalid("the file is empty");
       case 'P' ->
           throw RequestException.createInvalid(
               "the file is neither JSON nor XML; if it is a KMZ or ZIP archive, extract it first");

@@ -5,7 +5,10 @@ import com.nightjar.skyway.model.RequestException;
 import com.uber.h3core.util.LatLng;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A JSON value and its path, whose accessors name the path and the value when they fail. */
 record JsonField(String path, JsonNode node) {
+  /** RFC 3339, and also the offset +0100 that strftime writes. */
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
   boolean isPresent() {
     return !node.isMissingNode() && !node.isNull();
   }
@@ -96,7 +109,7 @@ record JsonField(String path, JsonNode node) {
       return null;
     }
     try {
-      return OffsetDateTime.parse(readText().replace(' ', 'T')).toInstant();
+      return OffsetDateTime.parse(readText().replace(' ', 'T'), TIME_FORMAT).toInstant();
     } catch (DateTimeParseException error) {
       throw createError("an RFC 3339 time with a UTC offset, such as 2027-01-06T18:00:00Z");
     }

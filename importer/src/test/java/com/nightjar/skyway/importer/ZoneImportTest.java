@@ -25,7 +25,7 @@ class ZoneImportTest {
       """
       {"features": [{"identifier": "stadium", "restriction": "PROHIBITED",
         "applicability": [{"permanent": "NO", "startDateTime": "2027-01-01T00:00:00Z",
-          "endDateTime": "2027-01-17T00:00:00Z",
+          "endDateTime": "2027-01-17T05:30:00+0530",
           "schedule": [{"day": ["SAT"], "startTime": "22:00:00.00+01:00", "endTime": "02:00+01:00"}]}],
         "geometry": [{"uomDimensions": "FT", "lowerLimit": 100, "lowerVerticalReference": "AGL",
           "upperLimit": 250, "upperVerticalReference": "AGL",

@@ -39,8 +39,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (SkywayClient client =
-        SkywayClient.connect(connection.createConfig().withSessionFile(null))) {
+    try (SkywayClient client = connection.openClient()) {
       Topology topology = client.getCluster().topology();
       List<CompletableFuture<NodeReport>> futures =
           topology.nodes().stream()

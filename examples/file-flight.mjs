@@ -1,0 +1,69 @@
+// Files a flight, reads the occupancy and cancels the flight. Needs Node 18 and no packages.
+//
+//   node examples/file-flight.mjs [OPERATOR]
+//
+// For a secure cluster, set SKYWAY_ENDPOINT (comma-separated), SKYWAY_TOKEN and
+// NODE_EXTRA_CA_CERTS=CLUSTER_DIR/ca.crt.
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+
+const MAX_ATTEMPT_COUNT = 12;
+const ATTEMPT_TIMEOUT_MS = 5000;
+const RETRYABLE_STATUSES = [202, 429, 503, 504];
+
+const endpoints = (process.env.SKYWAY_ENDPOINT ?? "http://127.0.0.1:8000").split(",");
+const operator = process.argv[2] ?? "acme";
+let session = "";
+
+/** Sends the same body until a node gives a final answer. A repeated plan is the same plan. */
+async function postJson(path, body) {
+  let lastFailure;
+  for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    const headers = { "Content-Type": "application/json" };
+    if (process.env.SKYWAY_TOKEN) headers.Authorization = `Bearer ${process.env.SKYWAY_TOKEN}`;
+    if (session) headers["Skyway-Session"] = session;
+    let response, answer;
+    try {
+      response = await fetch(endpoints[attempt % endpoints.length] + path, {
+        method: "POST",
+        headers,
+        body: JSON.stringify(body),
+        signal: AbortSignal.timeout(ATTEMPT_TIMEOUT_MS),
+      });
+      answer = await response.json();
+    } catch (error) {
+      lastFailure = error.cause ?? error;
+      continue;
+    }
+    if (answer.session > session) session = answer.session;
+    if (response.status === 200) return answer;
+    lastFailure = `${response.status} ${answer.error?.message ?? answer.status}`;
+    if (!RETRYABLE_STATUSES.includes(response.status)) break;
+    await sleep(1000 * Number(response.headers.get("Retry-After") ?? 1));
+  }
+  throw new Error(`POST ${path} failed: ${lastFailure}`);
+}
+
+const area = {
+  cells: ["8926cb91287ffff"],
+  start: new Date(Date.now() + 10 * 60_000).toISOString(),
+  end: new Date(Date.now() + 12 * 60_000).toISOString(),
+};
+const reference = `order-${randomUUID()}`;
+const flight = await postJson("/v1/plans", {
+  operator,
+  reference,
+  reservations: [{ ...area, layers: [2] }],
+});
+console.log(`flight ${flight.id}: ${flight.status}`);
+
+if (flight.status === "admitted") {
+  const { entries } = await postJson("/v1/occupancy", area);
+  for (const entry of entries) {
+    console.log(`${entry.slot_start} layer ${entry.layer}: ${entry.units} of ${entry.capacity}`);
+  }
+  const cancellation = await postJson("/v1/plans", { operator, reference, replaces: [flight.id] });
+  console.log(`cancellation ${cancellation.id}: ${cancellation.status}`);
+} else if (flight.conflict) {
+  console.log(`conflict: ${JSON.stringify(flight.conflict)}`);
+}

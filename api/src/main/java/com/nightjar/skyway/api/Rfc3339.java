@@ -18,8 +18,8 @@ public final class Rfc3339 {
 
   static final String DESCRIPTION = "an RFC 3339 time, such as \"2027-01-06T18:00:00Z\"";
 
-  /** A time in the year 2255. */
-  static final long MAX_UNIX_SECONDS = 9_000_000_000L;
+  /** The latest accepted time, in the year 2255. */
+  public static final long MAX_UNIX_SECONDS = 9_000_000_000L;
 
   private static final int DATE_TIME_LENGTH = "2027-01-06T18:00:00".length();
   private static final int OFFSET_LENGTH = "+00:00".length();

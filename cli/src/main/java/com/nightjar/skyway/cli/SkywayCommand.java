@@ -63,6 +63,7 @@ public final class SkywayCommand {
     commandLine.addSubcommand(RestoreCommand.class);
     commandLine.addSubcommand(ReshardCommand.class);
     commandLine.addSubcommand(ReconfigureCommand.class);
+    commandLine.addSubcommand(TokenCommand.class);
     commandLine.addSubcommand(HelpCommand.class);
     commandLine.addSubcommand(DevCommand.class);
     commandLine.addSubcommand(InitCommand.class);

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.grpc.GrpcServer;
 import com.nightjar.skyway.server.service.ApiConfig;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -15,14 +16,19 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Serves one node's HTTP API on its {@code api_port}. */
+/**
+ * Serves one node's HTTP API on its {@code api_port}, and gRPC on its {@code grpc_port} if it has
+ * one.
+ */
 public final class ApiServer implements AutoCloseable {
   /** A load generator opens thousands of connections at once. The kernel lowers it to somaxconn. */
   private static final int ACCEPT_BACKLOG = 16_384;
 
   private final ApiServices services;
   private final EventLoopGroup eventLoops;
+  private @Nullable GrpcServer grpcServer;
 
   private ApiServer(ApiConfig config, ReplicaService replica, PrometheusMeterRegistry registry) {
     services = ApiServices.create(config, replica, registry);
@@ -50,6 +56,9 @@ public final class ApiServer implements AutoCloseable {
   /** Closes all connections. Requests in progress get no answer. */
   @Override
   public void close() {
+    if (grpcServer != null) {
+      grpcServer.close();
+    }
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     services.close();
   }
@@ -70,6 +79,9 @@ public final class ApiServer implements AutoCloseable {
           "cannot listen on api_port %s:%d: %s"
               .formatted(node.host(), node.apiPort(), binding.cause().getMessage()),
           binding.cause());
+    }
+    if (node.grpcPort() != 0) {
+      grpcServer = new GrpcServer(services, eventLoops);
     }
   }
 }

@@ -33,15 +33,13 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private static final int MAX_STREAM_COUNT = 4096;
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int STREAM_WINDOW_BYTES = 1 << 20;
-  private static final long MAX_BUFFERED_REQUEST_BYTES = 128L << 20;
+
   private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf();
 
   private final ApiServices services;
   private final Router router;
   private final @Nullable SslContext sslContext;
   private final AtomicInteger connectionCount = new AtomicInteger();
-  private final MemoryBudget requestBudget =
-      new MemoryBudget("request bodies", MAX_BUFFERED_REQUEST_BYTES);
 
   ConnectionInitializer(ApiServices services, Router router) throws SSLException {
     this.services = services;
@@ -76,7 +74,8 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private List<ChannelHandler> createHttp1Handlers(IdleTimeout timeout) {
     HttpDecoderConfig config =
         new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(64 << 10);
-    return List.of(new HttpServerCodec(config), new RequestHandler(router, requestBudget, timeout));
+    return List.of(
+        new HttpServerCodec(config), new RequestHandler(router, services.requestBudget(), timeout));
   }
 
   private List<ChannelHandler> createHttp2Handlers(IdleTimeout connectionTimeout) {
@@ -95,7 +94,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
                 .pipeline()
                 .addLast(
                     new Http2StreamFrameToHttpObjectCodec(true),
-                    new RequestHandler(router, requestBudget, startTimeout(stream)),
+                    new RequestHandler(router, services.requestBudget(), startTimeout(stream)),
                     new ErrorHandler());
           }
         };

@@ -41,13 +41,6 @@ final class Endpoints {
   /** An occupancy answer with more entries is serialized on the workers. */
   private static final int MAX_INLINE_ENTRY_COUNT = 512;
 
-  private static final long MAX_STREAMED_ANSWER_BYTES = 256L << 20;
-
-  // Estimates of the heap that the replica's result holds until its last chunk is written.
-  private static final long OCCUPANCY_ENTRY_BYTES = 56;
-  private static final long LISTED_PLAN_BYTES = 512;
-  private static final long STREAM_BYTES = 64 << 10;
-
   private record UnknownPlanAnswer(ErrorAnswer.Detail error, AppliedSet appliedSet) {}
 
   private final ApiServices services;
@@ -56,8 +49,6 @@ final class Endpoints {
   private final PlanReader planReader;
   private final byte[] airspaceJson;
   private final byte[] clusterJson;
-  private final MemoryBudget answerBudget =
-      new MemoryBudget("unsent answers", MAX_STREAMED_ANSWER_BYTES);
 
   Endpoints(ApiServices services, PrometheusMeterRegistry registry) {
     this.services = services;
@@ -179,7 +170,7 @@ final class Endpoints {
         : streamArray(
             "entries",
             answer.entries(),
-            OCCUPANCY_ENTRY_BYTES,
+            services.answerBudget().reserveAnswer(answer),
             Map.of("applied_set", answer.appliedSet()));
   }
 
@@ -192,21 +183,15 @@ final class Endpoints {
       trailingFields.put("next_after", answer.nextAfter());
     }
     trailingFields.put("applied_set", answer.appliedSet());
-    return streamArray("plans", answer.plans(), LISTED_PLAN_BYTES, trailingFields);
+    return streamArray(
+        "plans", answer.plans(), services.answerBudget().reserveAnswer(answer), trailingFields);
   }
 
   private Response streamArray(
-      String name, List<?> elements, long elementBytes, Map<String, ?> trailingFields) {
-    long byteCount = STREAM_BYTES + elements.size() * elementBytes;
-    answerBudget.reserveBytes(byteCount);
+      String name, List<?> elements, Runnable release, Map<String, ?> trailingFields) {
     return Response.createStreamed(
         HttpHeaderValues.APPLICATION_JSON,
-        new JsonArrayStream(
-            name,
-            elements,
-            trailingFields,
-            services.workers(),
-            () -> answerBudget.releaseBytes(byteCount)));
+        new JsonArrayStream(name, elements, trailingFields, services.workers(), release));
   }
 
   private static int getHttpStatus(PlanStatus status) {

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.service.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.service.Failures;
+import com.nightjar.skyway.server.service.MemoryBudget;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;

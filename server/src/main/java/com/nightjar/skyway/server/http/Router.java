@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a request's endpoint and caller, and turns failures into responses. It is thread-safe. */
 final class Router {
-  private static final AsciiString SESSION_HEADER =
-      AsciiString.cached(RequestContext.SESSION_HEADER);
+  private static final AsciiString SESSION_HEADER = AsciiString.cached("skyway-session");
   private static final AsciiString FETCH_SITE_HEADER = AsciiString.cached("sec-fetch-site");
 
   private final ApiServices services;
@@ -92,7 +91,7 @@ final class Router {
     if (request.route() == Route.GET_HEALTH) {
       return endpoints.getHealth();
     }
-    long session = RequestContext.parseSession(headers.get(SESSION_HEADER));
+    long session = RequestContext.parseSession("Skyway-Session", headers.get(SESSION_HEADER));
     CompletableFuture<Caller> authentication =
         services.authenticator().authenticateCaller(headers.get(HttpHeaderNames.AUTHORIZATION));
     Function<Caller, CompletableFuture<Response>> callEndpoint =

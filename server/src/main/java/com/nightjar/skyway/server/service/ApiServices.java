@@ -15,12 +15,16 @@ public record ApiServices(
     ReadService reads,
     ListingService listings,
     FeedService feed,
+    MemoryBudget requestBudget,
+    AnswerBudget answerBudget,
     WorkerPool workers,
     WorkerPool securityWorkers)
     implements AutoCloseable {
 
   /** A request larger than this is parsed and validated on the workers. */
   public static final int MAX_INLINE_REQUEST_BYTES = 32 << 10;
+
+  private static final long MAX_BUFFERED_REQUEST_BYTES = 128L << 20;
 
   public static ApiServices create(
       ApiConfig config, ReplicaService replica, MeterRegistry registry) {
@@ -37,6 +41,8 @@ public record ApiServices(
         new ReadService(airspace, calls),
         new ListingService(airspace, calls, workers),
         new FeedService(airspace, calls, workers),
+        new MemoryBudget("request bodies", MAX_BUFFERED_REQUEST_BYTES),
+        new AnswerBudget(),
         workers,
         securityWorkers);
   }

@@ -92,7 +92,7 @@ public final class FeedService {
   }
 
   private FeedPage createPage(long after, ReadResult<List<DecidedPlan>> result) {
-    boolean isFull = result.value().size() == PAGE_SIZE;
+    boolean isFull = ListingService.isPageFull(result, PAGE_SIZE);
     long end = isFull ? result.value().getLast().position() : Math.max(after, result.through());
     return new FeedPage(result.value(), end, isFull, airspace);
   }

@@ -64,8 +64,11 @@ public final class ListingService {
       RequestContext context, String operator, String reference, boolean includesPlan) {
     context.caller().authorizeReading();
     context.caller().authorizeAccess(operator);
-    return readPage(
-        context, new Query.PlansByReference(operator, reference), Integer.MAX_VALUE, includesPlan);
+    return replica
+        .runQuery(
+            new Query.PlansByReference(operator, reference), context.session(), context.executor())
+        .thenApply(result ->
+            createAnswer(context.caller(), result.value(), includesPlan, null, result.through()));
   }
 
   /** Lists the active plans that reserve or constrain {@code area}; those of others by id only. */
@@ -80,13 +83,23 @@ public final class ListingService {
         true);
   }
 
+  /**
+   * Returns whether more plans may follow. The replica ends a page of too many bytes by lowering
+   * its through.
+   */
+  static boolean isPageFull(ReadResult<List<DecidedPlan>> page, int limit) {
+    List<DecidedPlan> plans = page.value();
+    return plans.size() >= limit
+        || (!plans.isEmpty() && plans.getLast().position() == page.through());
+  }
+
   private CompletableFuture<ListingAnswer> readPage(
       RequestContext context, Query<List<DecidedPlan>> query, int limit, boolean includesPlan) {
     return replica
         .runQuery(query, context.session(), context.executor())
         .thenApply(result -> {
           List<DecidedPlan> plans = result.value();
-          DecidedPlan lastOfFullPage = plans.size() >= limit ? plans.getLast() : null;
+          DecidedPlan lastOfFullPage = isPageFull(result, limit) ? plans.getLast() : null;
           return createAnswer(
               context.caller(), plans, includesPlan, lastOfFullPage, result.through());
         });
@@ -157,7 +170,7 @@ public final class ListingService {
       // A client that pages by the last position stops at an empty page. Only one that uses the
       // status filter is known to follow next_after.
       boolean mayStopEarly = status != null || !matches.isEmpty();
-      if (plans.size() < SCAN_PAGE_SIZE) {
+      if (!isPageFull(result, SCAN_PAGE_SIZE)) {
         completeAnswer(null, result.through());
       } else if (mayStopEarly && scannedCount >= MAX_SCANNED_PLAN_COUNT) {
         completeAnswer(plans.getLast(), result.through());

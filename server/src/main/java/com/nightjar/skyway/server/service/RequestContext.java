@@ -13,12 +13,10 @@ import org.jspecify.annotations.Nullable;
  *     replica's thread. It rejects no task
  */
 public record RequestContext(Caller caller, long session, Executor executor) {
-  /** The header, and the gRPC metadata key, that carries the session token. */
-  public static final String SESSION_HEADER = "skyway-session";
 
-  public static long parseSession(@Nullable String token) {
+  public static long parseSession(String fieldName, @Nullable String token) {
     return token == null || token.isEmpty()
         ? Positions.ORIGIN
-        : Positions.parsePosition("Skyway-Session", token);
+        : Positions.parsePosition(fieldName, token);
   }
 }

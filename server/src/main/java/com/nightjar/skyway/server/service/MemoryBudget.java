@@ -1,11 +1,11 @@
-package com.nightjar.skyway.server.http;
+package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A bound on the bytes that all clients together can make a node hold. It is thread-safe. */
-final class MemoryBudget {
+public final class MemoryBudget {
   private final String description;
   private final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -16,7 +16,7 @@ final class MemoryBudget {
   }
 
   /** Reserves {@code byteCount}, or raises {@link ErrorCode#OVERLOADED}. */
-  void reserveBytes(long byteCount) {
+  public void reserveBytes(long byteCount) {
     if (usedBytes.addAndGet(byteCount) > maxBytes) {
       releaseBytes(byteCount);
       throw new RequestException(
@@ -25,7 +25,7 @@ final class MemoryBudget {
     }
   }
 
-  void releaseBytes(long byteCount) {
+  public void releaseBytes(long byteCount) {
     usedBytes.addAndGet(-byteCount);
   }
 }

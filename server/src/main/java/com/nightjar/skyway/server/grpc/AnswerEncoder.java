@@ -1,0 +1,157 @@
+package com.nightjar.skyway.server.grpc;
+
+import com.nightjar.skyway.api.AppliedSet;
+import com.nightjar.skyway.api.CheckAnswer;
+import com.nightjar.skyway.api.ConflictAnswer;
+import com.nightjar.skyway.api.FeedEvent;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.OccupancyAnswer;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.StateAnswer;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import com.nightjar.skyway.server.service.PlanLookup;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the services' answers to messages. */
+final class AnswerEncoder {
+  private AnswerEncoder() {}
+
+  static SkywayProto.Verdict encodeSubmission(SubmitAnswer answer) {
+    return encodeVerdict(answer.id(), answer.status(), answer.position(), answer.conflict())
+        .setSession(answer.session())
+        .build();
+  }
+
+  static SkywayProto.CheckResponse encodeCheck(CheckAnswer answer) {
+    return SkywayProto.CheckResponse.newBuilder()
+        .setVerdict(encodeVerdict(answer.id(), answer.status(), null, answer.conflict()))
+        .setSaved(answer.saved())
+        .setAppliedSet(encodeAppliedSet(answer.appliedSet()))
+        .build();
+  }
+
+  static SkywayProto.GetPlanResponse encodeLookup(PlanLookup lookup) {
+    PlanAnswer answer = lookup.answer();
+    if (answer == null) {
+      throw lookup.createNotFound();
+    }
+    SkywayProto.GetPlanResponse.Builder builder =
+        SkywayProto.GetPlanResponse.newBuilder()
+            .setVerdict(
+                encodeVerdict(answer.id(), answer.status(), answer.position(), answer.conflict())
+                    .setSession(answer.session()))
+            .setAppliedSet(encodeAppliedSet(answer.appliedSet()));
+    setIfPresent(answer.plan(), plan -> builder.setPlan(PlanEncoder.encodePlan(plan)));
+    setIfPresent(answer.replacedBy(), id -> builder.setReplacedBy(id.toString()));
+    return builder.build();
+  }
+
+  static SkywayProto.PlanPage encodeListing(ListingAnswer answer) {
+    SkywayProto.PlanPage.Builder builder =
+        SkywayProto.PlanPage.newBuilder().setAppliedSet(encodeAppliedSet(answer.appliedSet()));
+    answer.plans().forEach(plan -> builder.addPlans(encodeListedPlan(plan)));
+    setIfPresent(answer.nextAfter(), builder::setNextAfter);
+    return builder.build();
+  }
+
+  /** Consumes up to {@code maxCount} of {@code entries}. */
+  static SkywayProto.OccupancyResponse encodeOccupancy(
+      Iterator<OccupancyAnswer.Entry> entries, int maxCount, AppliedSet appliedSet) {
+    SkywayProto.OccupancyResponse.Builder builder =
+        SkywayProto.OccupancyResponse.newBuilder().setAppliedSet(encodeAppliedSet(appliedSet));
+    while (entries.hasNext() && builder.getEntriesCount() < maxCount) {
+      OccupancyAnswer.Entry entry = entries.next();
+      builder.addEntries(
+          SkywayProto.OccupancyResponse.Entry.newBuilder()
+              .setCell(entry.cell())
+              .setLayer(entry.layer())
+              .setSlotStart(PlanEncoder.encodeTime(entry.slotStart()))
+              .setUnits(entry.units())
+              .setCapacity(entry.capacity()));
+    }
+    return builder.build();
+  }
+
+  static SkywayProto.StateResponse encodeState(StateAnswer answer) {
+    return SkywayProto.StateResponse.newBuilder()
+        .setAdmitted(answer.admitted())
+        .setExcluded(answer.excluded())
+        .setQuarantined(answer.quarantined())
+        .setDigest(answer.digest())
+        .setAppliedSet(encodeAppliedSet(answer.appliedSet()))
+        .build();
+  }
+
+  static SkywayProto.FeedEvent encodeEvent(FeedEvent event) {
+    SkywayProto.FeedEvent.Type type =
+        switch (event.type()) {
+          case VERDICT -> SkywayProto.FeedEvent.Type.TYPE_VERDICT;
+          case REPLACEMENT -> SkywayProto.FeedEvent.Type.TYPE_REPLACEMENT;
+          case PROGRESS -> SkywayProto.FeedEvent.Type.TYPE_PROGRESS;
+        };
+    SkywayProto.FeedEvent.Builder builder =
+        SkywayProto.FeedEvent.newBuilder().setType(type).setPosition(event.position());
+    setIfPresent(event.plan(), plan -> builder.setPlan(encodeListedPlan(plan)));
+    setIfPresent(event.replaced(), ids -> builder.addAllReplaced(PlanEncoder.formatIds(ids)));
+    return builder.build();
+  }
+
+  private static SkywayProto.ListedPlan encodeListedPlan(ListedPlan listed) {
+    SkywayProto.ListedPlan.Builder builder =
+        SkywayProto.ListedPlan.newBuilder()
+            .setVerdict(
+                encodeVerdict(listed.id(), listed.status(), listed.position(), listed.conflict()));
+    setIfPresent(listed.operator(), builder::setOperator);
+    setIfPresent(listed.reference(), builder::setReference);
+    setIfPresent(listed.plan(), plan -> builder.setPlan(PlanEncoder.encodePlan(plan)));
+    return builder.build();
+  }
+
+  private static SkywayProto.Verdict.Builder encodeVerdict(
+      PlanId id, PlanStatus status, @Nullable String position, @Nullable ConflictAnswer conflict) {
+    SkywayProto.Status encodedStatus =
+        switch (status) {
+          case PENDING -> SkywayProto.Status.STATUS_PENDING;
+          case ADMITTED -> SkywayProto.Status.STATUS_ADMITTED;
+          case EXCLUDED -> SkywayProto.Status.STATUS_EXCLUDED;
+          case QUARANTINED -> SkywayProto.Status.STATUS_QUARANTINED;
+        };
+    SkywayProto.Verdict.Builder builder =
+        SkywayProto.Verdict.newBuilder().setId(id.toString()).setStatus(encodedStatus);
+    setIfPresent(position, builder::setPosition);
+    setIfPresent(conflict, value -> builder.setConflict(encodeConflict(value)));
+    return builder;
+  }
+
+  private static SkywayProto.Conflict encodeConflict(ConflictAnswer conflict) {
+    SkywayProto.Conflict.Builder builder =
+        SkywayProto.Conflict.newBuilder()
+            .setRule(conflict.rule().getApiName())
+            .addAllCore(PlanEncoder.formatIds(conflict.core()));
+    setIfPresent(conflict.cell(), builder::setCell);
+    setIfPresent(conflict.layer(), builder::setLayer);
+    setIfPresent(conflict.network(), builder::setNetwork);
+    setIfPresent(conflict.slotStart(), time -> builder.setSlotStart(PlanEncoder.encodeTime(time)));
+    setIfPresent(conflict.target(), id -> builder.setTarget(id.toString()));
+    return builder.build();
+  }
+
+  private static SkywayProto.AppliedSet encodeAppliedSet(AppliedSet appliedSet) {
+    return SkywayProto.AppliedSet.newBuilder()
+        .setThrough(appliedSet.through())
+        .addAllPlus(PlanEncoder.formatIds(appliedSet.plus()))
+        .build();
+  }
+
+  private static <T> void setIfPresent(@Nullable T value, Consumer<T> setter) {
+    if (value != null) {
+      setter.accept(value);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package com.nightjar.skyway.server.grpc;
+
+import com.google.protobuf.Message;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.RequestContext;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Authenticates the requests of one call and starts their operations. */
+final class CallStarter {
+  private final ApiServices services;
+  private final EventExecutor executor;
+  private final @Nullable String authorization = AuthorizationInterceptor.getAuthorization();
+
+  /** Must be called in the service method. {@code executor} is the thread that owns the call. */
+  CallStarter(ApiServices services, EventExecutor executor) {
+    this.services = services;
+    this.executor = executor;
+  }
+
+  EventExecutor getExecutor() {
+    return executor;
+  }
+
+  CompletableFuture<Caller> authenticateCaller() {
+    return services.authenticator().authenticateCaller(authorization);
+  }
+
+  /**
+   * Runs {@code operation}, on a worker if the request is large. Every failure is in the future.
+   */
+  <T> CompletableFuture<T> startOperation(
+      Message request, String session, Function<RequestContext, CompletableFuture<T>> operation) {
+    Function<Caller, CompletableFuture<T>> callOperation =
+        caller ->
+            operation.apply(
+                new RequestContext(
+                    caller, RequestContext.parseSession("session", session), executor));
+    int byteCount = request.getSerializedSize();
+    if (byteCount <= ApiServices.MAX_INLINE_REQUEST_BYTES) {
+      return authenticateCaller().thenCompose(callOperation);
+    }
+    try {
+      services.requestBudget().reserveBytes(byteCount);
+    } catch (RequestException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+    return authenticateCaller()
+        .thenComposeAsync(callOperation, services.workers())
+        .whenComplete((_, _) -> services.requestBudget().releaseBytes(byteCount));
+  }
+}

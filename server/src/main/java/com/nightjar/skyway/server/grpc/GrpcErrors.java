@@ -1,0 +1,43 @@
+package com.nightjar.skyway.server.grpc;
+
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import com.nightjar.skyway.server.service.Failures;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusException;
+
+/** Converts failures to gRPC statuses and messages. */
+final class GrpcErrors {
+  /** Distinguishes the node's refusal from a transport failure with the same status. */
+  static final Metadata.Key<String> ERROR_CODE_KEY =
+      Metadata.Key.of("skyway-error-code", Metadata.ASCII_STRING_MARSHALLER);
+
+  private GrpcErrors() {}
+
+  static StatusException createStatus(Throwable failure) {
+    RequestException exception = Failures.getRequestException(failure);
+    Status status =
+        switch (exception.getCode()) {
+          case INVALID_REQUEST -> Status.INVALID_ARGUMENT;
+          case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
+          case FORBIDDEN -> Status.PERMISSION_DENIED;
+          case NOT_FOUND -> Status.NOT_FOUND;
+          case LIMIT_EXCEEDED -> Status.OUT_OF_RANGE;
+          case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
+          case UNAVAILABLE -> Status.UNAVAILABLE;
+          case OUTCOME_UNKNOWN -> Status.DEADLINE_EXCEEDED;
+        };
+    Metadata trailers = new Metadata();
+    trailers.put(ERROR_CODE_KEY, exception.getCode().getApiName());
+    return status.withDescription(exception.getMessage()).asException(trailers);
+  }
+
+  static SkywayProto.Error createMessage(Throwable failure) {
+    RequestException exception = Failures.getRequestException(failure);
+    return SkywayProto.Error.newBuilder()
+        .setCode(exception.getCode().getApiName())
+        .setMessage(exception.getMessage())
+        .build();
+  }
+}

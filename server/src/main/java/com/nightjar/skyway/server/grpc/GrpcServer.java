@@ -1,0 +1,55 @@
+package com.nightjar.skyway.server.grpc;
+
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.security.ApiSecurity;
+import com.nightjar.skyway.server.service.ApiServices;
+import io.grpc.Server;
+import io.grpc.ServerInterceptors;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/** Serves gRPC on the node's {@code grpc_port}, on the event loops of the HTTP API. */
+public final class GrpcServer implements AutoCloseable {
+  private static final int MAX_CALL_COUNT_PER_CONNECTION = 4096;
+  private static final int MAX_METADATA_BYTES = 16 << 10;
+  private static final long MIN_CLIENT_KEEP_ALIVE_SECONDS = 5;
+
+  private final Server server;
+
+  /** Returns once the port is bound. */
+  public GrpcServer(ApiServices services, EventLoopGroup eventLoops) throws IOException {
+    Topology.Node node = services.config().getNode();
+    long idleMillis = services.config().idleTimeout().toMillis();
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(new InetSocketAddress(node.host(), node.grpcPort()))
+            .bossEventLoopGroup(eventLoops)
+            .workerEventLoopGroup(eventLoops)
+            .channelType(EpollServerSocketChannel.class)
+            .directExecutor()
+            .maxInboundMessageSize(PlanValidator.MAX_REQUEST_BYTES)
+            .maxInboundMetadataSize(MAX_METADATA_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALL_COUNT_PER_CONNECTION)
+            .maxConnectionIdle(idleMillis, TimeUnit.MILLISECONDS)
+            .keepAliveTime(idleMillis, TimeUnit.MILLISECONDS)
+            .permitKeepAliveTime(MIN_CLIENT_KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
+            .addService(
+                ServerInterceptors.intercept(
+                    new GrpcService(services, eventLoops), new AuthorizationInterceptor()));
+    ApiSecurity security = services.config().security();
+    if (security != null) {
+      builder.sslContext(security.createSslContext(ApplicationProtocolNames.HTTP_2));
+    }
+    server = builder.build().start();
+  }
+
+  @Override
+  public void close() {
+    server.shutdownNow();
+  }
+}

@@ -1,0 +1,266 @@
+package com.nightjar.skyway.server.grpc;
+
+import com.google.protobuf.Message;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.OccupancyAnswer;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.FeedService;
+import com.nightjar.skyway.server.service.PageRequest;
+import com.nightjar.skyway.server.service.PlanService;
+import com.nightjar.skyway.server.service.RequestContext;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoopGroup;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Converts between gRPC and the services. Its methods run on an event loop and never block. */
+final class GrpcService extends SkywayGrpc.SkywayImplBase {
+  private static final int OCCUPANCY_MESSAGE_ENTRY_COUNT = 4096;
+
+  private final ApiServices services;
+  private final EventLoopGroup eventLoops;
+  private final RequestDecoder decoder;
+
+  GrpcService(ApiServices services, EventLoopGroup eventLoops) {
+    this.services = services;
+    this.eventLoops = eventLoops;
+    this.decoder = new RequestDecoder(services.config().airspace());
+  }
+
+  @Override
+  public void submitPlan(
+      SkywayProto.SubmitRequest request, StreamObserver<SkywayProto.Verdict> observer) {
+    answerUnary(
+        request, request.getSession(), observer, context -> startSubmission(request, context));
+  }
+
+  @Override
+  public StreamObserver<SkywayProto.SubmitRequest> submitPlans(
+      StreamObserver<SkywayProto.SubmitResult> observer) {
+    CallStarter starter = new CallStarter(services, eventLoops.next());
+    return new SubmitStream(
+        observer,
+        starter,
+        request ->
+            starter.startOperation(
+                request, request.getSession(), context -> startSubmission(request, context)));
+  }
+
+  @Override
+  public void checkPlan(
+      SkywayProto.CheckRequest request, StreamObserver<SkywayProto.CheckResponse> observer) {
+    answerUnary(
+        request,
+        request.getSession(),
+        observer,
+        context ->
+            services
+                .plans()
+                .checkPlan(context, decoder.decodePlan(request.getPlan()))
+                .thenApply(AnswerEncoder::encodeCheck));
+  }
+
+  @Override
+  public void getPlan(
+      SkywayProto.GetPlanRequest request, StreamObserver<SkywayProto.GetPlanResponse> observer) {
+    answerUnary(
+        request,
+        request.getSession(),
+        observer,
+        context ->
+            services
+                .reads()
+                .getPlan(context, PlanId.parseId(request.getId()))
+                .thenApply(AnswerEncoder::encodeLookup));
+  }
+
+  @Override
+  public void listPlans(
+      SkywayProto.ListPlansRequest request, StreamObserver<SkywayProto.PlanPage> observer) {
+    long limit = request.hasLimit() ? request.getLimit() : PageRequest.DEFAULT_LIMIT;
+    answerPage(
+        request,
+        request.getSession(),
+        observer,
+        context ->
+            services
+                .listings()
+                .listPlans(
+                    context,
+                    PageRequest.parsePage(request.getAfter(), limit),
+                    RequestDecoder.decodeStatus(request.getStatus()),
+                    request.getIncludePlan()));
+  }
+
+  @Override
+  public void findPlans(
+      SkywayProto.FindPlansRequest request, StreamObserver<SkywayProto.PlanPage> observer) {
+    answerPage(
+        request,
+        request.getSession(),
+        observer,
+        context ->
+            services
+                .listings()
+                .findPlans(
+                    context,
+                    request.getOperator(),
+                    request.getReference(),
+                    request.getIncludePlan()));
+  }
+
+  @Override
+  public void listActivePlans(
+      SkywayProto.ListActivePlansRequest request, StreamObserver<SkywayProto.PlanPage> observer) {
+    long limit = request.hasLimit() ? request.getLimit() : PageRequest.DEFAULT_LIMIT;
+    answerPage(
+        request,
+        request.getSession(),
+        observer,
+        context ->
+            services
+                .listings()
+                .listActivePlans(
+                    context,
+                    RequestDecoder.decodeArea(request.getArea()),
+                    PageRequest.parsePage(request.getAfter(), limit)));
+  }
+
+  @Override
+  public void getOccupancy(
+      SkywayProto.OccupancyRequest request,
+      StreamObserver<SkywayProto.OccupancyResponse> observer) {
+    answerStream(
+        request,
+        request.getSession(),
+        observer,
+        context ->
+            services
+                .reads()
+                .getOccupancy(context, RequestDecoder.decodeArea(request.getArea()))
+                .thenApply(this::createOccupancySource));
+  }
+
+  @Override
+  public void getState(
+      SkywayProto.StateRequest request, StreamObserver<SkywayProto.StateResponse> observer) {
+    answerUnary(
+        request,
+        request.getSession(),
+        observer,
+        context -> services.reads().getState(context).thenApply(AnswerEncoder::encodeState));
+  }
+
+  @Override
+  public void watchFeed(
+      SkywayProto.FeedRequest request, StreamObserver<SkywayProto.FeedEvent> observer) {
+    answerStream(
+        request,
+        request.getSession(),
+        observer,
+        context ->
+            services
+                .feed()
+                .openSubscription(context, request.getAfter())
+                .thenApply(GrpcService::createFeedSource));
+  }
+
+  private CompletableFuture<SkywayProto.Verdict> startSubmission(
+      SkywayProto.SubmitRequest request, RequestContext context) {
+    long waitMillis =
+        request.hasWaitMs()
+            ? Integer.toUnsignedLong(request.getWaitMs())
+            : PlanService.DEFAULT_WAIT_MILLIS;
+    return services
+        .plans()
+        .submitPlan(context, decoder.decodePlan(request.getPlan()), waitMillis)
+        .thenApply(AnswerEncoder::encodeSubmission);
+  }
+
+  private ResponseSource<SkywayProto.OccupancyResponse> createOccupancySource(
+      OccupancyAnswer answer) {
+    Iterator<OccupancyAnswer.Entry> entries = answer.entries().iterator();
+    return ResponseSource.create(
+        () ->
+            runOnWorker(() -> {
+              SkywayProto.OccupancyResponse message =
+                  AnswerEncoder.encodeOccupancy(
+                      entries, OCCUPANCY_MESSAGE_ENTRY_COUNT, answer.appliedSet());
+              return new ResponseSource.Batch<>(List.of(message), !entries.hasNext());
+            }),
+        services.answerBudget().reserveAnswer(answer));
+  }
+
+  private static ResponseSource<SkywayProto.FeedEvent> createFeedSource(
+      FeedService.Subscription subscription) {
+    return ResponseSource.create(
+        () ->
+            subscription
+                .readEvents()
+                .thenApply(events ->
+                    new ResponseSource.Batch<>(
+                        events.stream().map(AnswerEncoder::encodeEvent).toList(), false)),
+        subscription::close);
+  }
+
+  private <T> CompletableFuture<T> runOnWorker(Supplier<T> task) {
+    return CompletableFuture.allOf().thenApplyAsync(_ -> task.get(), services.workers());
+  }
+
+  private void answerPage(
+      Message request,
+      String session,
+      StreamObserver<SkywayProto.PlanPage> observer,
+      Function<RequestContext, CompletableFuture<ListingAnswer>> operation) {
+    answerStream(
+        request,
+        session,
+        observer,
+        context ->
+            operation
+                .apply(context)
+                .thenApply(answer ->
+                    ResponseSource.createSingle(
+                        () -> runOnWorker(() -> AnswerEncoder.encodeListing(answer)),
+                        services.answerBudget().reserveAnswer(answer))));
+  }
+
+  private <T> void answerUnary(
+      Message request,
+      String session,
+      StreamObserver<T> observer,
+      Function<RequestContext, CompletableFuture<T>> operation) {
+    CallStarter starter = new CallStarter(services, eventLoops.next());
+    // With a cancel handler, gRPC drops the answer to a cancelled call instead of raising.
+    ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
+    var _ =
+        starter
+            .startOperation(request, session, operation)
+            .handle((message, failure) -> {
+              if (failure == null) {
+                observer.onNext(message);
+                observer.onCompleted();
+              } else {
+                observer.onError(GrpcErrors.createStatus(failure));
+              }
+              return true;
+            });
+  }
+
+  private <T> void answerStream(
+      Message request,
+      String session,
+      StreamObserver<T> observer,
+      Function<RequestContext, CompletableFuture<ResponseSource<T>>> operation) {
+    CallStarter starter = new CallStarter(services, eventLoops.next());
+    new ResponseWriter<>(observer, starter.getExecutor(), services.config().idleTimeout())
+        .writeResponse(starter.startOperation(request, session, operation));
+  }
+}

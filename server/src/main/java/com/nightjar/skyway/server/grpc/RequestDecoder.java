@@ -1,0 +1,180 @@
+package com.nightjar.skyway.server.grpc;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.Timestamp;
+import com.nightjar.skyway.api.AirspaceGrid;
+import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.api.Rfc3339;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts request messages to the model. It checks what the model's types cannot represent. */
+final class RequestDecoder {
+  private final Airspace airspace;
+
+  RequestDecoder(Airspace airspace) {
+    this.airspace = airspace;
+  }
+
+  Plan decodePlan(SkywayProto.Plan plan) {
+    requireKnownFields("plan", plan);
+    if (plan.hasAirspace()) {
+      SkywayProto.AirspaceGrid grid = plan.getAirspace();
+      AirspaceGrid.of(airspace.getConfig())
+          .requireEqualGrid(
+              new AirspaceGrid(
+                  grid.getCellResolution(),
+                  grid.getLayerCount(),
+                  grid.getLayerHeightM(),
+                  grid.getSlotSeconds()));
+    }
+    PlanValidator.requireRange("noise_db", plan.getNoiseDb(), 0, Noise.MAX_DECIBELS);
+    List<Reservation> reservations = new ArrayList<>(plan.getReservationsCount());
+    for (SkywayProto.Reservation reservation : plan.getReservationsList()) {
+      requireKnownFields("reservations", reservation);
+      reservations.add(
+          new Reservation(
+              decodeCells("reservations.cells", reservation.getCellsList()),
+              decodeLayers("reservations.layers", reservation.getLayersList()),
+              decodeWindow("reservations", reservation.getWindow())));
+    }
+    return new Plan(
+        plan.getOperator(),
+        plan.getReference(),
+        plan.hasUnits() ? plan.getUnits() : 1,
+        plan.hasNoiseDb() ? plan.getNoiseDb() : Noise.SILENT,
+        plan.getEmergency(),
+        reservations,
+        plan.getConstraintsList().stream().map(this::decodeConstraint).toList(),
+        PlanReader.parseTargets(plan.getReplacesList()));
+  }
+
+  static AreaRequest decodeArea(SkywayProto.Area area) {
+    return new AreaRequest(
+        decodeCells("area.cells", area.getCellsList()), decodeWindow("area", area.getWindow()));
+  }
+
+  static @Nullable Status decodeStatus(SkywayProto.Status status) {
+    return switch (status) {
+      case STATUS_UNSPECIFIED -> null;
+      case STATUS_ADMITTED -> Status.ADMITTED;
+      case STATUS_EXCLUDED -> Status.EXCLUDED;
+      case STATUS_QUARANTINED -> Status.QUARANTINED;
+      case STATUS_PENDING, UNRECOGNIZED ->
+          throw RequestException.createInvalid("status is %s, expected a verdict", status);
+    };
+  }
+
+  private Constraint decodeConstraint(SkywayProto.Constraint constraint) {
+    requireKnownFields("constraints", constraint);
+    Window window = decodeWindow("constraints", constraint.getWindow());
+    return switch (constraint.getTypeCase()) {
+      case CAPACITY_CAP -> {
+        SkywayProto.Constraint.CapacityCap cap = constraint.getCapacityCap();
+        requireKnownFields("constraints.capacity_cap", cap);
+        requirePresent("constraints.capacity_cap.limit", cap.hasLimit());
+        long layerMask =
+            cap.getLayersCount() == 0
+                ? airspace.getAllLayersMask()
+                : decodeLayers("constraints.layers", cap.getLayersList());
+        yield new Constraint.CapacityCap(
+            window,
+            decodeCells("constraints.cells", cap.getCellsList()),
+            layerMask,
+            cap.getLimit());
+      }
+      case NOISE_CAP -> {
+        SkywayProto.Constraint.NoiseCap cap = constraint.getNoiseCap();
+        requireKnownFields("constraints.noise_cap", cap);
+        requirePresent("constraints.noise_cap.limit_db", cap.hasLimitDb());
+        yield new Constraint.NoiseCap(
+            window, decodeCells("constraints.cells", cap.getCellsList()), cap.getLimitDb());
+      }
+      case FREEZE -> {
+        requireKnownFields("constraints.freeze", constraint.getFreeze());
+        yield new Constraint.Freeze(
+            window, decodeCells("constraints.cells", constraint.getFreeze().getCellsList()));
+      }
+      case CORRIDOR_CLOSURE -> decodeCorridors(window, true, constraint.getCorridorClosure());
+      case CORRIDOR_ACCESS -> decodeCorridors(window, false, constraint.getCorridorAccess());
+      case TYPE_NOT_SET -> throw RequestException.createInvalid("constraints.type is required");
+    };
+  }
+
+  private static Constraint decodeCorridors(
+      Window window, boolean isClosure, SkywayProto.Constraint.Corridors corridors) {
+    requireKnownFields("constraints.corridors", corridors);
+    return new Constraint.CorridorConstraint(
+        window,
+        isClosure,
+        corridors.getCorridorsList(),
+        corridors.hasAtLeast() ? corridors.getAtLeast() : corridors.getCorridorsCount());
+  }
+
+  private long decodeLayers(String fieldName, List<Integer> layers) {
+    long layerMask = 0;
+    for (int layer : layers) {
+      PlanValidator.requireRange(fieldName, layer, 0, airspace.getConfig().layerCount() - 1L);
+      layerMask |= 1L << layer;
+    }
+    return layerMask;
+  }
+
+  private static CellSet decodeCells(String fieldName, List<String> texts) {
+    long[] cells = new long[texts.size()];
+    for (int index = 0; index < cells.length; index++) {
+      try {
+        cells[index] = HexFormat.fromHexDigitsToLong(texts.get(index));
+      } catch (IllegalArgumentException _) {
+        throw RequestException.createInvalid(
+            "%s[%d] is \"%.64s\", expected an H3 cell in hexadecimal",
+            fieldName, index, texts.get(index));
+      }
+    }
+    return CellSet.of(cells);
+  }
+
+  private static Window decodeWindow(String ownerName, SkywayProto.Window window) {
+    if (!window.hasStart() || !window.hasEnd()) {
+      throw RequestException.createInvalid("%s.window needs both start and end", ownerName);
+    }
+    return new Window(decodeTime(window.getStart()), decodeTime(window.getEnd()));
+  }
+
+  private static long decodeTime(Timestamp time) {
+    PlanValidator.requireRange(
+        "seconds of a window's time", time.getSeconds(), 0, Rfc3339.MAX_UNIX_SECONDS);
+    PlanValidator.requireRange(
+        "nanos of a window's time", time.getNanos(), 0, Window.NANOS_PER_SECOND - 1);
+    return time.getSeconds() * Window.NANOS_PER_SECOND + time.getNanos();
+  }
+
+  private static void requirePresent(String fieldName, boolean isPresent) {
+    if (!isPresent) {
+      throw RequestException.createInvalid("%s is required", fieldName);
+    }
+  }
+
+  /** A field of a newer schema could change the plan's meaning, so it is never ignored. */
+  private static void requireKnownFields(String fieldName, Message message) {
+    if (message.getUnknownFields().getSerializedSize() > 0) {
+      throw RequestException.createInvalid(
+          "%s has the unknown field numbers %.200s",
+          fieldName, message.getUnknownFields().asMap().keySet());
+    }
+  }
+}

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -34,7 +35,8 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int STREAM_WINDOW_BYTES = 1 << 20;
 
-  private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf();
+  private static final String ERROR_HANDLER_NAME = "errors";
+private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf();
 
   private final ApiServices services;
   private final Router router;
@@ -56,7 +58,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   protected void initChannel(Channel channel) {
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
     if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
-      channel.close(channel.voidPromise());
+      var _ = channel.close();
       return;
     }
     if (sslContext != null) {
@@ -64,7 +66,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
           .pipeline()
           .addLast(sslContext.newHandler(channel.alloc(), services.securityWorkers()));
     }
-    channel.pipeline().addLast(new VersionDetector(startTimeout(channel)), new ErrorHandler());
+    channel.pipeline().addLast(new VersionDetector(startTimeout(channel))).addLast(ERROR_HANDLER_NAME, new ErrorHandler());
   }
 
   private IdleTimeout startTimeout(Channel channel) {
@@ -125,11 +127,10 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
       if (matchesPreface && length < HTTP2_PREFACE.readableBytes()) {
         return;
       }
+      context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, !matchesPreface);
       List<ChannelHandler> handlers =
           matchesPreface ? createHttp2Handlers(timeout) : createHttp1Handlers(timeout);
-      for (ChannelHandler handler : handlers.reversed()) {
-        context.pipeline().addAfter(context.name(), null, handler);
-      }
+      handlers.forEach(handler -> context.pipeline().addBefore(ERROR_HANDLER_NAME, null, handler));
       context.pipeline().remove(this);
     }
   }
@@ -141,7 +142,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       LOGGER.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
-      context.close(context.voidPromise());
+      var _ = context.close();
     }
   }
 }

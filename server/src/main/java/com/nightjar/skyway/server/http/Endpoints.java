@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AppliedSet;
@@ -19,6 +20,7 @@ import com.nightjar.skyway.server.service.ApiConfig;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.PlanLookup;
 import com.nightjar.skyway.server.service.PlanService;
+import com.nightjar.skyway.server.service.ReadService;
 import com.nightjar.skyway.server.service.RequestContext;
 import com.nightjar.skyway.server.service.StatusAnswer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -74,6 +76,11 @@ final class Endpoints {
               .reads()
               .getPlan(context, request.getPlanId())
               .thenApply(Endpoints::createPlanResponse);
+      case EXPLAIN_PLAN ->
+          services
+              .reads()
+              .explainPlan(context, request.getPlanId())
+              .thenApply(Endpoints::createExplanationResponse);
       case GET_OCCUPANCY ->
           services
               .reads()
@@ -162,6 +169,12 @@ final class Endpoints {
             new UnknownPlanAnswer(
                 ErrorAnswer.of(lookup.createNotFound()).error(), lookup.appliedSet()))
         : Response.createJson(getHttpStatus(answer.status()), answer);
+  }
+
+  private static Response createExplanationResponse(ReadService.ExplainedPlan explained) {
+    return createSuccess(
+        ExplanationJson.createJson(explained.explanation())
+            .putPOJO("applied_set", explained.appliedSet()));
   }
 
   private Response createOccupancyResponse(OccupancyAnswer answer) {

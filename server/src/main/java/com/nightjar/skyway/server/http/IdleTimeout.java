@@ -44,7 +44,7 @@ final class IdleTimeout {
     long remainingNanos =
         suspensionCount > 0 ? timeoutNanos : progressNanos + timeoutNanos - System.nanoTime();
     if (remainingNanos <= 0) {
-      channel.close(channel.voidPromise());
+      var _ = channel.close();
     } else {
       nextCheck =
           channel.eventLoop().schedule(this::checkProgress, remainingNanos, TimeUnit.NANOSECONDS);

@@ -5,6 +5,7 @@ import com.nightjar.skyway.server.service.Failures;
 import com.nightjar.skyway.server.service.MemoryBudget;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -51,6 +52,7 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
   private @Nullable BodyStream openStream;
   private boolean isKeepAlive;
   private boolean isDraining;
+  private boolean isInputShutDown;
 
   RequestHandler(Router router, MemoryBudget requestBudget, IdleTimeout timeout) {
     this.router = router;
@@ -68,6 +70,18 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
     } else {
       receiveMessage(context, httpMessage);
     }
+  }
+
+  /** A client may close its output after its last request, and still gets every answer. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isInputShutDown = true;
+      if (state != State.RESPONDING) {
+        var _ = context.close();
+      }
+    }
+    context.fireUserEventTriggered(event);
   }
 
   @Override
@@ -115,9 +129,8 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
         request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
     RequestBody.requireLengthWithinLimit(HttpUtil.getContentLength(request, 0L));
     if (HttpUtil.is100ContinueExpected(request)) {
-      context.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
-          context.voidPromise());
+      var _ = context.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
   }
 
@@ -125,8 +138,8 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
     state = State.DISCARDING;
     body.releaseBody();
     context.channel().config().setAutoRead(true);
-    context.writeAndFlush(
-        router.completeResponse(null, exception).createMessage(false), context.voidPromise());
+    var _ = context.writeAndFlush(
+        router.completeResponse(null, exception).createMessage(false));
     var _ = context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
   }
 
@@ -145,7 +158,7 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
   /** Requests the next chunk only when the previous one is written, which bounds memory. */
   private void continueResponse(ChannelHandlerContext context, Future<?> write) {
     if (!write.isSuccess()) {
-      context.close(context.voidPromise());
+      var _ = context.close();
     } else if (openStream == null) {
       finishResponse(context);
     } else {
@@ -178,13 +191,11 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
       return;
     }
     if (!isKeepAlive) {
-      context.close(context.voidPromise());
+      var _ = context.close();
       return;
     }
     state = State.RECEIVING;
-    if (pipelinedMessages.isEmpty() && context.channel().config().isAutoRead()) {
-      return;
-    }
+
     // A request that is answered at once returns here; the outer call continues the loop.
     if (!isDraining) {
       isDraining = true;
@@ -196,6 +207,9 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
           .channel()
           .config()
           .setAutoRead(pipelinedMessages.isEmpty() || state == State.DISCARDING);
+      if (isInputShutDown && state != State.RESPONDING) {
+        var _ = context.close();
+      }
     }
   }
 

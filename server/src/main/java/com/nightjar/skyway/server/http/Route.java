@@ -10,6 +10,7 @@ enum Route {
   GET_OCCUPANCY("POST", "/v1/occupancy"),
   CHECK_PLAN("POST", "/v1/plans/check"),
   GET_PLAN("GET", "/v1/plans/{id}"),
+  EXPLAIN_PLAN("GET", "/v1/plans/{id}/explanation"),
   LIST_PLANS("GET", "/v1/plans", "after", "limit", "status", "include", "operator", "reference"),
   LIST_ACTIVE_PLANS("POST", "/v1/active-plans", "after", "limit"),
   GET_FEED("GET", "/v1/feed", "after"),

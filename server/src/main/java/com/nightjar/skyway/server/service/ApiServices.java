@@ -38,7 +38,7 @@ public record ApiServices(
         replica,
         new Authenticator(security == null ? null : security.verifier(), securityWorkers),
         new PlanService(airspace, calls, registry),
-        new ReadService(airspace, calls),
+        new ReadService(airspace, calls, workers),
         new ListingService(airspace, calls, workers),
         new FeedService(airspace, calls, workers),
         new MemoryBudget("request bodies", MAX_BUFFERED_REQUEST_BYTES),

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.analysis.explanation.Explainer;
+import com.nightjar.skyway.analysis.explanation.Explanation;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ConflictAnswer;
@@ -10,29 +12,61 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Reads of one plan, of occupancy and of the state's summary. */
 public final class ReadService {
+  /** An explanation, and the applied set of the read that found the plan. */
+  public record ExplainedPlan(Explanation explanation, AppliedSet appliedSet) {}
+
   private final Airspace airspace;
   private final ReplicaCalls replica;
+  private final Executor workers;
 
-  ReadService(Airspace airspace, ReplicaCalls replica) {
+  ReadService(Airspace airspace, ReplicaCalls replica, Executor workers) {
+    this.workers = workers;
     this.airspace = airspace;
     this.replica = replica;
   }
 
   public CompletableFuture<PlanLookup> getPlan(RequestContext context, PlanId id) {
     return readPlanState(context, id).thenApply(result -> createLookup(context, id, result));
+  }
+
+  /** Explains a decided plan's verdict. Other plans appear by id only. */
+  public CompletableFuture<ExplainedPlan> explainPlan(RequestContext context, PlanId id) {
+    return readPlanState(context, id)
+        .thenCompose(result -> {
+          DecidedPlan decided = result.value().decided();
+          if (decided == null) {
+            throw new RequestException(
+                ErrorCode.NOT_FOUND,
+                result.value().isPending()
+                    ? "plan " + id + " is pending and has no verdict to explain"
+                    : "no plan has id " + id);
+          }
+          context.caller().authorizeAccess(decided);
+          return replica
+              .readPlans(Explainer.listRelatedIds(decided), decided.position(), context.executor())
+              .thenApplyAsync(
+                  related ->
+                      new ExplainedPlan(
+                          Explainer.explainPlan(decided, related, airspace),
+                          createAppliedSet(result)),
+                  workers);
+        });
   }
 
   /** Returns an answer whose entries are converted on access. */

@@ -1,0 +1,535 @@
+openapi: 3.1.0
+info:
+  title: Skyway
+  version: "1"
+  description: The HTTP API of a Skyway node. Any node takes any request. See docs/api.md.
+security:
+  - bearerToken: []
+
+paths:
+  /v1/plans:
+    post:
+      operationId: submitPlan
+      summary: Files a plan. The same plan sent again gets the same verdict.
+      description: After 504 or no answer the outcome is unknown. After any other error this attempt is never saved.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+        - name: wait_ms
+          in: query
+          description: How long to wait for the verdict. With 0 the answer follows the acknowledgement.
+          schema: {type: integer, minimum: 0, default: 10000}
+      requestBody: {$ref: "#/components/requestBodies/Plan"}
+      responses:
+        "200":
+          description: Acknowledged and decided.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SubmitAnswer"}}}
+        "202":
+          description: Acknowledged; the verdict follows.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SubmitAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listPlans
+      summary: Lists the decided plans that the caller may read, in position order.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Limit"
+        - name: status
+          in: query
+          description: With this filter a page can be empty although it has next_after.
+          schema: {type: string, enum: [admitted, excluded, quarantined]}
+        - name: include
+          in: query
+          description: Adds plan and evidence to each entry.
+          schema: {type: string, enum: [plan]}
+        - name: operator
+          in: query
+          description: With reference, finds the plans with these labels. Excludes after, limit and status.
+          schema: {$ref: "#/components/schemas/Label"}
+        - name: reference
+          in: query
+          schema: {$ref: "#/components/schemas/Label"}
+      responses:
+        "200": {$ref: "#/components/responses/Listing"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/plans/check:
+    post:
+      operationId: checkPlan
+      summary: Returns the verdict that a plan would get now. Nothing is saved.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+      requestBody: {$ref: "#/components/requestBodies/Plan"}
+      responses:
+        "200":
+          description: The result of the dry run.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CheckAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/plans/{id}:
+    get:
+      operationId: getPlan
+      summary: Reads one plan.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Session"
+      responses:
+        "200":
+          description: The plan and its verdict.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PlanAnswer"}}}
+        "202":
+          description: The plan is pending.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PlanAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/plans/{id}/explanation:
+    get:
+      operationId: explainPlan
+      summary: Explains a decided plan's verdict. Other plans appear by id only.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Session"
+      responses:
+        "200":
+          description: The explanation.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/occupancy:
+    post:
+      operationId: getOccupancy
+      summary: Reads the load of each (cell, layer, slot) of an area that has any.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+      requestBody: {$ref: "#/components/requestBodies/Area"}
+      responses:
+        "200":
+          description: At most 1,000,000 entries.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OccupancyAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/active-plans:
+    post:
+      operationId: listActivePlans
+      summary: Lists the active plans that reserve or constrain an area.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Limit"
+      requestBody: {$ref: "#/components/requestBodies/Area"}
+      responses:
+        "200": {$ref: "#/components/responses/Listing"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/feed:
+    get:
+      operationId: watchFeed
+      summary: Streams verdicts and replacements in position order.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+        - name: after
+          in: query
+          description: The position of the last event that the client handled. Without it the feed starts now.
+          schema: {type: string}
+        - name: Last-Event-ID
+          in: header
+          description: Overrides after.
+          schema: {type: string}
+      responses:
+        "200":
+          description: Server-sent events whose data is a FeedEvent, or an ErrorAnswer in a final error event.
+          content: {text/event-stream: {schema: {$ref: "#/components/schemas/FeedEvent"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/state:
+    get:
+      operationId: getState
+      summary: Reads the counts and the digest of the regional replica.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+      responses:
+        "200":
+          description: The summary.
+          content: {application/json: {schema: {$ref: "#/components/schemas/StateAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/airspace:
+    get:
+      operationId: getAirspace
+      summary: Returns the airspace file, with every default stated.
+      responses:
+        "200":
+          description: The airspace.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Airspace"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Returns the topology and the shard map, for routing.
+      responses:
+        "200":
+          description: The cluster.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Reports on this node, also while it recovers.
+      responses:
+        "200":
+          description: The report.
+          content: {application/json: {schema: {$ref: "#/components/schemas/StatusAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: Answers 200 once the node votes and serves, else 503.
+      security: []
+      responses:
+        "200":
+          description: The node serves.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HealthAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Returns the node's metrics.
+      responses:
+        "200":
+          description: Prometheus text.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer, bearerFormat: JWT}
+
+  parameters:
+    Session:
+      name: Skyway-Session
+      in: header
+      description: The bytewise greatest session token that the client has received.
+      schema: {type: string}
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+    After:
+      name: after
+      in: query
+      description: A position. Without it the listing starts at the beginning.
+      schema: {type: string}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+
+  requestBodies:
+    Plan:
+      required: true
+      content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}
+    Area:
+      required: true
+      content: {application/json: {schema: {$ref: "#/components/schemas/Area"}}}
+
+  responses:
+    Error:
+      description: A failure. 429 and 503 carry Retry-After.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ErrorAnswer"}}}
+    Listing:
+      description: One page.
+      content: {application/json: {schema: {$ref: "#/components/schemas/ListingAnswer"}}}
+
+  schemas:
+    Label: {type: string, minLength: 1, maxLength: 128}
+    Time: {type: string, format: date-time}
+    Ids: {type: array, items: {type: string}}
+    Cells:
+      description: H3 cells of the airspace's resolution, in hexadecimal.
+      type: array
+      items: {type: string, pattern: "^[0-9a-fA-F]{15,16}$"}
+    Layers: {type: array, minItems: 1, items: {type: integer, minimum: 0}}
+    Status: {type: string, enum: [pending, admitted, excluded, quarantined]}
+    EvidencePath: {type: string, enum: [certified, doomed, residue]}
+
+    Plan:
+      type: object
+      additionalProperties: false
+      required: [operator, reference]
+      properties:
+        operator: {$ref: "#/components/schemas/Label"}
+        reference: {$ref: "#/components/schemas/Label"}
+        units: {type: integer, minimum: 1, maximum: 1000, default: 1}
+        noise_db: {type: integer, minimum: 0, maximum: 120}
+        emergency: {type: boolean, default: false, description: Exempts the plan from freezes. Needs scope authority.}
+        airspace:
+          description: The settings for which the plan was made. It is refused if they differ from the cluster's.
+          type: object
+          additionalProperties: false
+          properties:
+            cell_resolution: {type: integer}
+            layer_count: {type: integer}
+            layer_height_m: {type: number}
+            slot_seconds: {type: integer}
+        reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
+        constraints: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Constraint"}}
+        replaces: {type: array, maxItems: 256, items: {type: string}}
+    Reservation:
+      type: object
+      additionalProperties: false
+      required: [cells, layers, start, end]
+      properties:
+        cells: {$ref: "#/components/schemas/Cells"}
+        layers: {$ref: "#/components/schemas/Layers"}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+    Constraint:
+      description: >-
+        capacity_cap takes cells, limit and optionally layers; noise_cap takes cells and limit_db;
+        corridor_closure and corridor_access take corridors and optionally at_least; freeze takes cells.
+      type: object
+      additionalProperties: false
+      required: [type, start, end]
+      properties:
+        type: {type: string, enum: [capacity_cap, noise_cap, corridor_closure, corridor_access, freeze]}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        cells: {$ref: "#/components/schemas/Cells"}
+        layers: {$ref: "#/components/schemas/Layers"}
+        limit: {type: integer, format: int64, minimum: 0}
+        limit_db: {type: integer, minimum: 0, maximum: 120}
+        corridors: {type: array, minItems: 1, items: {type: string}}
+        at_least: {type: integer, minimum: 1}
+    Area:
+      type: object
+      additionalProperties: false
+      required: [cells, start, end]
+      properties:
+        cells: {$ref: "#/components/schemas/Cells"}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+
+    AppliedSet:
+      description: The read reflects exactly the plans at or below through, and those in plus.
+      type: object
+      required: [through, plus]
+      properties:
+        through: {type: string}
+        plus: {$ref: "#/components/schemas/Ids"}
+    Conflict:
+      type: object
+      required: [rule, core]
+      properties:
+        rule: {type: string, enum: [target_inactive, capacity, noise, freeze, corridor]}
+        cell: {type: string}
+        layer: {type: integer}
+        network: {type: string}
+        slot_start: {$ref: "#/components/schemas/Time"}
+        target: {type: string}
+        core: {$ref: "#/components/schemas/Ids"}
+    Evidence:
+      description: How the answering replica reached the verdict. Replicas may differ in this.
+      type: object
+      required: [path, frontier, worst_case_units]
+      properties:
+        path: {$ref: "#/components/schemas/EvidencePath"}
+        frontier: {type: string}
+        worst_case_units: {type: integer, format: int64}
+    SubmitAnswer:
+      type: object
+      required: [id, status, session]
+      properties:
+        id: {type: string}
+        status: {$ref: "#/components/schemas/Status"}
+        position: {type: string}
+        session: {type: string}
+        conflict: {$ref: "#/components/schemas/Conflict"}
+    CheckAnswer:
+      type: object
+      required: [id, saved, status, applied_set]
+      properties:
+        id: {type: string}
+        saved: {const: false}
+        status: {$ref: "#/components/schemas/Status"}
+        conflict: {$ref: "#/components/schemas/Conflict"}
+        applied_set: {$ref: "#/components/schemas/AppliedSet"}
+    PlanAnswer:
+      type: object
+      required: [id, status, session, applied_set]
+      properties:
+        id: {type: string}
+        status: {$ref: "#/components/schemas/Status"}
+        position: {type: string}
+        session: {type: string}
+        conflict: {$ref: "#/components/schemas/Conflict"}
+        plan: {$ref: "#/components/schemas/Plan"}
+        evidence: {$ref: "#/components/schemas/Evidence"}
+        replaced_by: {type: string}
+        applied_set: {$ref: "#/components/schemas/AppliedSet"}
+    ListedPlan:
+      description: A plan that the caller may not read has only id, status and position.
+      type: object
+      required: [id, status, position]
+      properties:
+        id: {type: string}
+        operator: {type: string}
+        reference: {type: string}
+        status: {$ref: "#/components/schemas/Status"}
+        position: {type: string}
+        conflict: {$ref: "#/components/schemas/Conflict"}
+        plan: {$ref: "#/components/schemas/Plan"}
+        evidence: {$ref: "#/components/schemas/Evidence"}
+    ListingAnswer:
+      type: object
+      required: [plans, applied_set]
+      properties:
+        plans: {type: array, items: {$ref: "#/components/schemas/ListedPlan"}}
+        next_after: {type: string, description: "The after of the next page, if there may be one."}
+        applied_set: {$ref: "#/components/schemas/AppliedSet"}
+    OccupancyAnswer:
+      type: object
+      required: [entries, applied_set]
+      properties:
+        entries:
+          type: array
+          items:
+            type: object
+            required: [cell, layer, slot_start, units, capacity]
+            properties:
+              cell: {type: string}
+              layer: {type: integer}
+              slot_start: {$ref: "#/components/schemas/Time"}
+              units: {type: integer, format: int64}
+              capacity: {type: integer, format: int64}
+        applied_set: {$ref: "#/components/schemas/AppliedSet"}
+    StateAnswer:
+      type: object
+      required: [admitted, excluded, quarantined, digest, applied_set]
+      properties:
+        admitted: {type: integer, format: int64}
+        excluded: {type: integer, format: int64}
+        quarantined: {type: integer, format: int64}
+        digest: {type: string}
+        applied_set: {$ref: "#/components/schemas/AppliedSet"}
+    Explanation:
+      type: object
+      required: [id, status, position, path, summary, details, members, applied_set]
+      properties:
+        id: {type: string}
+        status: {$ref: "#/components/schemas/Status"}
+        position: {type: string}
+        path: {$ref: "#/components/schemas/EvidencePath"}
+        summary: {type: string}
+        details: {type: array, items: {type: string}}
+        certificate:
+          type: object
+          properties:
+            frontier: {type: string}
+            worst_case_units: {type: integer, format: int64}
+        conflict: {$ref: "#/components/schemas/Conflict"}
+        relation: {type: string, enum: [hyperedge, order_dependent_pair]}
+        members: {$ref: "#/components/schemas/Ids"}
+        figures:
+          type: object
+          properties:
+            unit: {type: string, enum: [units, decibels]}
+            flight_count: {type: integer}
+            total: {type: number}
+            limit: {type: number}
+            limit_source: {type: string}
+        applied_set: {$ref: "#/components/schemas/AppliedSet"}
+    FeedEvent:
+      type: object
+      required: [type, position]
+      properties:
+        type: {type: string, enum: [verdict, replacement, progress]}
+        position: {type: string}
+        plan: {$ref: "#/components/schemas/ListedPlan"}
+        replaced: {$ref: "#/components/schemas/Ids"}
+    Airspace:
+      type: object
+      properties:
+        cell_resolution: {type: integer}
+        layer_count: {type: integer}
+        layer_height_m: {type: number}
+        slot_seconds: {type: integer}
+        default_capacity: {type: integer}
+        max_linked_corridors: {type: integer}
+        capacities:
+          type: array
+          items:
+            type: object
+            properties:
+              cells: {$ref: "#/components/schemas/Cells"}
+              capacity: {type: integer}
+        corridor_networks:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              corridors:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    name: {type: string}
+                    cells: {$ref: "#/components/schemas/Cells"}
+    ClusterAnswer:
+      type: object
+      required: [node, topology, shard_map]
+      properties:
+        node: {type: string, description: The node that answers.}
+        topology:
+          type: object
+          properties:
+            regions:
+              type: array
+              items:
+                type: object
+                properties: {name: {type: string}, lat: {type: number}, lng: {type: number}}
+            nodes:
+              type: array
+              items:
+                type: object
+                properties:
+                  name: {type: string}
+                  region: {type: string}
+                  shard: {type: integer}
+                  host: {type: string}
+                  peer_port: {type: integer}
+                  api_port: {type: integer}
+                  grpc_port: {type: integer}
+        shard_map:
+          type: object
+          properties:
+            shard_count: {type: integer}
+            first_zones: {type: array, items: {type: integer}}
+            network_zones: {type: array, items: {type: integer}}
+    StatusAnswer:
+      type: object
+      required: [node, region, shard, serving, detail, through]
+      properties:
+        node: {type: string}
+        region: {type: string}
+        shard: {type: integer}
+        serving: {type: boolean}
+        detail: {type: string, description: "Why the node does not serve, or empty."}
+        through: {type: string}
+        waiting_request_count: {type: integer}
+        replication: {type: object, description: Diagnostics whose fields may change.}
+        engine: {type: object, description: Diagnostics whose fields may change.}
+        counters: {type: object, additionalProperties: {type: integer, format: int64}}
+    HealthAnswer: {type: object, required: [status], properties: {status: {const: serving}}}
+    ErrorAnswer:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              type: string
+              enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed,
+                     limit_exceeded, overloaded, unavailable, outcome_unknown]
+            message: {type: string}
+        applied_set: {$ref: "#/components/schemas/AppliedSet"}

@@ -1,0 +1,202 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.engine.EngineStatistics;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replication.ReplicationStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** An in-memory replica that applies the serial rule, and answers on its own thread. */
+public final class SerialReplica implements ReplicaService, AutoCloseable {
+  private final ExecutorService thread = Executors.newSingleThreadExecutor();
+  private final SerialRule rule;
+  private final TreeMap<Long, DecidedPlan> planByPosition = new TreeMap<>();
+  private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
+  private final Map<PlanId, PlanId> replacementByTarget = new HashMap<>();
+  private final AtomicInteger submissionCount = new AtomicInteger();
+  private StateSummary summary = StateSummary.EMPTY;
+  private long through = 100;
+  private volatile RequestException failure;
+  private volatile List<OccupancyEntry> occupancy;
+  private volatile long lastSession;
+
+  SerialReplica(Airspace airspace) {
+    rule = new SerialRule(airspace);
+  }
+
+  /** Makes every request fail with {@code failure}. */
+  public void setFailure(RequestException failure) {
+    this.failure = failure;
+  }
+
+  /** Makes every occupancy read return {@code entries}. */
+  public void setOccupancy(List<OccupancyEntry> entries) {
+    occupancy = entries;
+  }
+
+  public long getLastSession() {
+    return lastSession;
+  }
+
+  public int getSubmissionCount() {
+    return submissionCount.get();
+  }
+
+  /** Saves a plan without the API. */
+  public void savePlan(Plan plan) {
+    Submission submission =
+        new Submission(plan, PlanCodec.encodePlan(plan, TestServer.AIRSPACE), 0, 1, true);
+    thread.execute(() -> applySubmission(submission));
+  }
+
+  /** Delays every answer until the returned future is completed. */
+  public CompletableFuture<Void> pauseAnswers() {
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    thread.execute(resumption::join);
+    return resumption;
+  }
+
+  @Override
+  public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
+    submissionCount.incrementAndGet();
+    runRequest(submission.session(), handler, () -> applySubmission(submission));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Each case yields the type argument of its query.
+  public <T> void runQuery(Query<T> query, long session, ResponseHandler<ReadResult<T>> handler) {
+    runRequest(session, handler, () -> new ReadResult<>(through, (T) evaluateQuery(query)));
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return new NodeStatus(
+        failure == null,
+        failure == null ? "" : failure.getMessage(),
+        0,
+        0,
+        new ReplicationStatus(true, true, 1, "", List.of()),
+        new EngineStatistics(0, 0, 0, 0, 0, 0, List.of(), List.of()),
+        Map.of("refused_plans", 0L));
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  private <T> void runRequest(long session, ResponseHandler<T> handler, Supplier<T> operation) {
+    lastSession = session;
+    thread.execute(() -> {
+      try {
+        if (failure != null) {
+          throw failure;
+        }
+        handler.onResult(operation.get());
+      } catch (RequestException exception) {
+        handler.onError(exception);
+      }
+    });
+  }
+
+  private Acknowledgement applySubmission(Submission submission) {
+    EncodedPlan plan = submission.encodedPlan();
+    List<PlanId> targets = submission.plan().replaces();
+    for (PlanId target : targets) {
+      if (!planById.containsKey(target)) {
+        throw new RequestException(ErrorCode.NOT_FOUND, "unknown target");
+      }
+      if (!submission.mayReplaceAnyPlan()
+          && !getHeader(planById.get(target)).operator().equals(submission.plan().operator())) {
+        throw new RequestException(ErrorCode.FORBIDDEN, "the target belongs to another operator");
+      }
+    }
+    DecidedPlan decided = planById.get(plan.id());
+    if (decided == null) {
+      long position = through + 1;
+      decided =
+          new DecidedPlan(
+              plan,
+              position,
+              rule.applyPlan(plan, position),
+              new Evidence(Evidence.Path.RESIDUE, through, 0));
+      planById.put(plan.id(), decided);
+      planByPosition.put(position, decided);
+      summary = summary.addPlan(decided, targets);
+      if (decided.verdict().status() == Status.ADMITTED) {
+        targets.forEach(target -> replacementByTarget.put(target, plan.id()));
+      }
+      through += 2;
+    }
+    return new Acknowledgement(
+        plan.id(),
+        decided.position(),
+        decided.position(),
+        submission.waitMillis() == 0 ? null : decided.verdict());
+  }
+
+  private Object evaluateQuery(Query<?> query) {
+    return switch (query) {
+      case Query.PlanById plan ->
+          new PlanState(planById.get(plan.id()), false, replacementByTarget.get(plan.id()));
+      case Query.Occupancy area ->
+          occupancy != null ? occupancy : rule.readOccupancy(area.cells(), area.window());
+      case Query.Listing page -> streamPlans(page.after()).limit(page.limit()).toList();
+      case Query.ActivePlans area ->
+          streamPlans(area.after())
+              .filter(plan -> rule.isActive(plan.getId()) && reservesAnyCell(plan, area.cells()))
+              .limit(area.limit())
+              .toList();
+      case Query.PlansByReference labels ->
+          streamPlans(0)
+              .filter(plan ->
+                  getHeader(plan).operator().equals(labels.operator())
+                      && getHeader(plan).reference().equals(labels.reference()))
+              .toList();
+      case Query.State _ -> summary;
+      case Query.DryRun dryRun -> rule.checkPlan(dryRun.plan().decodePlan());
+    };
+  }
+
+  private Stream<DecidedPlan> streamPlans(long after) {
+    return planByPosition.tailMap(after, false).values().stream();
+  }
+
+  private static boolean reservesAnyCell(DecidedPlan plan, CellSet cells) {
+    return plan.plan().decodePlan().reservations().stream()
+        .anyMatch(reservation -> reservation.cells().stream().anyMatch(cells::contains));
+  }
+
+  private static PlanCodec.Header getHeader(DecidedPlan plan) {
+    return PlanCodec.decodeHeader(plan.plan().content());
+  }
+}

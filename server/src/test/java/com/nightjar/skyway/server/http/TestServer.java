@@ -1,0 +1,152 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.cluster.CertificateAuthority;
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.cluster.TokenKeys;
+import com.nightjar.skyway.server.security.ApiSecurity;
+import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.security.TokenSigner;
+import com.nightjar.skyway.server.service.ApiConfig;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/** An {@link ApiServer} on loopback in front of a {@link SerialReplica}. */
+public final class TestServer implements AutoCloseable {
+  public static final String HOST = "127.0.0.1";
+  public static final long CELL = 0x8926cb91287ffffL;
+  public static final Window WINDOW = Window.ofSeconds(1_800_000_000, 1_800_000_060);
+  public static final Airspace AIRSPACE =
+      AirspaceJson.parseAirspace(
+          """
+          {"capacities": [{"cells": ["8926cb91283ffff"], "capacity": 12}],
+           "corridor_networks": [{"name": "dallas", "corridors": [
+             {"name": "north", "cells": ["8926cb9128fffff"]}, {"name": "south", "cells": []}]}]}\
+          """
+              .getBytes(StandardCharsets.UTF_8));
+
+  private final SerialReplica replica = new SerialReplica(AIRSPACE);
+  private final SecurityFiles files;
+  private final Topology.Node node;
+  private final ApiServer server;
+
+  private TestServer(SecurityFiles files, Duration idleTimeout) throws IOException {
+    this.files = files;
+    try (ServerSocket api = new ServerSocket(0);
+        ServerSocket grpc = new ServerSocket(0)) {
+      node =
+          new Topology.Node(
+              "dallas-0", "dallas", 0, HOST, 1, api.getLocalPort(), grpc.getLocalPort());
+    }
+    Topology topology =
+        new Topology(List.of(new Topology.Region("dallas", 32.8, -96.8)), List.of(node));
+    ApiSecurity security = files == null ? null : ApiSecurity.load(files, node.name());
+    ApiConfig config =
+        new ApiConfig(
+            topology, AIRSPACE, ShardMap.createHashed(1, AIRSPACE), 0, security, 2, idleTimeout);
+    server =
+        ApiServer.start(config, replica, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+  }
+
+  public static TestServer startInsecure() throws IOException {
+    return startInsecure(Duration.ofMinutes(1));
+  }
+
+  public static TestServer startInsecure(Duration idleTimeout) throws IOException {
+    return new TestServer(null, idleTimeout);
+  }
+
+  /** Generates the certificates and keys in {@code clusterDirectory}. */
+  public static TestServer startSecure(Path clusterDirectory)
+      throws IOException, GeneralSecurityException {
+    SecurityFiles files = new SecurityFiles(clusterDirectory);
+    CertificateAuthority.create(files, UUID.randomUUID()).issueNodeCertificate("dallas-0", HOST);
+    TokenKeys.generateKeys(files);
+    return new TestServer(files, Duration.ofMinutes(1));
+  }
+
+  /** Returns a flight through {@link #CELL}, whose capacity is 4. */
+  public static Plan createFlight(String operator, String reference, int units) {
+    Reservation reservation = new Reservation(CellSet.of(CELL), 1, WINDOW);
+    return new Plan(
+        operator,
+        reference,
+        units,
+        Noise.SILENT,
+        false,
+        List.of(reservation),
+        List.of(),
+        List.of());
+  }
+
+  public static Plan createCancellation(String operator, PlanId... targets) {
+    return new Plan(
+        operator, "cancel", 1, Noise.SILENT, false, List.of(), List.of(), List.of(targets));
+  }
+
+  /** Returns a plan with every field and every type of constraint. */
+  public static Plan createFullPlan(String operator) {
+    CellSet cells = CellSet.of(CELL);
+    Window window = new Window(WINDOW.startNanos() + 1, WINDOW.endNanos());
+    List<Constraint> constraints =
+        List.of(
+            new Constraint.CapacityCap(window, cells, 0b1111, 3),
+            new Constraint.NoiseCap(window, cells, 90),
+            new Constraint.Freeze(window, cells),
+            new Constraint.CorridorConstraint(window, true, List.of("north", "south"), 1),
+            new Constraint.CorridorConstraint(window, false, List.of("south"), 1));
+    return new Plan(
+        operator,
+        "full",
+        2,
+        0,
+        true,
+        List.of(new Reservation(cells, 0b101, window)),
+        constraints,
+        List.of());
+  }
+
+  public SerialReplica getReplica() {
+    return replica;
+  }
+
+  public Topology.Node getNode() {
+    return node;
+  }
+
+  /** Returns null for an insecure server. */
+  public SecurityFiles getSecurityFiles() {
+    return files;
+  }
+
+  public String signToken(String operator, Scope... scopes) throws IOException {
+    return new TokenSigner(files.getTokenSigningKey())
+        .signToken(operator, Set.of(scopes), Instant.now().plusSeconds(600));
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    replica.close();
+  }
+}

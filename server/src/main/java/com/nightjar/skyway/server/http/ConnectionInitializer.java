@@ -36,7 +36,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private static final int STREAM_WINDOW_BYTES = 1 << 20;
 
   private static final String ERROR_HANDLER_NAME = "errors";
-private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf();
+  private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf();
 
   private final ApiServices services;
   private final Router router;
@@ -66,7 +66,10 @@ private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf
           .pipeline()
           .addLast(sslContext.newHandler(channel.alloc(), services.securityWorkers()));
     }
-    channel.pipeline().addLast(new VersionDetector(startTimeout(channel))).addLast(ERROR_HANDLER_NAME, new ErrorHandler());
+    channel
+        .pipeline()
+        .addLast(new VersionDetector(startTimeout(channel)))
+        .addLast(ERROR_HANDLER_NAME, new ErrorHandler());
   }
 
   private IdleTimeout startTimeout(Channel channel) {

@@ -129,8 +129,9 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
         request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
     RequestBody.requireLengthWithinLimit(HttpUtil.getContentLength(request, 0L));
     if (HttpUtil.is100ContinueExpected(request)) {
-      var _ = context.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      var _ =
+          context.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
   }
 
@@ -138,8 +139,7 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
     state = State.DISCARDING;
     body.releaseBody();
     context.channel().config().setAutoRead(true);
-    var _ = context.writeAndFlush(
-        router.completeResponse(null, exception).createMessage(false));
+    var _ = context.writeAndFlush(router.completeResponse(null, exception).createMessage(false));
     var _ = context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
   }
 

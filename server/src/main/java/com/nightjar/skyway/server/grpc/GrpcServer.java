@@ -20,6 +20,8 @@ public final class GrpcServer implements AutoCloseable {
   private static final int MAX_METADATA_BYTES = 16 << 10;
   private static final long MIN_CLIENT_KEEP_ALIVE_SECONDS = 5;
 
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
+
   private final Server server;
 
   /** Returns once the port is bound. */
@@ -48,8 +50,13 @@ public final class GrpcServer implements AutoCloseable {
     server = builder.build().start();
   }
 
+  /** Returns once every call has ended, because their last callbacks need the event loops. */
   @Override
   public void close() {
-    server.shutdownNow();
+    try {
+      server.shutdownNow().awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

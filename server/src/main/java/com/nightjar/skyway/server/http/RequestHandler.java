@@ -203,11 +203,12 @@ final class RequestHandler extends ChannelInboundHandlerAdapter {
         receiveMessage(context, pipelinedMessages.remove());
       }
       isDraining = false;
-      context
-          .channel()
-          .config()
-          .setAutoRead(pipelinedMessages.isEmpty() || state == State.DISCARDING);
-      if (isInputShutDown && state != State.RESPONDING) {
+      if (!isInputShutDown) {
+        context
+            .channel()
+            .config()
+            .setAutoRead(pipelinedMessages.isEmpty() || state == State.DISCARDING);
+      } else if (state != State.RESPONDING) {
         var _ = context.close();
       }
     }

@@ -6,6 +6,7 @@ import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -61,6 +62,12 @@ public final class CancelCommand implements Callable<Integer> {
       }
       output.printAnswer(answer, lines);
       return Output.getExitCode(answer.status());
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        throw error;
+      }
+      output.printWarning(error.getMessage());
+      return Output.EXIT_UNDECIDED;
     }
   }
 

@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
@@ -69,9 +70,8 @@ public final class CloseAreaCommand implements Callable<Integer> {
   @Option(
       names = "--reference",
       paramLabel = "TEXT",
-      defaultValue = "closure",
-      description = "The label of the closure. Default: ${DEFAULT-VALUE}.")
-  private String reference;
+      description = "The label of the closure. Default: 'closure' and a cell of the area.")
+  private @Nullable String reference;
 
   @Mixin private AreaOptions area;
   @Mixin private ConnectionOptions connection;
@@ -86,7 +86,14 @@ public final class CloseAreaCommand implements Callable<Integer> {
             : Objects.requireNonNullElse(connection.findTokenSubject(), "authority");
     try (SkywayClient client = connection.openClient()) {
       CellSet cells = area.coverArea(client.getAirspace(), start, end, output);
-      AreaClosure closure = new AreaClosure(client, owner, reference, cells, window);
+      AreaClosure closure =
+          new AreaClosure(
+              client,
+              owner,
+              Objects.requireNonNullElse(
+                  reference, "closure " + Cells.formatCell(cells.getCell(0))),
+              cells,
+              window);
       List<PlanId> freezes = closure.freezeArea();
       try {
         printReport(new Report(cells.size(), start, end, freezes, processFlights(closure)));

@@ -16,7 +16,7 @@ import picocli.CommandLine.Spec;
 
 /** Prints answers as text or as JSON. Add it as a picocli mixin. */
 final class Output {
-  /** The exit code when a plan is excluded or quarantined. */
+  /** The exit code when a plan is excluded, quarantined or already replaced. */
   static final int EXIT_NOT_ADMITTED = 3;
 
   /** The exit code when a plan is pending or may have been saved. */

@@ -34,6 +34,10 @@ final class PlanText {
     return lines;
   }
 
+  static String describeReplacement(PlanId replacement) {
+    return "  NO LONGER ACTIVE: replaced by " + replacement;
+  }
+
   static String formatLabel(@Nullable String operator, @Nullable String reference) {
     return operator == null ? "" : operator + "/" + reference;
   }

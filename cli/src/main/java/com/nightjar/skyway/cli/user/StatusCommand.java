@@ -37,7 +37,7 @@ public final class StatusCommand implements Callable<Integer> {
             answer.status(),
             answer.conflict());
     if (answer.replacedBy() != null) {
-      lines.add("  NO LONGER ACTIVE: replaced by " + answer.replacedBy());
+      lines.add(PlanText.describeReplacement(answer.replacedBy()));
     }
     if (plan != null) {
       lines.addAll(PlanText.describeContent(plan));

@@ -38,7 +38,7 @@ import picocli.CommandLine.Parameters;
     exitCodeList = {
       "0:all admitted",
       "1:refused or failed",
-      "3:excluded or quarantined",
+      "3:excluded, quarantined or already replaced",
       "4:pending or unknown; submit the same file again"
     })
 public final class SubmitCommand implements Callable<Integer> {
@@ -125,14 +125,16 @@ public final class SubmitCommand implements Callable<Integer> {
         Plan checked =
             isPreempting ? new Preemption(client, plan).chooseTargets(plan.reference()) : plan;
         CheckAnswer answer = client.checkPlan(checked);
-        return createReport(checked, answer, answer.id(), answer.status(), answer.conflict());
+        return createReport(
+            client, checked, answer, answer.id(), answer.status(), answer.conflict());
       }
       Preemption.Result result =
           isPreempting
               ? new Preemption(client, plan).submitFlight()
               : new Preemption.Result(plan, client.submitPlan(plan));
       SubmitAnswer answer = result.answer();
-      return createReport(result.plan(), answer, answer.id(), answer.status(), answer.conflict());
+      return createReport(
+          client, result.plan(), answer, answer.id(), answer.status(), answer.conflict());
     } catch (RequestException error) {
       if (error.getCode() == ErrorCode.UNAUTHENTICATED
           || error.getCode().getHttpStatus() >= ErrorCode.OVERLOADED.getHttpStatus()) {
@@ -153,7 +155,12 @@ public final class SubmitCommand implements Callable<Integer> {
   }
 
   private Report createReport(
-      Plan plan, Object answer, PlanId id, PlanStatus status, @Nullable ConflictAnswer conflict) {
+      SkywayClient client,
+      Plan plan,
+      Object answer,
+      PlanId id,
+      PlanStatus status,
+      @Nullable ConflictAnswer conflict) {
     String label = PlanText.formatLabel(plan.operator(), plan.reference());
     List<String> lines =
         PlanText.describeVerdict(
@@ -163,7 +170,29 @@ public final class SubmitCommand implements Callable<Integer> {
       json.putPOJO("replaces", plan.replaces());
       plan.replaces().forEach(target -> lines.add("  replaces " + target));
     }
+    PlanId replacement =
+        status == PlanStatus.ADMITTED && plan.findEnclosingWindow() != null
+            ? findReplacement(client, id)
+            : null;
+    if (replacement != null) {
+      json.putPOJO("replaced_by", replacement);
+      lines.add(PlanText.describeReplacement(replacement));
+      return new Report(json, lines, Output.EXIT_NOT_ADMITTED);
+    }
     return new Report(json, lines, Output.getExitCode(status));
+  }
+
+  /** A repeated plan keeps the verdict admitted after it was cancelled or withdrawn. */
+  private @Nullable PlanId findReplacement(SkywayClient client, PlanId id) {
+    try {
+      return client.readPlan(id).replacedBy();
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.NOT_FOUND) {
+        output.printWarning(
+            "cannot check that %s is still active: %s".formatted(id, error.getMessage()));
+      }
+      return null;
+    }
   }
 
   private static ObjectNode createJson(Plan plan, Object answer) {

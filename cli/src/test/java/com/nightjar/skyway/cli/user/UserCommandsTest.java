@@ -66,6 +66,9 @@ class UserCommandsTest {
     CommandResult cancellation = cluster.runAs("acme", "cancel", "--reference", "order-1842");
     assertThat(cancellation.output()).contains("cancelled " + id);
     assertThat(cluster.runAs("acme", "cancel", id)).isEqualTo(cancellation);
+    CommandResult repetition = cluster.runAs("acme", "submit", file);
+    assertThat(repetition.output()).contains("NO LONGER ACTIVE");
+    assertThat(repetition.exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
     assertThat(cluster.runAs("acme", "status", id).output()).contains("NO LONGER ACTIVE");
     assertThat(cluster.runAs("acme", "occupancy", "--at", "32.785,-96.788").output())
         .startsWith("nothing is reserved");

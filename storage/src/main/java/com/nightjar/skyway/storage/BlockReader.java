@@ -3,28 +3,26 @@ package com.nightjar.skyway.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Reads and checks the blocks of a checkpoint. Only the store's calling thread uses it, apart from
  * {@link #readBlock(BlockDescriptor)}.
  */
 final class BlockReader implements Closeable {
-  private static final ValueLayout.OfLong FIELD_LAYOUT =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+  /** Descriptors are mapped in regions of this many, so that growth maps only the last again. */
+  private static final int REGION_DESCRIPTOR_COUNT = 1 << 14;
 
   private final Path dataFile;
   private final Path descriptorFile;
   private final FileChannel dataChannel;
   private final FileChannel descriptorChannel;
-  private MemorySegment descriptors = MemorySegment.NULL;
+  private final List<ByteBuffer> regions = new ArrayList<>();
   private long blockCount;
 
   BlockReader(Path directory) throws IOException {
@@ -55,10 +53,9 @@ final class BlockReader implements Closeable {
   }
 
   BlockDescriptor readDescriptor(long index) {
-    MemorySegment bytes =
-        getDescriptors().asSlice(index * BlockDescriptor.BYTES, BlockDescriptor.BYTES);
     BlockDescriptor descriptor =
-        BlockDescriptor.decodeDescriptor(ByteBuffer.wrap(bytes.toArray(ValueLayout.JAVA_BYTE)));
+        BlockDescriptor.decodeDescriptor(
+            getRegion(index).slice(getRegionOffset(index), BlockDescriptor.BYTES));
     if (descriptor == null) {
       throw new CorruptDataException(descriptorFile, "checksum mismatch in descriptor " + index);
     }
@@ -94,12 +91,11 @@ final class BlockReader implements Closeable {
    * The search reads unchecked values, but its result is right if its two neighbours are intact.
    */
   private long searchField(int fieldOffset, long minValue) {
-    MemorySegment segment = getDescriptors();
+
     long resultIndex =
         BinarySearch.findFirstIndex(
             blockCount,
-            index ->
-                segment.get(FIELD_LAYOUT, index * BlockDescriptor.BYTES + fieldOffset) >= minValue);
+            index -> getRegion(index).getLong(getRegionOffset(index) + fieldOffset) >= minValue);
     for (long index = Math.max(0, resultIndex - 1);
         index <= resultIndex && index < blockCount;
         index++) {
@@ -108,17 +104,31 @@ final class BlockReader implements Closeable {
     return resultIndex;
   }
 
-  /** Maps the descriptors again if blocks were added. The collector unmaps the old mapping. */
-  private MemorySegment getDescriptors() {
-    long byteCount = blockCount * BlockDescriptor.BYTES;
-    if (descriptors.byteSize() < byteCount) {
+  private static int getRegionOffset(long index) {
+    return (int) (index % REGION_DESCRIPTOR_COUNT) * BlockDescriptor.BYTES;
+  }
+
+  /**
+   * Returns the mapping that includes descriptor {@code index}. The collector unmaps an old one.
+   */
+  private ByteBuffer getRegion(long index) {
+    int regionIndex = (int) (index / REGION_DESCRIPTOR_COUNT);
+    while (regions.size() <= regionIndex) {
+      regions.add(ByteBuffer.allocate(0));
+    }
+    if (regions.get(regionIndex).limit() <= getRegionOffset(index)) {
+      long firstIndex = (long) regionIndex * REGION_DESCRIPTOR_COUNT;
+      long byteCount =
+          Math.min(REGION_DESCRIPTOR_COUNT, blockCount - firstIndex) * BlockDescriptor.BYTES;
       try {
-        descriptors =
-            descriptorChannel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, Arena.ofAuto());
+        regions.set(
+            regionIndex,
+            descriptorChannel.map(
+                FileChannel.MapMode.READ_ONLY, firstIndex * BlockDescriptor.BYTES, byteCount));
       } catch (IOException exception) {
         throw new UncheckedIOException("cannot map " + descriptorFile, exception);
       }
     }
-    return descriptors;
+    return regions.get(regionIndex);
   }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -108,6 +109,28 @@ class DiskPlanStoreTest extends PlanStoreContract {
     }
     assertThat(store.getDurableThrough()).isPositive();
     assertThat(store.findPlanById(new PlanId(0, 0, 2)).plan().content()).isEqualTo(content);
+  }
+
+  /** Spans several descriptor mappings and scan tasks, with ids that share their leading bits. */
+  @Test
+  void findsEveryPlanOfLongHistory() throws Exception {
+    byte[] content =
+        Arrays.copyOf(
+            TestPlans.encodePlan("r", 1, List.of(), List.of(new PlanId(1, 1, 1))).content(), 2048);
+    List<DecidedPlan> history = new ArrayList<>();
+    for (int position = 1; position <= 36_000; position++) {
+      EncodedPlan plan = new EncodedPlan(new PlanId(position % 3 - 1, -position, 0), content);
+      history.add(TestPlans.decidePlan(plan, position, Verdict.QUARANTINED));
+      TestPlans.appendPlans(store, List.of(history.getLast()));
+      if (position % 12_000 == 0) {
+        store.requestCheckpoint();
+        completeCheckpoint(position);
+        history.forEach(stored -> assertThat(store.findPlanById(stored.getId())).isEqualTo(stored));
+      }
+    }
+    List<DecidedPlan> livePlans = new ArrayList<>();
+    store.scanLivePlans(0, (plan, _) -> livePlans.add(plan));
+    assertThat(livePlans).isEqualTo(history);
   }
 
   @ParameterizedTest

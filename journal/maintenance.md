@@ -1,0 +1,25 @@
+# Restore, reshard and airspace changes build a successor
+
+## Problem
+
+A stopped cluster's acknowledged plans are partly in stores and partly only in logs, where a verdict still depends on the airspace
+and the shard map. Any old disk may come back later.
+
+## Options
+
+| option | outcome |
+|---|---|
+| copy one region's data directories as the backup | rejected: an acknowledged plan is in a majority of the logs, not necessarily in these; and the shards stop at different positions |
+| merge and evaluate the logs offline | rejected: a second implementation of recovery, takeover and cross-shard voting |
+| edit the airspace in the existing directory | rejected: a node whose store lags, or an old disk, evaluates its log under the new capacities and reaches other verdicts than its peers reported |
+| only the online listing | used for backups; it cannot prove that nothing was acknowledged after its last page |
+| check that the logs add nothing to the stores, then rebuild under a new cluster id | chosen |
+
+The check needs only the highest payload position of each log, committed or not. It can refuse data that is in fact complete, and
+the remedy, an idle restart, is cheap. One builder serves `restore`, `reshard` and `reconfigure airspace`.
+
+## Cost
+
+Raising one capacity rewrites the whole history, and the data has to be collected on one machine. With a year of plans that is
+far too slow for routine use. The better design makes the airspace a function of the position, with changes committed in the
+streams; it needs the same agreed switch position as online resharding (docs/maintenance.md).

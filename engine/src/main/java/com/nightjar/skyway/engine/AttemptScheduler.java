@@ -13,16 +13,22 @@ import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Moves attempts through the steps that {@link TrackedAttempt} lists, up to their verdicts. */
-final class AttemptScheduler {
+final class AttemptScheduler implements ZoneSweep.Visitor {
   private final EngineState state;
   private final EngineListener listener;
   private final Retention retention;
   private final StatisticsRecorder statistics;
   private final LoadGuard guard;
   private final Evaluator evaluator;
+
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private int prefetchSum;
+
+  private final List<Area> batchAreas = new ArrayList<>();
 
   /** Attempts to evaluate again. Position order lets one pass settle a chain of any length. */
   private final AttemptHeap wokenAttempts = new AttemptHeap();
@@ -52,28 +58,24 @@ final class AttemptScheduler {
       long position, EncodedPlan plan, int[] coarseZones, boolean isShared) {
     int[] siblings = state.plans.listHandles(plan.id());
     int handle = state.plans.addRow(plan.id(), position);
-    TileFootprint footprint = state.footprints.buildFootprint(plan, handle);
-    TrackedAttempt attempt =
-        new TrackedAttempt(position, plan, handle, footprint, coarseZones, isShared);
+
+    TrackedAttempt attempt = new TrackedAttempt(position, plan, handle, coarseZones, isShared);
     state.attemptByHandle.put(handle, attempt);
     statistics.recordAdded();
     if (state.replacements.isTargeted(plan.id())) {
       state.plans.setFlag(handle, PlanTable.Flag.TARGETED);
     }
-    for (TileConstraint constraint : footprint.constraints()) {
-      attempt.suspectRuleMask |= LoadGuard.getRuleBit(constraint.rule());
-    }
-    if (!footprint.targets().isEmpty()) {
+    if (!attempt.targets.isEmpty()) {
       attempt.suspectRuleMask |= LoadGuard.getRuleBit(Rule.TARGET_INACTIVE);
       state.replacements.addUndecided(attempt);
-      for (PlanId target : footprint.targets()) {
+      for (PlanId target : attempt.targets) {
         for (int targetHandle : state.plans.listHandles(target)) {
           state.plans.setFlag(targetHandle, PlanTable.Flag.TARGETED);
         }
       }
     }
     if (linkSiblings(attempt, siblings)
-        || (!retention.isRowRetained(footprint) && state.history.findPlanById(plan.id()) != null)) {
+        || (!retention.isRowRetained(attempt) && state.history.findPlanById(plan.id()) != null)) {
       // The caller has no handle yet, so the listener hears of the drop later.
       stopCounting(attempt);
       attempt.isDuplicate = true;
@@ -82,8 +84,29 @@ final class AttemptScheduler {
     return attempt;
   }
 
+  @Override
+  public void prepareBatch(TrackedAttempt[] attempts, int[] coarseZones, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      byte[] content = attempts[index].plan.content();
+      sum += content[content.length - 1];
+    }
+    prefetchSum = sum;
+    for (int index = 0; index < count; index++) {
+      List<Area> areas = getOrBuildFootprint(attempts[index]).areas();
+      for (int areaIndex = 0; areaIndex < areas.size(); areaIndex++) {
+        if (areas.get(areaIndex).getCoarseZone() == coarseZones[index]) {
+          batchAreas.add(areas.get(areaIndex));
+        }
+      }
+    }
+    state.reservations.prefetchAreas(batchAreas);
+    batchAreas.clear();
+  }
+
   /** Adds the attempt's part of one closed zone to the index, and evaluates it after the last. */
-  void indexAttempt(TrackedAttempt attempt, int coarseZone) {
+  @Override
+  public void visitAttempt(TrackedAttempt attempt, int coarseZone) {
     attempt.closeZone(coarseZone);
     if (attempt.isDoomed) {
       attempt.suspectRuleMask = Evaluator.ALL_RULES;
@@ -128,7 +151,10 @@ final class AttemptScheduler {
   void stopCounting(TrackedAttempt attempt) {
     if (!attempt.isDoomed) {
       attempt.isDoomed = true;
-      state.removeFromIndex(attempt.handle, attempt.footprint, attempt::isZoneOpen);
+      state.plans.setFlag(attempt.handle, PlanTable.Flag.REMOVED);
+      if (attempt.footprint != null) {
+        state.removeFromIndex(attempt.handle, attempt.footprint, attempt::isZoneOpen);
+      }
       state.replacements.removeAttempt(attempt);
       wakeWaiters(attempt);
     }
@@ -139,7 +165,7 @@ final class AttemptScheduler {
     attempt.isDropped = true;
     state.plans.dropRow(attempt.handle);
     state.attemptByHandle.remove(attempt.handle);
-    retention.scheduleExpiry(attempt.handle, attempt.footprint.latestEndSeconds());
+    retention.scheduleExpiry(attempt.handle, attempt.latestEndSeconds);
     statistics.recordDropped();
     if (attempt.hasSibling) {
       readyAttempts.addAll(state.listUndecidedAttempts(attempt.plan.id()));
@@ -205,19 +231,28 @@ final class AttemptScheduler {
     return isDuplicate;
   }
 
+  private TileFootprint getOrBuildFootprint(TrackedAttempt attempt) {
+    if (attempt.footprint == null) {
+      attempt.footprint = state.footprints.buildFootprint(attempt.plan, attempt.handle);
+    }
+    return attempt.footprint;
+  }
+
   private void addToIndex(TrackedAttempt attempt, int coarseZone) {
-    List<Area> areas = attempt.footprint.areas();
+    TileFootprint footprint = getOrBuildFootprint(attempt);
+    List<Area> areas = footprint.areas();
     for (int index = 0; index < areas.size(); index++) {
       Area area = areas.get(index);
       if (area.getCoarseZone() == coarseZone) {
-        state.reservations.addEntry(area, attempt.handle, attempt.footprint);
+        state.reservations.addEntry(area, attempt.handle, footprint);
         if (attempt.isUndecided()) {
-          guard.checkArea(attempt, area);
+          guard.checkArea(attempt, footprint, area);
         }
       }
     }
-    for (TileConstraint constraint : attempt.footprint.constraints()) {
+    for (TileConstraint constraint : footprint.constraints()) {
       if (constraint.coarseZone() == coarseZone) {
+        attempt.suspectRuleMask |= LoadGuard.getRuleBit(constraint.rule());
         state.tileTable.addConstraint(constraint);
       }
     }
@@ -238,7 +273,8 @@ final class AttemptScheduler {
       view.ignorePlan(attempt.plan.id());
     }
     boolean wasDoomed = attempt.isDoomed;
-    Evaluation evaluation = new Evaluation(view, attempt.footprint, attempt.handle, !wasDoomed);
+    Evaluation evaluation =
+        new Evaluation(view, getOrBuildFootprint(attempt), attempt.handle, !wasDoomed);
     if (wasDoomed) {
       evaluation.reportDoomed();
     }

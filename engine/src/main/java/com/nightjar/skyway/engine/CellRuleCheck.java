@@ -65,7 +65,8 @@ final class CellRuleCheck {
       long extraLoad = evaluation.isCounted ? 0 : evaluation.footprint.getLoad(rule);
       for (Area area : entry.getValue()) {
         List<TileConstraint> constraints =
-            listConstraints(area.getTile(), area.getStartSlot(), area.getEndSlot());
+            listConstraints(
+                area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
         addSuspects(area, constraints, extraLoad, true);
         evaluation.worstCaseUnits = Math.max(evaluation.worstCaseUnits, guard.getPeakUnits());
       }
@@ -129,9 +130,9 @@ final class CellRuleCheck {
   }
 
   /** Returns the other plans' constraints of the rule that overlap the slots, and the own caps. */
-  private List<TileConstraint> listConstraints(long tile, long startSlot, long endSlot) {
-    List<TileConstraint> constraints = new ArrayList<>();
-    state.tileTable.getTile(tile).collectConstraints(startSlot, endSlot, constraints);
+  private List<TileConstraint> listConstraints(long tile, long mask, long startSlot, long endSlot) {
+    List<TileConstraint> constraints =
+        state.tileTable.listConstraints(tile, mask, startSlot, endSlot);
     constraints.removeIf(other -> other.rule() != rule || other.handle() == evaluation.handle);
     List<TileConstraint> ownCaps = ownCapsByTile.get(tile);
     if (ownCaps != null) {
@@ -151,7 +152,7 @@ final class CellRuleCheck {
         cellMask |= suspects.get(end++).mask();
       }
       List<TileConstraint> constraints =
-          listConstraints(first.tile(), first.slot(), first.slot() + 1);
+          listConstraints(first.tile(), cellMask, first.slot(), first.slot() + 1);
       for (; cellMask != 0; cellMask &= cellMask - 1) {
         checkCell(suspects.subList(start, end), Long.lowestOneBit(cellMask), constraints);
       }

@@ -5,6 +5,7 @@ import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.SlicedCounters;
 import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
+import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Rule;
@@ -40,17 +41,18 @@ final class LoadGuard {
   }
 
   /** Evaluates the guard of every rule on an area of {@code attempt} that was just indexed. */
-  void checkArea(TrackedAttempt attempt, Area area) {
+  void checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area) {
     Tile tile = state.tileTable.getTile(area.getTile());
     overlappingConstraints.clear();
-    tile.collectConstraints(area.getStartSlot(), area.getEndSlot(), overlappingConstraints);
+    tile.collectConstraints(
+        area.getStartSlot(), area.getEndSlot(), area.getUnionMask(), overlappingConstraints);
     int ruleMask = Tiles.isCorridorTile(area.getTile()) ? 0 : getRuleBit(Rule.CAPACITY);
     for (int index = 0; index < overlappingConstraints.size(); index++) {
       ruleMask |= getRuleBit(overlappingConstraints.get(index).rule());
     }
     for (int rest = ruleMask & ~attempt.suspectRuleMask; rest != 0; rest &= rest - 1) {
       Rule rule = RULES[Integer.numberOfTrailingZeros(rest)];
-      if (attempt.footprint.getLoad(rule) > 0
+      if (footprint.getLoad(rule) > 0
           && findSuspects(rule, area, tile, overlappingConstraints, 0) != 0) {
         attempt.suspectRuleMask |= getRuleBit(rule);
       } else if (rule == Rule.CAPACITY) {
@@ -103,7 +105,15 @@ final class LoadGuard {
       Area area, Tile tile, List<TileConstraint> constraints, long extraUnits) {
     SlicedCounters counters = state.reservations.readCounters(area);
     peakUnits = findPeakUnits(counters, area, extraUnits);
-    if (peakUnits > tile.getMinCapacity()) {
+    if (peakUnits > tile.getDefaultCapacity()) {
+      addOverload(
+          counters,
+          area,
+          area.getSlotMask(),
+          ~tile.getClassMask(),
+          tile.getDefaultCapacity() - extraUnits);
+    }
+    if (peakUnits > tile.getMinClassCapacity()) {
       for (Tile.CapacityClass cells : tile.listCapacityClasses()) {
         addOverload(
             counters, area, area.getSlotMask(), cells.mask(), cells.capacity() - extraUnits);

@@ -70,7 +70,7 @@ final class NetworkReservations {
       state
           .tileTable
           .getTile(Tiles.getCorridorTile(networkIndex, wordIndex))
-          .collectConstraints(startSlot, endSlot, constraints);
+          .collectConstraints(startSlot, endSlot, -1L, constraints);
     }
     return constraints;
   }

@@ -21,13 +21,13 @@ final class ReplacementIndex {
   }
 
   void addUndecided(TrackedAttempt attempt) {
-    for (PlanId target : attempt.footprint.targets()) {
+    for (PlanId target : attempt.targets) {
       replacersByTarget.computeIfAbsent(target, _ -> new Replacers()).undecided.add(attempt);
     }
   }
 
   void markAdmitted(TrackedAttempt attempt) {
-    for (PlanId target : attempt.footprint.targets()) {
+    for (PlanId target : attempt.targets) {
       Replacers replacers = Objects.requireNonNull(replacersByTarget.get(target));
       replacers.undecided.remove(attempt);
       replacers.admitted = attempt;
@@ -36,7 +36,7 @@ final class ReplacementIndex {
 
   /** Forgets an attempt that cannot be admitted, or that is admitted and applied. */
   void removeAttempt(TrackedAttempt attempt) {
-    for (PlanId target : attempt.footprint.targets()) {
+    for (PlanId target : attempt.targets) {
       Replacers replacers = replacersByTarget.get(target);
       if (replacers != null) {
         replacers.undecided.remove(attempt);

@@ -50,14 +50,13 @@ final class Retention {
   }
 
   /** Returns whether an applied attempt of the plan would still have its row. */
-  boolean isRowRetained(TileFootprint footprint) {
+  boolean isRowRetained(TrackedAttempt attempt) {
     long evictedSeconds = getSeconds(state.through) - RETENTION_SECONDS;
-    if (footprint.latestEndSeconds() != 0) {
-      return footprint.latestEndSeconds()
-          > getSeconds(state.through) - PlanValidator.MAX_PAST_SECONDS;
+    if (attempt.latestEndSeconds != 0) {
+      return attempt.latestEndSeconds > getSeconds(state.through) - PlanValidator.MAX_PAST_SECONDS;
     }
     // Every attempt of a bare cancellation is above its targets.
-    int target = state.plans.findDecidedHandle(footprint.targets().getFirst());
+    int target = state.plans.findDecidedHandle(attempt.targets.getFirst());
     return target != PlanTable.NO_HANDLE
         && state.plans.getPosition(target) > loadedPosition
         && getSeconds(state.plans.getPosition(target)) > evictedSeconds;
@@ -104,7 +103,9 @@ final class Retention {
             || state.plans.getReplacementPosition(handle) != release.position();
     if (!isEvicted && !state.plans.hasFlag(handle, PlanTable.Flag.REMOVED)) {
       EncodedPlan plan = state.getDecidedPlan(handle).plan();
-      state.removeFromIndex(handle, state.footprints.buildFootprint(plan, handle), _ -> false);
+      TileFootprint footprint = state.footprints.buildFootprint(plan, handle);
+      state.reservations.prefetchAreas(footprint.areas());
+      state.removeFromIndex(handle, footprint, _ -> false);
     }
   }
 

@@ -1,14 +1,10 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
-import com.nightjar.skyway.engine.index.Area;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.OccupancyEntry;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
@@ -32,6 +28,7 @@ final class ShardEngine implements Engine {
   private final AttemptScheduler scheduler;
   private final ZoneSweep sweep;
   private final SnapshotReader reader;
+  private final PlanLoader loader;
   private final AttemptHeap unappliedAttempts = new AttemptHeap();
   private final IntArrayList coarseZoneBuffer = new IntArrayList();
 
@@ -47,11 +44,12 @@ final class ShardEngine implements Engine {
     state = new EngineState(config, history);
     watermarks = new Watermarks(config.streamCount());
     retention = new Retention(state);
+    loader = new PlanLoader(state, retention);
     RuleCertificates certificates = new RuleCertificates(classCertificates);
     LoadGuard guard = new LoadGuard(state, certificates);
     Evaluator evaluator = new Evaluator(state, certificates, guard);
     scheduler = new AttemptScheduler(state, listener, retention, statistics, guard, evaluator);
-    sweep = new ZoneSweep(watermarks, scheduler::indexAttempt);
+    sweep = new ZoneSweep(watermarks, scheduler);
     reader = new SnapshotReader(state, sweep, retention, evaluator);
   }
 
@@ -143,27 +141,7 @@ final class ShardEngine implements Engine {
     if (!isLoading) {
       throw new IllegalStateException("loadPlan was called after the first attempt");
     }
-    int handle = state.plans.addRow(plan.getId(), plan.position());
-    state.plans.setFlag(handle, PlanTable.Flag.DECIDED);
-    boolean isAdmitted = plan.verdict().status() == Status.ADMITTED;
-    if (isAdmitted) {
-      state.plans.setFlag(handle, PlanTable.Flag.ADMITTED);
-    }
-    if (replacement != null) {
-      state.plans.setReplacementPosition(handle, replacement.position());
-    }
-    if (isAdmitted && replacement == null) {
-      TileFootprint footprint = state.footprints.buildFootprint(plan.plan(), handle);
-      for (Area area : footprint.areas()) {
-        state.reservations.addEntry(area, handle, footprint);
-      }
-      footprint.constraints().forEach(state.tileTable::addConstraint);
-      retention.scheduleExpiry(handle, footprint.latestEndSeconds());
-    } else {
-      state.plans.setFlag(handle, PlanTable.Flag.REMOVED);
-      retention.scheduleExpiry(
-          handle, PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds());
-    }
+    loader.addPlan(plan, replacement);
   }
 
   @Override
@@ -203,6 +181,7 @@ final class ShardEngine implements Engine {
 
   @Override
   public void skipThrough(long position) {
+    loader.flushBatch();
     if (position > state.through) {
       dropAttemptsThrough(position);
       watermarks.advanceAllWatermarks(position);
@@ -258,9 +237,9 @@ final class ShardEngine implements Engine {
     }
     listener.onApplied(plan);
     state.attemptByHandle.remove(attempt.handle);
-    retention.scheduleExpiry(attempt.handle, attempt.footprint.latestEndSeconds());
+    retention.scheduleExpiry(attempt.handle, attempt.latestEndSeconds);
     if (plan.verdict().status() == Status.ADMITTED) {
-      for (PlanId target : attempt.footprint.targets()) {
+      for (PlanId target : attempt.targets) {
         retention.addRelease(target, attempt.position);
       }
       state.replacements.removeAttempt(attempt);

@@ -126,8 +126,9 @@ final class SnapshotReader {
         .tiles
         .groupCells(cells)
         .forEachLong((tile, mask) ->
-            listConstraints(tile, startSlot, endSlot).stream()
-                .filter(constraint -> (constraint.mask() & mask) != 0)
+            state
+                .tileTable
+                .listConstraints(tile, mask, startSlot, endSlot)
                 .forEach(constraint -> addPlan.accept(constraint.handle())));
     return handleByPosition.values().stream().map(state::getDecidedPlan).toList();
   }
@@ -197,18 +198,13 @@ final class SnapshotReader {
     return areas;
   }
 
-  private List<TileConstraint> listConstraints(long tile, long startSlot, long endSlot) {
-    List<TileConstraint> constraints = new ArrayList<>();
-    state.tileTable.getTile(tile).collectConstraints(startSlot, endSlot, constraints);
-    return constraints;
-  }
-
   /** Adds the occupied resources of {@code area}. Returns false if one is not yet decided. */
   private boolean addEntries(Area area, PlanView view, List<OccupancyEntry> entries) {
     Area occupied = new Area(area.getTile(), area.getLayer(), area.getPeriod());
     boolean isDecided = sumUnits(area, view, occupied);
     List<TileConstraint> caps =
-        listConstraints(area.getTile(), area.getStartSlot(), area.getEndSlot());
+        state.tileTable.listConstraints(
+            area.getTile(), occupied.getUnionMask(), area.getStartSlot(), area.getEndSlot());
     caps.removeIf(cap -> cap.rule() != Rule.CAPACITY);
     for (int slots = occupied.getSlotMask(); slots != 0; slots &= slots - 1) {
       int slotOffset = Integer.numberOfTrailingZeros(slots);

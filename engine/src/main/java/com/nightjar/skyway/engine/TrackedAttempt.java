@@ -4,6 +4,8 @@ import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,7 +28,11 @@ final class TrackedAttempt implements Attempt {
   final long position;
   final EncodedPlan plan;
   final int handle;
-  final TileFootprint footprint;
+  final List<PlanId> targets;
+
+  /** The end of the plan's last window, or 0 for a bare cancellation. */
+  final long latestEndSeconds;
+
   final boolean isShared;
 
   /** The first {@link #openZoneCount} elements are the coarse zones that are not yet indexed. */
@@ -55,23 +61,22 @@ final class TrackedAttempt implements Attempt {
   /** Whether the attempt arrived below an indexed position of its zone, so that it is void. */
   boolean isLate;
 
+  /** It is built when the first zone closes, so that it is still in the cache when indexed. */
+  @Nullable TileFootprint footprint;
+
   @Nullable Verdict vote;
   @Nullable DecidedPlan decidedPlan;
 
   /** The attempts to evaluate again when this one is decided, doomed or dropped. */
   @Nullable List<TrackedAttempt> waiters;
 
-  TrackedAttempt(
-      long position,
-      EncodedPlan plan,
-      int handle,
-      TileFootprint footprint,
-      int[] coarseZones,
-      boolean isShared) {
+  TrackedAttempt(long position, EncodedPlan plan, int handle, int[] coarseZones, boolean isShared) {
     this.position = position;
     this.plan = plan;
     this.handle = handle;
-    this.footprint = footprint;
+    PlanCodec.Header header = PlanCodec.decodeHeader(plan.content());
+    targets = header.replaces();
+    latestEndSeconds = header.latestEndSeconds();
     this.coarseZones = coarseZones;
     this.openZoneCount = coarseZones.length;
     this.isShared = isShared;

@@ -12,8 +12,11 @@ import org.agrona.collections.Int2ObjectHashMap;
  * attempt, and no higher one, in the bucket when it is added.
  */
 final class ZoneSweep {
-  /** Receives an attempt once for each of its coarse zones. */
+  /** Receives an attempt once for each of its coarse zones, in batches. */
   interface Visitor {
+    /** Announces the first {@code count} elements, which are visited next. */
+    void prepareBatch(TrackedAttempt[] attempts, int[] coarseZones, int count);
+
     void visitAttempt(TrackedAttempt attempt, int coarseZone);
   }
 
@@ -30,6 +33,12 @@ final class ZoneSweep {
     }
   }
 
+  /** Enough attempts to overlap their cache misses, and few enough to stay in the cache. */
+  private static final int BATCH_SIZE = 16;
+
+  private final TrackedAttempt[] batchAttempts = new TrackedAttempt[BATCH_SIZE];
+  private final int[] batchZones = new int[BATCH_SIZE];
+  private int batchCount;
   private final Watermarks watermarks;
   private final Visitor visitor;
   private final Int2ObjectHashMap<ZoneQueue> queueByZone = new Int2ObjectHashMap<>();
@@ -69,6 +78,7 @@ final class ZoneSweep {
   void sweepZones() {
     sweepQueues(pendingNetworkQueues);
     sweepQueues(pendingCellQueues);
+    visitBatch();
   }
 
   /** Sweeps the zones of {@code attempt} only. */
@@ -76,6 +86,7 @@ final class ZoneSweep {
     for (int coarseZone : Arrays.copyOf(attempt.coarseZones, attempt.openZoneCount)) {
       sweepQueue(getOrCreateQueue(coarseZone));
     }
+    visitBatch();
   }
 
   /** Returns whether a zone is closed at {@code position}, and swept through it. */
@@ -108,9 +119,21 @@ final class ZoneSweep {
       TrackedAttempt attempt = queue.attempts.removeFirst();
       if (!attempt.isDropped) {
         queue.sweptPosition = attempt.position;
-        visitor.visitAttempt(attempt, queue.coarseZone);
+        batchAttempts[batchCount] = attempt;
+        batchZones[batchCount++] = queue.coarseZone;
+        if (batchCount == BATCH_SIZE) {
+          visitBatch();
+        }
       }
     }
+  }
+
+  private void visitBatch() {
+    visitor.prepareBatch(batchAttempts, batchZones, batchCount);
+    for (int index = 0; index < batchCount; index++) {
+      visitor.visitAttempt(batchAttempts[index], batchZones[index]);
+    }
+    batchCount = 0;
   }
 
   private ZoneQueue getOrCreateQueue(int coarseZone) {

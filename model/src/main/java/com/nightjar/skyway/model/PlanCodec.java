@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The canonical encoding of a plan, from which its id derives. Ids are permanent, so the encoding
@@ -27,6 +28,15 @@ public final class PlanCodec {
   /** The fields that precede the reservations. {@code latestEndSeconds} is 0 without a window. */
   public record Header(
       long latestEndSeconds, List<PlanId> replaces, String operator, String reference) {}
+
+  /** Receives the reservations of a plan without an object for each. */
+  public interface ReservationVisitor {
+    /** Receives the next cell of a reservation, in rising order. */
+    void visitCell(long cell);
+
+    /** Receives the other fields of the reservation whose cells were just visited. */
+    void finishReservation(long layerMask, Window window);
+  }
 
   private final long baseSeconds;
   private final int resolution;
@@ -88,6 +98,11 @@ public final class PlanCodec {
   }
 
   public static Plan decodePlan(byte[] content) {
+    return decodePlan(content, null);
+  }
+
+  /** Decodes a plan. With a {@code visitor}, the reservations go to it and not to the result. */
+  public static Plan decodePlan(byte[] content, @Nullable ReservationVisitor visitor) {
     BinaryReader reader = new BinaryReader(content);
     Header header = readHeader(reader);
     int units = reader.readInt();
@@ -102,7 +117,9 @@ public final class PlanCodec {
         units,
         noiseDb,
         isEmergency,
-        reader.readList(codec::readReservation),
+        visitor == null
+            ? reader.readList(codec::readReservation)
+            : codec.visitReservations(reader, visitor),
         reader.readList(codec::readConstraint),
         header.replaces());
   }
@@ -128,6 +145,18 @@ public final class PlanCodec {
 
   private Reservation readReservation(BinaryReader reader) {
     return new Reservation(readCells(reader), reader.readVarint(), readWindow(reader));
+  }
+
+  private List<Reservation> visitReservations(BinaryReader reader, ReservationVisitor visitor) {
+    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+      long path = basePath;
+      for (int index = 0, cellCount = reader.readCount(); index < cellCount; index++) {
+        path += CellSet.readPathDifference(reader, index);
+        visitor.visitCell(Cells.createCell(path, resolution));
+      }
+      visitor.finishReservation(reader.readVarint(), readWindow(reader));
+    }
+    return List.of();
   }
 
   private byte[] encodeConstraint(Constraint constraint) {

@@ -8,6 +8,7 @@ public final class Area {
   private final int coarseZone;
   private final long[] masks = new long[Tiles.PERIOD_SLOT_COUNT];
   private int slotMask;
+  private long unionMask;
 
   /** Creates an empty area that belongs to no footprint. */
   public Area(long tile, int layer, long period) {
@@ -23,7 +24,8 @@ public final class Area {
 
   /** Adds the resources of {@code mask} in each slot whose bit is set in {@code slots}. */
   public void addResources(int slots, long mask) {
-    if (mask != 0) {
+    if (mask != 0 && slots != 0) {
+      unionMask |= mask;
       slotMask |= slots;
       for (int rest = slots; rest != 0; rest &= rest - 1) {
         masks[Integer.numberOfTrailingZeros(rest)] |= mask;
@@ -54,6 +56,11 @@ public final class Area {
 
   public long getMask(int slotOffset) {
     return masks[slotOffset];
+  }
+
+  /** Returns the resources of any slot. */
+  public long getUnionMask() {
+    return unionMask;
   }
 
   public long getStartSlot() {

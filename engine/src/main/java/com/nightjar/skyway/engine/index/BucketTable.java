@@ -33,6 +33,11 @@ final class BucketTable {
     return index;
   }
 
+  /** Reads the first word that a lookup of the bucket reads. */
+  long prefetchBucket(long tile, int layer) {
+    return words[getHomeIndex(createKey(tile, layer))];
+  }
+
   long getValue(int index) {
     return words[index + 1];
   }
@@ -62,9 +67,14 @@ final class BucketTable {
     return OCCUPIED_FLAG | tile << LAYER_BITS | layer;
   }
 
+  private int getHomeIndex(long key) {
+    int indexMask = words.length - 2;
+    return (int) (key * HASH_MULTIPLIER >>> Long.numberOfLeadingZeros(indexMask)) & indexMask;
+  }
+
   private int findIndex(long key) {
     int indexMask = words.length - 2;
-    int index = (int) (key * HASH_MULTIPLIER >>> Long.numberOfLeadingZeros(indexMask)) & indexMask;
+    int index = getHomeIndex(key);
     while (words[index] != key && words[index] != 0) {
       index = (index + 2) & indexMask;
     }

@@ -1,69 +1,103 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * The constraints of one tile by time. They are grouped by the magnitude of their length and sorted
- * by start, so that a search in a group begins one maximum length before the query.
+ * by start, so that a search in a group begins one maximum length before the query. A search reads
+ * one primitive array, and a constraint's object only if it matches.
  */
 final class ConstraintIntervals {
   /** Each group takes lengths up to 8 times those of the previous group. */
   private static final int GROUP_LENGTH_BITS = 3;
 
-  private final List<List<TileConstraint>> groups = new ArrayList<>(0);
-  private int constraintCount;
+  private static final int GROUP_SHIFT = 48;
+
+  // The words of a row. The key is the group and the start slot.
+  private static final int KEY = 0;
+  private static final int END_SLOT = 1;
+  private static final int MASK = 2;
+  private static final int ROW_SIZE = 3;
+
+  private final List<TileConstraint> constraints = new ArrayList<>(1);
+  private long[] words = new long[ROW_SIZE];
+  private int rowCount;
+
+  /** One bit for each group that has ever had a constraint. */
+  private int groupMask;
 
   boolean isEmpty() {
-    return constraintCount == 0;
+    return rowCount == 0;
   }
 
   void addConstraint(TileConstraint constraint) {
-    int groupIndex = getGroupIndex(constraint);
-    while (groups.size() <= groupIndex) {
-      groups.add(new ArrayList<>(0));
+    if ((rowCount + 1) * ROW_SIZE > words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
     }
-    List<TileConstraint> group = groups.get(groupIndex);
-    group.add(findFirstIndex(group, constraint.startSlot() + 1), constraint);
-    constraintCount++;
+    long key = createKey(getGroup(constraint), constraint.startSlot());
+    int row = findFirstRow(key + 1);
+    moveRows(row, row + 1);
+    words[row * ROW_SIZE + KEY] = key;
+    words[row * ROW_SIZE + END_SLOT] = constraint.endSlot();
+    words[row * ROW_SIZE + MASK] = constraint.mask();
+    constraints.add(row, constraint);
+    groupMask |= 1 << getGroup(constraint);
   }
 
   void removeConstraint(TileConstraint constraint) {
-    List<TileConstraint> group = groups.get(getGroupIndex(constraint));
-    int index = findFirstIndex(group, constraint.startSlot());
-    while (!group.get(index).equals(constraint)) {
-      index++;
+    int row = findFirstRow(createKey(getGroup(constraint), constraint.startSlot()));
+    while (!constraints.get(row).equals(constraint)) {
+      row++;
     }
-    group.remove(index);
-    constraintCount--;
+    moveRows(row + 1, row);
+    constraints.remove(row);
   }
 
-  void collectOverlapping(long startSlot, long endSlot, List<TileConstraint> output) {
-    for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
-      List<TileConstraint> group = groups.get(groupIndex);
-      long maxLength = 1L << (GROUP_LENGTH_BITS * (groupIndex + 1));
-      for (int index = findFirstIndex(group, startSlot - maxLength);
-          index < group.size() && group.get(index).startSlot() < endSlot;
-          index++) {
-        if (group.get(index).endSlot() > startSlot) {
-          output.add(group.get(index));
+  void collectOverlapping(long startSlot, long endSlot, long mask, List<TileConstraint> output) {
+    for (int groups = groupMask; groups != 0; groups &= groups - 1) {
+      int group = Integer.numberOfTrailingZeros(groups);
+      long maxLength = 1L << (GROUP_LENGTH_BITS * (group + 1));
+      long endKey = createKey(group, endSlot);
+      for (int row = findFirstRow(createKey(group, startSlot - maxLength));
+          row < rowCount && words[row * ROW_SIZE + KEY] < endKey;
+          row++) {
+        if (words[row * ROW_SIZE + END_SLOT] > startSlot
+            && (words[row * ROW_SIZE + MASK] & mask) != 0) {
+          output.add(constraints.get(row));
         }
       }
     }
   }
 
-  private static int getGroupIndex(TileConstraint constraint) {
+  private static int getGroup(TileConstraint constraint) {
     long length = constraint.endSlot() - constraint.startSlot();
     return (Long.SIZE - 1 - Long.numberOfLeadingZeros(length)) / GROUP_LENGTH_BITS;
   }
 
-  /** Returns the index of the first constraint that starts at or after {@code slot}. */
-  private static int findFirstIndex(List<TileConstraint> group, long slot) {
+  private static long createKey(int group, long slot) {
+    return ((long) group << GROUP_SHIFT) + slot;
+  }
+
+  /** Moves the rows from {@code sourceRow} on, so that they start at {@code targetRow}. */
+  private void moveRows(int sourceRow, int targetRow) {
+    System.arraycopy(
+        words,
+        sourceRow * ROW_SIZE,
+        words,
+        targetRow * ROW_SIZE,
+        (rowCount - sourceRow) * ROW_SIZE);
+    rowCount += targetRow - sourceRow;
+  }
+
+  /** Returns the first row whose key is at least {@code key}. */
+  private int findFirstRow(long key) {
     int low = 0;
-    int high = group.size();
+    int high = rowCount;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (group.get(middle).startSlot() < slot) {
+      if (words[middle * ROW_SIZE + KEY] < key) {
         low = middle + 1;
       } else {
         high = middle;

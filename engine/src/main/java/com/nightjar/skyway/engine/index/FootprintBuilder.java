@@ -1,18 +1,18 @@
 package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +25,38 @@ public final class FootprintBuilder {
 
   private record BucketKey(long tile, int layer, long period) {}
 
+  /** Collects the masks of one reservation by tile, and then adds them to the areas. */
+  private final class ReservationCollector implements PlanCodec.ReservationVisitor {
+    /** Pairs of a tile and its mask. */
+    private long[] words = new long[16];
+
+    private int wordCount;
+
+    @Override
+    public void visitCell(long cell) {
+      long tile = tiles.getTile(cell);
+      if (wordCount == 0 || words[wordCount - 2] != tile) {
+        if (wordCount == words.length) {
+          words = Arrays.copyOf(words, 2 * wordCount);
+        }
+        words[wordCount++] = tile;
+        words[wordCount++] = 0;
+      }
+      words[wordCount - 1] |= tiles.getCellBit(cell);
+    }
+
+    @Override
+    public void finishReservation(long layerMask, Window window) {
+      long startSlot = airspace.getStartSlot(window);
+      long endSlot = airspace.getEndSlot(window);
+      for (int index = 0; index < wordCount; index += 2) {
+        addResources(words[index], words[index + 1], layerMask, startSlot, endSlot);
+      }
+      wordCount = 0;
+    }
+  }
+
+  private final ReservationCollector reservationCollector = new ReservationCollector();
   private final Airspace airspace;
   private final ShardMap shardMap;
   private final int shard;
@@ -48,69 +80,61 @@ public final class FootprintBuilder {
     if (!laterAreas.isEmpty()) {
       laterAreas = new HashMap<>();
     }
-    Plan plan = encodedPlan.decodePlan();
-    plan.reservations().forEach(this::addReservation);
+    Plan plan = PlanCodec.decodePlan(encodedPlan.content(), reservationCollector);
+    addCorridorAreas();
+    if (shardMap.shardCount() > 1) {
+      areas.removeIf(area -> shardMap.getShard(tiles.getZone(area.getTile())) != shard);
+    }
     List<TileConstraint> constraints = plan.constraints().isEmpty() ? List.of() : new ArrayList<>();
     for (Constraint constraint : plan.constraints()) {
       addConstraint(constraint, handle, constraints);
     }
-    Window window = plan.findEnclosingWindow();
+
     return new TileFootprint(
         plan.units(),
         plan.noiseDb(),
         plan.isEmergency(),
         new ArrayList<>(areas),
         constraints,
-        plan.replaces(),
-        window == null ? 0 : window.getEndSeconds());
-  }
-
-  private void addReservation(Reservation reservation) {
-    long startSlot = airspace.getStartSlot(reservation.window());
-    long endSlot = airspace.getEndSlot(reservation.window());
-    CellSet cells = reservation.cells();
-    for (int index = 0; index < cells.size(); ) {
-      long tile = tiles.getTile(cells.getCell(index));
-      long mask = 0;
-      for (; index < cells.size() && tiles.getTile(cells.getCell(index)) == tile; index++) {
-        mask |= tiles.getCellBit(cells.getCell(index));
-      }
-      addResources(tile, mask, reservation.layerMask(), startSlot, endSlot);
-      for (long rest = mask & tileTable.getTile(tile).getCorridorCellMask();
-          rest != 0;
-          rest &= rest - 1) {
-        for (Airspace.CorridorIndex corridor : airspace.listCorridors(tiles.getCell(tile, rest))) {
-          int corridorIndex = corridor.corridorIndex();
-          long corridorTile =
-              Tiles.getCorridorTile(corridor.networkIndex(), corridorIndex / Long.SIZE);
-          addResources(corridorTile, 1L << (corridorIndex % Long.SIZE), 1, startSlot, endSlot);
-        }
-      }
-    }
+        plan.replaces());
   }
 
   private void addResources(long tile, long mask, long layerMask, long startSlot, long endSlot) {
-    int zone = tiles.getZone(tile);
-    if (shardMap.getShard(zone) != shard) {
-      return;
-    }
     for (long period = Tiles.getPeriod(startSlot); Tiles.getStartSlot(period) < endSlot; period++) {
       int slotMask = Tiles.getSlotMask(period, startSlot, endSlot);
       for (long rest = layerMask; rest != 0; rest &= rest - 1) {
-        getOrCreateArea(tile, Long.numberOfTrailingZeros(rest), period, zone)
+        getOrCreateArea(tile, Long.numberOfTrailingZeros(rest), period)
             .addResources(slotMask, mask);
       }
     }
   }
 
-  private Area getOrCreateArea(long tile, int layer, long period, int zone) {
+  /** Adds the corridors that contain reserved cells, which may be another shard's. */
+  private void addCorridorAreas() {
+    for (int index = 0, cellAreaCount = areas.size(); index < cellAreaCount; index++) {
+      Area area = areas.get(index);
+      for (Tile.CorridorCells corridor :
+          tileTable.getTile(area.getTile()).listCorridors(area.getUnionMask())) {
+        int slotMask = 0;
+        for (int slotOffset = 0; slotOffset < Tiles.PERIOD_SLOT_COUNT; slotOffset++) {
+          slotMask |= (area.getMask(slotOffset) & corridor.mask()) == 0 ? 0 : 1 << slotOffset;
+        }
+        if (slotMask != 0) {
+          getOrCreateArea(corridor.corridorTile(), 0, area.getPeriod())
+              .addResources(slotMask, corridor.corridorBit());
+        }
+      }
+    }
+  }
+
+  private Area getOrCreateArea(long tile, int layer, long period) {
     for (int index = Math.min(areas.size(), MAX_LINEAR_SEARCH_COUNT) - 1; index >= 0; index--) {
       Area area = areas.get(index);
       if (area.getTile() == tile && area.getPeriod() == period && area.getLayer() == layer) {
         return area;
       }
     }
-    Area area = new Area(tile, layer, period, Zones.getCoarseZone(zone));
+    Area area = new Area(tile, layer, period, Zones.getCoarseZone(tiles.getZone(tile)));
     if (areas.size() >= MAX_LINEAR_SEARCH_COUNT) {
       Area existing = laterAreas.putIfAbsent(new BucketKey(tile, layer, period), area);
       if (existing != null) {

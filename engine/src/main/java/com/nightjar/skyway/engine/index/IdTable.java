@@ -27,6 +27,12 @@ final class IdTable {
     }
   }
 
+  /** Reads the first word that a lookup of {@code hash} reads. */
+  long prefetchHash(long hash) {
+    long[] words = partitions[getPartitionIndex(hash)];
+    return words[(int) hash & (words.length - 1)];
+  }
+
   void addHandle(long hash, int handle) {
     int partitionIndex = getPartitionIndex(hash);
     long[] words = partitions[partitionIndex];

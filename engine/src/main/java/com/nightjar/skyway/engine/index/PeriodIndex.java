@@ -27,6 +27,7 @@ final class PeriodIndex {
   private static final int MAX_SMALL_BLOCK_SIZE = 64;
   private static final int MIN_CHAINED_BLOCK_SIZE = 16;
   private static final int BLOCK_SIZE_STEP = 8;
+  private static final int CACHE_LINE_SIZE = 8;
 
   /** A small bucket's counters need at most this many planes. */
   private static final int SCRATCH_PLANE_COUNT =
@@ -67,6 +68,29 @@ final class PeriodIndex {
 
   long getByteCount() {
     return table.getByteCount() + arena.getByteCount();
+  }
+
+  /** Reads the first word of the bucket's summary, or of its only block. */
+  long prefetchHeader(long bucket) {
+    int summary = getSummary(bucket);
+    return arena.getWord(summary == NULL ? getFirstBlock(bucket) : summary);
+  }
+
+  /** Reads one word in each cache line that adding an entry to the bucket reads. */
+  long prefetchBody(long bucket) {
+    int summary = getSummary(bucket);
+    int address = summary == NULL ? getFirstBlock(bucket) : summary;
+    long[] words = arena.getChunk(address);
+    int offset = WordArena.getOffset(address);
+    int size =
+        summary == NULL
+            ? getBlockSize(words[offset])
+            : PLANES + (int) words[offset + PLANE_COUNT] * PLANE_SIZE;
+    long sum = summary == NULL ? 0 : arena.getWord((int) words[offset + LAST_BLOCK]);
+    for (int index = size - 1; index > 0; index -= CACHE_LINE_SIZE) {
+      sum += words[offset + index];
+    }
+    return sum;
   }
 
   void addEntry(Area area, int handle, int units, int noiseDb) {
@@ -151,7 +175,7 @@ final class PeriodIndex {
     return (int) (bucket >>> Integer.SIZE);
   }
 
-  private long findBucket(long tile, int layer) {
+  long findBucket(long tile, int layer) {
     int index = table.findBucket(tile, layer);
     return index == BucketTable.MISSING ? 0 : table.getValue(index);
   }

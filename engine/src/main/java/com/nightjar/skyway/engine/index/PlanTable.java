@@ -46,8 +46,16 @@ public final class PlanTable {
   private int allocatedRowCount;
   private int rowCount;
 
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private long prefetchSum;
+
   /** The first free row. Its position word holds the next. */
   private int freeHandle = NO_HANDLE;
+
+  /** Loads what a lookup of {@code id} reads. Successive calls overlap their cache misses. */
+  public void prefetchId(PlanId id) {
+    prefetchSum += idTable.prefetchHash(id.hashHigh());
+  }
 
   public int addRow(PlanId id, long position) {
     int handle = allocateRow();

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.function.IntPredicate;
 
@@ -15,10 +16,17 @@ public final class ReservationIndex {
     void visitBucket(long tile, int layer);
   }
 
+  private static final int PREFETCH_BATCH_SIZE = 256;
+
   private final int layerCount;
   private final SortedLongMap<PeriodIndex> periods;
   private final PeriodIndex emptyPeriod;
   private long firstLivePeriod = Long.MIN_VALUE;
+  private final PeriodIndex[] prefetchPeriods = new PeriodIndex[PREFETCH_BATCH_SIZE];
+  private final long[] prefetchBuckets = new long[PREFETCH_BATCH_SIZE];
+
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private long prefetchSum;
 
   /**
    * Creates an empty index.
@@ -31,6 +39,34 @@ public final class ReservationIndex {
     long[] scratchWords = PeriodIndex.createScratchWords();
     periods = new SortedLongMap<>(() -> new PeriodIndex(isRemoved, counters, scratchWords));
     emptyPeriod = new PeriodIndex(isRemoved, counters, scratchWords);
+  }
+
+  /**
+   * Loads the buckets of {@code areas} into the cache. A bucket is three dependent reads away. Each
+   * loop makes one of them for all areas, so that the processor overlaps their cache misses.
+   */
+  public void prefetchAreas(List<Area> areas) {
+    int count = Math.min(areas.size(), PREFETCH_BATCH_SIZE);
+    for (int index = 0; index < count; index++) {
+      prefetchPeriods[index] = getPeriod(areas.get(index).getPeriod());
+    }
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      Area area = areas.get(index);
+      sum += prefetchPeriods[index].getTable().prefetchBucket(area.getTile(), area.getLayer());
+    }
+    for (int index = 0; index < count; index++) {
+      Area area = areas.get(index);
+      prefetchBuckets[index] = prefetchPeriods[index].findBucket(area.getTile(), area.getLayer());
+    }
+    for (int index = 0; index < count; index++) {
+      sum += prefetchPeriods[index].prefetchHeader(prefetchBuckets[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      sum += prefetchPeriods[index].prefetchBody(prefetchBuckets[index]);
+    }
+    Arrays.fill(prefetchPeriods, 0, count, emptyPeriod);
+    prefetchSum = sum;
   }
 
   /** Appends one area of {@code footprint} to its bucket, unless its period is evicted. */

@@ -9,7 +9,6 @@ import java.util.List;
  * The effects of one plan in one shard's zones, in the coordinates of the index.
  *
  * @param areas the reserved cells and corridors, at most one area for each bucket
- * @param latestEndSeconds the end of the plan's last window in any shard, or 0 without a window
  */
 public record TileFootprint(
     int units,
@@ -17,8 +16,7 @@ public record TileFootprint(
     boolean isEmergency,
     List<Area> areas,
     List<TileConstraint> constraints,
-    List<PlanId> targets,
-    long latestEndSeconds) {
+    List<PlanId> targets) {
 
   /** Returns what the plan adds to the load that {@code rule} limits, where it reserves. */
   public long getLoad(Rule rule) {

@@ -22,11 +22,16 @@ public final class TileTable {
           .groupCells(entry.cells())
           .forEachLong((tile, mask) -> getOrCreateTile(tile).setCapacity(mask, entry.capacity()));
     }
-    for (AirspaceConfig.CorridorNetwork network : config.corridorNetworks()) {
-      for (AirspaceConfig.Corridor corridor : network.corridors()) {
+    for (int network = 0; network < config.corridorNetworks().size(); network++) {
+      List<AirspaceConfig.Corridor> corridors = config.corridorNetworks().get(network).corridors();
+      for (int index = 0; index < corridors.size(); index++) {
+        long corridorTile = Tiles.getCorridorTile(network, index / Long.SIZE);
+        long corridorBit = 1L << (index % Long.SIZE);
         tiles
-            .groupCells(corridor.cells())
-            .forEachLong((tile, mask) -> getOrCreateTile(tile).addCorridorCells(mask));
+            .groupCells(corridors.get(index).cells())
+            .forEachLong((tile, mask) ->
+                getOrCreateTile(tile)
+                    .addCorridor(new Tile.CorridorCells(mask, corridorTile, corridorBit)));
       }
     }
   }
@@ -36,8 +41,15 @@ public final class TileTable {
     return entry == null ? defaultTile : entry;
   }
 
+  /** Returns a new list of the constraints on {@code mask} in the slots [startSlot, endSlot). */
+  public List<TileConstraint> listConstraints(long tile, long mask, long startSlot, long endSlot) {
+    List<TileConstraint> constraints = new ArrayList<>();
+    getTile(tile).collectConstraints(startSlot, endSlot, mask, constraints);
+    return constraints;
+  }
+
   public void addConstraint(TileConstraint constraint) {
-    getOrCreateTile(constraint.tile()).getConstraints().addConstraint(constraint);
+    getOrCreateTile(constraint.tile()).addConstraint(constraint);
     constraintsByHandle
         .computeIfAbsent(constraint.handle(), (int _) -> new ArrayList<>(1))
         .add(constraint);
@@ -51,7 +63,7 @@ public final class TileTable {
     }
     for (TileConstraint constraint : constraints) {
       Tile tile = getTile(constraint.tile());
-      tile.getConstraints().removeConstraint(constraint);
+      tile.removeConstraint(constraint);
       if (tile.isDefault()) {
         tileByKey.remove(constraint.tile());
       }

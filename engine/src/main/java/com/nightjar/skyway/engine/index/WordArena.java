@@ -9,7 +9,7 @@ import java.util.Arrays;
 final class WordArena {
   static final int NULL = 0;
 
-  private static final int OFFSET_BITS = 14;
+  private static final int OFFSET_BITS = 18;
   private static final int MAX_CHUNK_SIZE = 1 << OFFSET_BITS;
   private static final int MIN_CHUNK_SIZE = 64;
   private static final int MAX_REUSED_SIZE = 128;
@@ -50,7 +50,7 @@ final class WordArena {
       return address;
     }
     if (nextOffset + size > chunks[chunkCount - 1].length) {
-      addChunk(Math.max(size, Math.clamp(wordCount / 4, MIN_CHUNK_SIZE, MAX_CHUNK_SIZE)));
+      addChunk(Math.max(size, Math.clamp(wordCount / 16, MIN_CHUNK_SIZE, MAX_CHUNK_SIZE)));
     }
     nextOffset += size;
     return (chunkCount - 1) << OFFSET_BITS | (nextOffset - size);

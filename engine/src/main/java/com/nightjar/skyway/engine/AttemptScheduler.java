@@ -173,24 +173,8 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     listener.onDropped(attempt);
   }
 
-  /** Gives an attempt its verdict, with the evidence that this engine gathered. */
-  void decideAttempt(TrackedAttempt attempt, Verdict verdict) {
-    Evidence.Path path = attempt.path;
-    if (path == Evidence.Path.CERTIFIED && verdict.status() != Status.ADMITTED) {
-      attempt.path = Evidence.Path.DOOMED;
-      path = Evidence.Path.DOOMED;
-    } else if (path == Evidence.Path.CERTIFIED && attempt.isShared) {
-      // An instance certificate covers a whole plan, and this shard has evaluated only a part.
-      path = Evidence.Path.RESIDUE;
-    }
-    long worstCaseUnits = path == Evidence.Path.CERTIFIED ? attempt.worstCaseUnits : 0;
-    Evidence evidence = new Evidence(path, state.through, worstCaseUnits);
-    recordDecision(
-        attempt, new DecidedPlan(attempt.plan, attempt.position, verdict, evidence), true);
-  }
-
   /** Records a decision, and tells the listener if {@code isReported}. */
-  void recordDecision(TrackedAttempt attempt, DecidedPlan plan, boolean isReported) {
+  void decideAttempt(TrackedAttempt attempt, DecidedPlan plan, boolean isReported) {
     requireTimely(attempt);
     if (plan.verdict().status() != Status.ADMITTED) {
       stopCounting(attempt);
@@ -204,7 +188,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     }
     attempt.decidedPlan = plan;
     state.plans.setFlag(attempt.handle, PlanTable.Flag.DECIDED);
-    statistics.recordDecided(attempt, plan.verdict());
+    statistics.recordDecided(plan, attempt.dependencyDepth);
     if (isReported) {
       listener.onDecided(attempt, plan);
     }
@@ -311,10 +295,12 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       return;
     }
     attempt.hasVoted = true;
+    long worstCaseUnits = attempt.path == Evidence.Path.CERTIFIED ? attempt.worstCaseUnits : 0;
+    Evidence evidence = new Evidence(attempt.path, state.through, worstCaseUnits);
     if (attempt.isShared) {
-      listener.onVote(attempt, vote);
+      listener.onVote(attempt, vote, evidence);
     } else {
-      decideAttempt(attempt, vote);
+      decideAttempt(attempt, new DecidedPlan(attempt.plan, attempt.position, vote, evidence), true);
     }
   }
 

@@ -3,6 +3,7 @@ package com.nightjar.skyway.engine;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
@@ -38,8 +39,12 @@ public interface Engine {
   /** Reports that another shard will not admit a shared attempt, so that it stops counting. */
   void doomAttempt(Attempt attempt);
 
-  /** Gives a shared attempt its final verdict, possibly before its commit or its vote here. */
-  void resolveAttempt(Attempt attempt, Verdict verdict);
+  /**
+   * Gives a shared attempt its final verdict, possibly before its commit or its vote here.
+   *
+   * @param evidence the combined evidence of all shards' votes
+   */
+  void resolveAttempt(Attempt attempt, Verdict verdict, Evidence evidence);
 
   /** Reports that every attempt of {@code stream} at or below {@code position} has been added. */
   void advanceWatermark(int stream, long position);

@@ -1,12 +1,13 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Verdict;
 
 /** Receives the engine's outputs. It does not call the engine's mutating methods. */
 public interface EngineListener {
   /** Reports this shard's vote on a shared attempt, once. It considers this shard's zones only. */
-  void onVote(Attempt attempt, Verdict vote);
+  void onVote(Attempt attempt, Verdict vote, Evidence evidence);
 
   /** Reports that a shared attempt cannot be admitted, before its vote is known. */
   void onDoomed(Attempt attempt);

@@ -4,6 +4,7 @@ import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
@@ -91,12 +92,13 @@ final class ShardEngine implements Engine {
   }
 
   @Override
-  public void resolveAttempt(Attempt attempt, Verdict verdict) {
+  public void resolveAttempt(Attempt attempt, Verdict verdict, Evidence evidence) {
     if (attempt instanceof TrackedAttempt tracked && tracked.isUndecided()) {
       if (tracked.isDuplicate) {
         scheduler.dropAttempt(tracked);
       } else {
-        scheduler.decideAttempt(tracked, verdict);
+        scheduler.decideAttempt(
+            tracked, new DecidedPlan(tracked.plan, tracked.position, verdict, evidence), true);
       }
     }
   }
@@ -166,8 +168,7 @@ final class ShardEngine implements Engine {
     }
     DecidedPlan local = own.decidedPlan;
     if (local == null) {
-      own.path = plan.evidence().path();
-      scheduler.recordDecision(own, plan, isReported);
+      scheduler.decideAttempt(own, plan, isReported);
     } else if (!local.verdict().equals(plan.verdict())) {
       throw new IllegalStateException(
           "plan %s has verdict %s, but the peer's is %s"

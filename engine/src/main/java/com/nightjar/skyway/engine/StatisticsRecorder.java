@@ -1,8 +1,8 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
-import com.nightjar.skyway.model.Verdict;
 import java.util.Arrays;
 import java.util.List;
 
@@ -21,12 +21,11 @@ final class StatisticsRecorder {
     undecidedCount--;
   }
 
-  /** Counts the path that the attempt took in this shard. */
-  void recordDecided(TrackedAttempt attempt, Verdict verdict) {
+  void recordDecided(DecidedPlan plan, int dependencyDepth) {
     undecidedCount--;
-    pathCounts[attempt.path.ordinal()]++;
-    addSample(dependencyDepths, attempt.dependencyDepth);
-    Conflict conflict = verdict.conflict();
+    pathCounts[plan.evidence().path().ordinal()]++;
+    addSample(dependencyDepths, dependencyDepth);
+    Conflict conflict = plan.verdict().conflict();
     if (conflict != null) {
       addSample(hyperedgeSizes, conflict.core().size() + 1);
     }

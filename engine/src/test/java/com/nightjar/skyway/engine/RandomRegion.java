@@ -6,6 +6,7 @@ import com.nightjar.skyway.engine.RandomHistory.Entry;
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
@@ -49,12 +50,13 @@ final class RandomRegion {
     }
 
     @Override
-    public void onVote(Attempt attempt, Verdict vote) {
-      super.onVote(attempt, vote);
+    public void onVote(Attempt attempt, Verdict vote, Evidence evidence) {
+      super.onVote(attempt, vote, evidence);
       Entry entry = entryByAttempt.get(attempt);
       Verdict earlier =
           votesByEntry.computeIfAbsent(entry, _ -> new HashMap<>()).put(config.shard(), vote);
       assertThat(earlier).as("the vote before a restart").isIn(null, vote);
+      evidenceByEntry.merge(entry, evidence, Evidence::combineEvidence);
       if (vote.status() != Status.ADMITTED) {
         doomedEntries.add(entry);
       }
@@ -69,6 +71,9 @@ final class RandomRegion {
     }
   }
 
+  private static final Evidence PEER_EVIDENCE =
+      new Evidence(Evidence.Path.RESIDUE, Positions.ORIGIN, 0);
+
   final RandomHistory history;
   final ShardMap shardMap;
   final List<Shard> shards = new ArrayList<>();
@@ -77,6 +82,7 @@ final class RandomRegion {
   private final long endPosition;
   private final int reorderCount;
   private final Map<Entry, Map<Integer, Verdict>> votesByEntry = new HashMap<>();
+  private final Map<Entry, Evidence> evidenceByEntry = new HashMap<>();
   private final Set<Entry> doomedEntries = new HashSet<>();
   private final Set<Entry> restoredEntries = new HashSet<>();
 
@@ -220,9 +226,11 @@ final class RandomRegion {
     Map<Integer, Verdict> entryVotes = votesByEntry.getOrDefault(entry, Map.of());
     if (entryVotes.size() == getShardCount(entry)) {
       shard.engine.resolveAttempt(
-          attempt, entryVotes.values().stream().reduce(Verdict::combineVotes).orElseThrow());
+          attempt,
+          entryVotes.values().stream().reduce(Verdict::combineVotes).orElseThrow(),
+          evidenceByEntry.get(entry));
     } else if (restoredEntries.contains(entry)) {
-      shard.engine.resolveAttempt(attempt, entry.verdict());
+      shard.engine.resolveAttempt(attempt, entry.verdict(), PEER_EVIDENCE);
     } else if (doomedEntries.contains(entry)) {
       shard.engine.doomAttempt(attempt);
     }
@@ -250,9 +258,9 @@ final class RandomRegion {
       return;
     }
     for (Entry entry : entries.subList(0, entries.size() - 1)) {
-      Evidence evidence = new Evidence(Evidence.Path.RESIDUE, entry.position() - 1, 0);
+
       shard.engine.restorePlan(
-          new DecidedPlan(entry.plan(), entry.position(), entry.verdict(), evidence));
+          new DecidedPlan(entry.plan(), entry.position(), entry.verdict(), PEER_EVIDENCE));
       restoredEntries.add(entry);
       notifyShards(entry);
     }

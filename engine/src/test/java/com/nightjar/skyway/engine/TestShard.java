@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
@@ -54,7 +55,7 @@ class TestShard implements EngineListener, PlanHistory {
   }
 
   @Override
-  public void onVote(Attempt attempt, Verdict vote) {
+  public void onVote(Attempt attempt, Verdict vote, Evidence evidence) {
     assertThat(votes.put(attempt, vote)).isNull();
   }
 

@@ -13,6 +13,9 @@ import java.util.List;
  *     plan reserves, or 0 if not certified
  */
 public record Evidence(Path path, long frontier, long worstCaseUnits) {
+  /** The evidence of no shard's vote. */
+  public static final Evidence EMPTY = new Evidence(Path.CERTIFIED, Positions.ORIGIN, 0);
+
   private static final List<Path> PATHS = List.of(Path.values());
 
   /** The ordinals are stored. */
@@ -29,6 +32,18 @@ public record Evidence(Path path, long frontier, long worstCaseUnits) {
   public static Evidence readFrom(BinaryReader reader, long position) {
     return new Evidence(
         reader.readElement(PATHS), position - reader.readSignedVarint(), reader.readVarint());
+  }
+
+  /**
+   * Combines the evidence of two shards' votes. A certificate stays valid under a higher frontier.
+   * The operation is commutative, associative and idempotent, and {@link #EMPTY} is its identity.
+   */
+  public Evidence combineEvidence(Evidence other) {
+    Path worstPath = path == Path.CERTIFIED || other.path == Path.DOOMED ? other.path : path;
+    return new Evidence(
+        worstPath,
+        Math.max(frontier, other.frontier),
+        worstPath == Path.CERTIFIED ? Math.max(worstCaseUnits, other.worstCaseUnits) : 0);
   }
 
   /** Writes the evidence of the plan at {@code position}. */

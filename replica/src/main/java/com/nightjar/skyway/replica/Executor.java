@@ -7,6 +7,7 @@ import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
@@ -227,8 +228,8 @@ public final class Executor {
 
   private final class OutcomeDispatcher implements EngineListener {
     @Override
-    public void onVote(Attempt attempt, Verdict vote) {
-      votes.handleVote(attempt, vote);
+    public void onVote(Attempt attempt, Verdict vote, Evidence evidence) {
+      votes.handleVote(attempt, vote, evidence);
     }
 
     @Override
@@ -238,7 +239,7 @@ public final class Executor {
 
     @Override
     public void onDecided(Attempt attempt, DecidedPlan plan) {
-      votes.handleOutcome(attempt, plan.verdict());
+      votes.handleOutcome(attempt, plan);
       waiters.handleDecision(plan);
     }
 

@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Topology;
@@ -40,6 +41,10 @@ final class VoteExchange {
     @Nullable Attempt attempt;
     @Nullable Verdict ownVote;
     Verdict combinedVotes = Verdict.ADMITTED;
+
+    /** That of all votes so far. It certifies the plan only if every shard has voted. */
+    Evidence combinedEvidence = Evidence.EMPTY;
+
     boolean isDoomed;
     boolean isFinal;
 
@@ -103,11 +108,11 @@ final class VoteExchange {
     }
   }
 
-  void handleVote(Attempt attempt, Verdict vote) {
+  void handleVote(Attempt attempt, Verdict vote, Evidence evidence) {
     SharedAttempt shared = attempts.get(createKey(attempt));
     if (shared != null) {
       shared.ownVote = vote;
-      addVote(shared, config.getShard(), vote);
+      addVote(shared, config.getShard(), vote, evidence);
       markChanged(shared);
       votedAttempts.add(shared);
     }
@@ -121,11 +126,14 @@ final class VoteExchange {
     }
   }
 
-  /** Records the engine's outcome of any attempt: its verdict, or null if it is dropped. */
-  void handleOutcome(Attempt attempt, @Nullable Verdict verdict) {
+  /** Records the engine's outcome of any attempt: its decision, or null if it is dropped. */
+  void handleOutcome(Attempt attempt, @Nullable DecidedPlan plan) {
     SharedAttempt shared = attempts.isEmpty() ? null : attempts.get(createKey(attempt));
     if (shared != null) {
-      finishAttempt(shared, verdict);
+      if (plan != null) {
+        shared.combinedEvidence = plan.evidence();
+      }
+      finishAttempt(shared, plan == null ? null : plan.verdict());
     }
   }
 
@@ -156,11 +164,12 @@ final class VoteExchange {
     }
     int senderShard = topology.getShard(senderNode);
     if (message.isFinal()) {
+      shared.combinedEvidence = shared.combinedEvidence.combineEvidence(message.evidence());
       finishAttempt(shared, message.verdict());
     } else if (!shared.isFinal) {
       shared.isDoomed |= message.isDoomed();
       if (message.verdict() != null) {
-        addVote(shared, senderShard, message.verdict());
+        addVote(shared, senderShard, message.verdict(), message.evidence());
       }
       if (message.isCommitted()) {
         addCommit(shared, senderShard);
@@ -218,7 +227,8 @@ final class VoteExchange {
     return false;
   }
 
-  private void addVote(SharedAttempt shared, int shard, Verdict vote) {
+  private void addVote(SharedAttempt shared, int shard, Verdict vote, Evidence evidence) {
+    shared.combinedEvidence = shared.combinedEvidence.combineEvidence(evidence);
     shared.votedShards.set(shard);
     shared.combinedVotes = shared.combinedVotes.combineVotes(vote);
     shared.isDoomed |= vote.status() != Status.ADMITTED;
@@ -260,7 +270,7 @@ final class VoteExchange {
     } else if (shared.finalVerdict == null) {
       engine.voidAttempt(attempt);
     } else {
-      engine.resolveAttempt(attempt, shared.finalVerdict);
+      engine.resolveAttempt(attempt, shared.finalVerdict, shared.combinedEvidence);
     }
   }
 
@@ -306,6 +316,7 @@ final class VoteExchange {
             shared.isDoomed,
             shared.isFinal,
             shared.isFinal ? shared.finalVerdict : shared.ownVote,
+            shared.combinedEvidence,
             isRequest)
         .writeTo(batcher.startMessage(node, ExecutorMessageType.VOTE));
   }
@@ -316,8 +327,10 @@ final class VoteExchange {
       return;
     }
     DecidedPlan plan = history.findPlanAtPosition(key.position());
-    Verdict verdict = plan != null && plan.getId().equals(key.id()) ? plan.verdict() : null;
-    new VoteMessage(key, 0, false, false, true, verdict, false)
+    DecidedPlan stored = plan != null && plan.getId().equals(key.id()) ? plan : null;
+    Verdict verdict = stored == null ? null : stored.verdict();
+    Evidence evidence = stored == null ? Evidence.EMPTY : stored.evidence();
+    new VoteMessage(key, 0, false, false, true, verdict, evidence, false)
         .writeTo(batcher.startMessage(node, ExecutorMessageType.VOTE));
   }
 

@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Verdict;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param receiverStream the stream of the receiver's part
  * @param verdict the sender's vote, or the plan's verdict if {@code isFinal}. A final message
  *     without one says that the attempt is void or a duplicate
+ * @param evidence the combined evidence of the votes that the sender knows
  * @param isRequest whether the sender asks for the receiver's state, now and when it changes
  */
 record VoteMessage(
@@ -21,6 +23,7 @@ record VoteMessage(
     boolean isDoomed,
     boolean isFinal,
     @Nullable Verdict verdict,
+    Evidence evidence,
     boolean isRequest) {
 
   /** Names an attempt in every shard. */
@@ -33,19 +36,23 @@ record VoteMessage(
   }
 
   static VoteMessage readFrom(BinaryReader reader, int streamCount) {
+    AttemptKey key = new AttemptKey(reader.readLong(), PlanId.readFrom(reader));
     return new VoteMessage(
-        new AttemptKey(reader.readLong(), PlanId.readFrom(reader)),
+        key,
         reader.readInt(streamCount - 1),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readOptional(Verdict::readFrom),
+        Evidence.readFrom(reader, key.position()),
         reader.readBoolean());
   }
 
   void writeTo(BinaryWriter writer) {
     key.id().writeTo(writer.writeLong(key.position()));
     writer.writeVarint(receiverStream).writeBoolean(isCommitted).writeBoolean(isDoomed);
-    writer.writeBoolean(isFinal).writeOptional(verdict, Verdict::writeTo).writeBoolean(isRequest);
+    writer.writeBoolean(isFinal).writeOptional(verdict, Verdict::writeTo);
+    evidence.writeTo(writer, key.position());
+    writer.writeBoolean(isRequest);
   }
 }

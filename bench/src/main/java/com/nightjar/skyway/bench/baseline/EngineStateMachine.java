@@ -10,6 +10,7 @@ import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -145,7 +146,7 @@ final class EngineStateMachine extends BaseStateMachine {
   /** With one shard there are no votes, and the reply looks up verdicts itself. */
   private record StoreAppender(PlanStore store) implements EngineListener {
     @Override
-    public void onVote(Attempt attempt, Verdict vote) {}
+    public void onVote(Attempt attempt, Verdict vote, Evidence evidence) {}
 
     @Override
     public void onDoomed(Attempt attempt) {}

@@ -157,7 +157,7 @@ final class EngineDriver implements EngineListener, PlanHistory {
   public void onDecided(Attempt attempt, DecidedPlan plan) {}
 
   @Override
-  public void onVote(Attempt attempt, Verdict vote) {}
+  public void onVote(Attempt attempt, Verdict vote, Evidence evidence) {}
 
   @Override
   public void onDoomed(Attempt attempt) {}

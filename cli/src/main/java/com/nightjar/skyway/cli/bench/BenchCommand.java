@@ -7,7 +7,8 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Generates workloads and measures a cluster.",
     subcommands = {
-      GenerateCommand.class, EngineCommand.class,
+      GenerateCommand.class,
+      EngineCommand.class,
       RunCommand.class,
       ReportCommand.class,
       CompareCommand.class,

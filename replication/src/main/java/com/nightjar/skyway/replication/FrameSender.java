@@ -7,7 +7,9 @@ import java.util.List;
 /** Builds the frames for each peer, and decides when one is due. */
 final class FrameSender {
   private static final int MAX_LIVE_ENTRY_BYTES = 1 << 20;
-  private static final int MAX_FETCH_ENTRY_BYTES = 512 << 10;
+
+  /** One response is in flight for each stream, so this must exceed a round trip of new entries. */
+  private static final int MAX_FETCH_ENTRY_BYTES = 2 << 20;
 
   /** A larger fetch response would delay the watermarks on the live connection. */
   private static final int MAX_LIVE_RESPONSE_BYTES = 32 << 10;

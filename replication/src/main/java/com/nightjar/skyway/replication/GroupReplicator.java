@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Connects the parts of one member, and fixes the order in which they run. */
 final class GroupReplicator implements Replicator {
-  private static final long MAX_UNCOMMITTED_BYTES = 64 << 20;
+  private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
 
   private final MemberState member;
   private final MemberClock clock;

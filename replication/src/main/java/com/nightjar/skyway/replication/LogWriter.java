@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class LogWriter {
   private static final int MAX_SEGMENT_BYTES = 1 << 20;
   private static final int MAX_FIXED_BYTES = 4 << 10;
-  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+  private static final long MAX_UNSYNCED_BYTES = 32 << 20;
   private static final int PENDING_RECORD_OVERHEAD_BYTES = 256;
 
   /** The effects of one record, which apply when it is synced. */
@@ -55,7 +55,7 @@ final class LogWriter {
   }
 
   boolean canAcceptCatchUp() {
-    return unsyncedBytes < MAX_UNSYNCED_BYTES / 8;
+    return unsyncedBytes < MAX_UNSYNCED_BYTES / 4;
   }
 
   /** Appends everything that changed since the last call: usually one record, or none. */

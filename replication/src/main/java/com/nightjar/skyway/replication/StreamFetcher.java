@@ -15,7 +15,12 @@ final class StreamFetcher {
 
   private static final long LAG_LIMIT_MICROS = 200_000;
   private static final long MIN_TIMEOUT_MICROS = 100_000;
-  private static final int MAX_BACKOFF_SHIFT = 4;
+
+  /** A large response queues behind those of the other streams, and a retry would add to them. */
+  private static final long BULK_TIMEOUT_MICROS = 500_000;
+
+  private static final int BULK_ENTRY_COUNT = 1_000;
+  private static final int MAX_BACKOFF_SHIFT = 3;
 
   final StreamReplica stream;
 
@@ -64,8 +69,12 @@ final class StreamFetcher {
     int promptMask = candidateMask & peers.getPromptMask();
     requestedPeer = peers.findNearestPeer(promptMask != 0 ? promptMask : candidateMask);
     long roundTripMicros = peers.getLink(requestedPeer).delay.getSmoothedRoundTripMicros();
+    long missingCount =
+        peers.getLink(requestedPeer).getStreamReport(stream.stream).tail().index()
+            - stream.log.getLastIndex();
+    long timeoutMicros = missingCount > BULK_ENTRY_COUNT ? BULK_TIMEOUT_MICROS : MIN_TIMEOUT_MICROS;
     timeoutAtMicros =
-        now + roundTripMicros + (MIN_TIMEOUT_MICROS << Math.min(failureCount, MAX_BACKOFF_SHIFT));
+        now + roundTripMicros + (timeoutMicros << Math.min(failureCount, MAX_BACKOFF_SHIFT));
     return requestedPeer;
   }
 

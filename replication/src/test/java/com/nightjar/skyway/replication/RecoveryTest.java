@@ -82,7 +82,23 @@ class RecoveryTest {
     group.startAllMembers();
     group.verifyConvergence();
     assertThat(group.getMember(0).listener.snapshotRequestCount).isZero();
-    assertThat(group.members).anyMatch(member -> member.sentBulkFrameCount > 4);
+    assertThat(group.members).anyMatch(member -> member.sentBulkFrameCount > 1);
+  }
+
+  @Test
+  void catchesUpWithStreamThatGrowsByTenMegabytesEachSecond() {
+    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    group.appendIntervalMicros = 0;
+    group.getMember(2).crashProcess();
+    for (int step = 0; step < 350; step++) {
+      if (step == 150) {
+        group.startAllMembers();
+      }
+      group.getMember(0).appendEntry(0, 100_000);
+      group.runFor(10_000);
+    }
+    assertThat(group.getMember(2).canAppend()).isTrue();
+    assertThat(group.getMember(2).listener.snapshotRequestCount).isZero();
   }
 
   @Test

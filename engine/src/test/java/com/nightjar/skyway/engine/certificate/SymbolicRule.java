@@ -78,17 +78,12 @@ final class SymbolicRule {
     List<BoolExpr> candidate = createCandidate(counted, index);
     List<BoolExpr> failures = new ArrayList<>(List.of(isFrozen(candidate, index)));
     for (Resource resource : RESOURCES) {
-      BoolExpr isTouched =
-          context.mkOr(
-              context.mkGt(plan.loads.get(resource), context.mkInt(0)),
-              plan.hasLimit.get(resource));
-      failures.add(context.mkAnd(isTouched, isOverloaded(candidate, resource)));
+      BoolExpr hasLoad = context.mkGt(plan.loads.get(resource), context.mkInt(0));
+      failures.add(context.mkAnd(hasLoad, isOverloaded(candidate, resource)));
+      failures.add(isLimitExceeded(plan, resource, getTotal(candidate, resource)));
     }
     for (int corridor = 0; corridor < CORRIDOR_COUNT; corridor++) {
-      BoolExpr isOverLimit = context.mkBool(false);
-      if (requiresLimit) {
-        isOverLimit = isOverLimit(candidate, corridor);
-      }
+      BoolExpr isOverLimit = requiresLimit ? isOverLimit(candidate, corridor) : context.mkFalse();
       failures.add(
           context.mkAnd(
               touchesCorridor(plan, corridor),
@@ -159,19 +154,23 @@ final class SymbolicRule {
   }
 
   private BoolExpr isOverloaded(List<BoolExpr> state, Resource resource) {
-    Expr<IntSort> total =
-        IntStream.range(0, plans.size())
-            .mapToObj(index -> countIf(state.get(index), plans.get(index).loads.get(resource)))
-            .reduce(context.mkInt(0), (sum, load) -> context.mkAdd(sum, load));
+    Expr<IntSort> total = getTotal(state, resource);
     return context.mkOr(
         resource.isNoise()
             ? context.mkFalse()
             : context.mkGt(total, capacities.get(resource.cell())),
-        hasActivePlan(
-            state,
-            plan ->
-                context.mkAnd(
-                    plan.hasLimit.get(resource), context.mkGt(total, plan.limits.get(resource)))));
+        hasActivePlan(state, plan -> isLimitExceeded(plan, resource, total)));
+  }
+
+  private BoolExpr isLimitExceeded(SymbolicPlan plan, Resource resource, Expr<IntSort> total) {
+    return context.mkAnd(
+        plan.hasLimit.get(resource), context.mkGt(total, plan.limits.get(resource)));
+  }
+
+  private Expr<IntSort> getTotal(List<BoolExpr> state, Resource resource) {
+    return IntStream.range(0, plans.size())
+        .mapToObj(index -> countIf(state.get(index), plans.get(index).loads.get(resource)))
+        .reduce(context.mkInt(0), (sum, load) -> context.mkAdd(sum, load));
   }
 
   private BoolExpr isFrozen(List<BoolExpr> state, int index) {

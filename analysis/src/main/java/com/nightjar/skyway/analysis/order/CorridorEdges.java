@@ -27,6 +27,9 @@ final class CorridorEdges {
   private final Map<Footprint.NetworkSlot, List<Vertex>> reserversByLocation = new HashMap<>();
   private final List<Vertex> constrainers = new ArrayList<>();
 
+  /** By network, and by each slot in which a clause starts or ends, the plans with a clause. */
+  private final Map<Integer, TreeMap<Long, List<Vertex>>> constrainersByNetwork = new HashMap<>();
+
   CorridorEdges(Airspace airspace, EdgeSet edges) {
     this.maxLinkedCorridors = airspace.getConfig().maxLinkedCorridors();
     this.solver = new CorridorSolver(maxLinkedCorridors);
@@ -48,8 +51,19 @@ final class CorridorEdges {
     Set<Footprint.NetworkSlot> locations = new HashSet<>(reserversByLocation.keySet());
     for (Vertex vertex : constrainers) {
       for (var clause : vertex.footprint.getClauses()) {
-        locations.add(new Footprint.NetworkSlot(clause.startSlot(), clause.value().networkIndex()));
-        locations.add(new Footprint.NetworkSlot(clause.endSlot(), clause.value().networkIndex()));
+        int networkIndex = clause.value().networkIndex();
+        for (long slot : List.of(clause.startSlot(), clause.endSlot())) {
+          locations.add(new Footprint.NetworkSlot(slot, networkIndex));
+          getConstrainers(networkIndex).put(slot, new ArrayList<>());
+        }
+      }
+    }
+    for (Vertex vertex : constrainers) {
+      for (var clause : vertex.footprint.getClauses()) {
+        getConstrainers(clause.value().networkIndex())
+            .subMap(clause.startSlot(), clause.endSlot())
+            .values()
+            .forEach(vertices -> vertices.add(vertex));
       }
     }
     for (Footprint.NetworkSlot location : locations) {
@@ -68,12 +82,12 @@ final class CorridorEdges {
   /**
    * Orders a quarantined or excluded plan with every plan of its components, if some order could
    * take one of them over the limit. There the rule is not monotonic: a link turns an exclusion
-   * into a quarantine.
+   * into a quarantine. Call it after {@link #addEdges}.
    */
   void addComponentEdges(Vertex plan, Footprint.NetworkSlot location) {
     CorridorDemand own = plan.footprint.getCorridorDemand(location);
     List<CorridorClause> clauses = new ArrayList<>(own.clauses());
-    constrainers.stream()
+    listConstrainers(location).stream()
         .filter(vertex -> vertex.getStatus() == Status.ADMITTED)
         .forEach(vertex -> clauses.addAll(vertex.footprint.getCorridorDemand(location).clauses()));
     BitSet scope = own.listCorridors();
@@ -133,8 +147,17 @@ final class CorridorEdges {
     Map<Vertex, CorridorDemand> demands =
         new TreeMap<>(Comparator.comparingLong(Vertex::getPosition));
     Stream.concat(
-            constrainers.stream(), reserversByLocation.getOrDefault(location, List.of()).stream())
+            listConstrainers(location).stream(), reserversByLocation.getOrDefault(location, List.of()).stream())
         .forEach(vertex -> demands.put(vertex, vertex.footprint.getCorridorDemand(location)));
     return demands;
+  }
+
+  private List<Vertex> listConstrainers(Footprint.NetworkSlot location) {
+    var entry = getConstrainers(location.networkIndex()).floorEntry(location.slot());
+    return entry == null ? List.of() : entry.getValue();
+  }
+
+  private TreeMap<Long, List<Vertex>> getConstrainers(int networkIndex) {
+    return constrainersByNetwork.computeIfAbsent(networkIndex, _ -> new TreeMap<>());
   }
 }

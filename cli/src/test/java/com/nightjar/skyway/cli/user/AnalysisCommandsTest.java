@@ -1,0 +1,160 @@
+package com.nightjar.skyway.cli.user;
+
+import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
+import static com.nightjar.skyway.model.TestPlans.createConstraintPlan;
+import static com.nightjar.skyway.model.TestPlans.getCells;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.analysis.order.PartialOrder;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.cli.SkywayCommand;
+import com.nightjar.skyway.cli.dev.LocalCluster;
+import com.nightjar.skyway.client.ClientConfig;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.ReferenceNetwork;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands against three node processes. */
+class AnalysisCommandsTest {
+  private record Result(int exitCode, String output, String errors) {}
+
+  private static final List<URI> ENDPOINTS = new ArrayList<>();
+
+  /** A noise cap, then three flights of which the last is excluded. */
+  private static final List<SubmitAnswer> ANSWERS = new ArrayList<>();
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    List<Topology.Region> regions = ReferenceNetwork.REGIONS.subList(0, 3);
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (Topology.Region region : regions) {
+      try (ServerSocket peer = new ServerSocket(0);
+          ServerSocket api = new ServerSocket(0)) {
+        String name = region.name();
+        nodes.add(
+            new Topology.Node(
+                name, name, 0, "127.0.0.1", peer.getLocalPort(), api.getLocalPort(), 0));
+        ENDPOINTS.add(URI.create("http://127.0.0.1:" + api.getLocalPort()));
+      }
+    }
+    ClusterDirectory configuration =
+        ClusterDirectory.create(
+            directory.resolve("cluster"),
+            new Topology(regions, nodes),
+            AIRSPACE,
+            ShardMap.createHashed(1, AIRSPACE),
+            false);
+    cluster = new LocalCluster(configuration, directory, List.of());
+    cluster.startAllNodes();
+    cluster.waitUntilHealthy();
+    long startSeconds = Instant.now().getEpochSecond() + 600;
+    Window window = Window.ofSeconds(startSeconds, startSeconds + 1);
+    List<Reservation> reservations = List.of(new Reservation(getCells(0), 1, window));
+    try (SkywayClient client =
+        SkywayClient.connect(
+            ClientConfig.of(ENDPOINTS).withSessionFile(directory.resolve("session")))) {
+      ANSWERS.add(
+          client.submitPlan(
+              createConstraintPlan("cap", new Constraint.NoiseCap(window, getCells(0), 61))));
+      for (String reference : List.of("a", "b", "c")) {
+        ANSWERS.add(
+            client.submitPlan(
+                new Plan("acme", reference, 1, 57, false, reservations, List.of(), List.of())));
+      }
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() throws InterruptedException {
+    cluster.stopAllNodes();
+  }
+
+  @Test
+  void explainsExclusionAndCertificate() throws IOException {
+    Result exclusion = runOnNode(0, "explain", ANSWERS.getLast().id().toString());
+    assertThat(exclusion.errors()).isEmpty();
+    assertThat(exclusion.output())
+        .contains("3 flights make 61.8 dB, the cap is 61", ANSWERS.getFirst().id().toString());
+    String output = runOnNode(0, "explain", "--json", ANSWERS.get(1).id().toString()).output();
+    JsonNode json = AnswerJson.MAPPER.readTree(output);
+    assertThat(json.at("/certificate/worst_case_units").asLong()).isPositive();
+    assertThat(json.at("/applied_set/through").asText()).isNotEmpty();
+  }
+
+  @Test
+  void exportsSameOrderFromEveryReplica() throws IOException {
+    List<String> outputs =
+        IntStream.range(0, 3).mapToObj(index -> runOnNode(index, "order").output()).toList();
+    assertThat(outputs).containsOnly(outputs.getFirst());
+    PartialOrder order = AnswerJson.MAPPER.readValue(outputs.getFirst(), PartialOrder.class);
+    assertThat(order.plans()).hasSize(4);
+    assertThat(order.edges()).hasSize(3).allMatch(edge -> edge.to().equals(ANSWERS.get(3).id()));
+  }
+
+  @Test
+  void exportsRangeAndReportsTruncation() {
+    Result dot = runOnNode(0, "order", "--format=dot", "--after=" + ANSWERS.get(1).position());
+    assertThat(dot.output()).startsWith("digraph").contains("earlier").containsOnlyOnce("\"core\"");
+    Result limited = runOnNode(0, "order", "--limit=2");
+    assertThat(limited.errors()).contains("--after " + ANSWERS.get(1).position());
+    assertThat(runOnNode(0, "order", "--through=" + ANSWERS.get(1).position()))
+        .isEqualTo(new Result(0, limited.output(), ""));
+    assertThat(runOnNode(0, "order", "--after=yesterday").errors())
+        .contains("--after is \"yesterday\"");
+  }
+
+  @Test
+  void printsCertificatesWithoutCluster() throws IOException {
+    assertThat(runCommand(List.of("certificates")).output())
+        .containsPattern("reserve +freeze +when_disjoint");
+    String output = runCommand(List.of("certificates", "--json")).output();
+    assertThat(AnswerJson.MAPPER.readTree(output).get("certificates")).hasSize(21);
+  }
+
+  /** The session file makes every node reflect the submitted plans. */
+  private static Result runOnNode(int nodeIndex, String... arguments) {
+    List<String> allArguments = new ArrayList<>(List.of(arguments));
+    allArguments.addAll(
+        List.of(
+            "--endpoint=" + ENDPOINTS.get(nodeIndex),
+            "--no-discovery",
+            "--session-file=" + directory.resolve("session")));
+    return runCommand(allArguments);
+  }
+
+  private static Result runCommand(List<String> arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        SkywayCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(arguments.toArray(String[]::new));
+    return new Result(exitCode, output.toString(), errors.toString());
+  }
+}

@@ -147,7 +147,8 @@ final class CorridorEdges {
     Map<Vertex, CorridorDemand> demands =
         new TreeMap<>(Comparator.comparingLong(Vertex::getPosition));
     Stream.concat(
-            listConstrainers(location).stream(), reserversByLocation.getOrDefault(location, List.of()).stream())
+            listConstrainers(location).stream(),
+            reserversByLocation.getOrDefault(location, List.of()).stream())
         .forEach(vertex -> demands.put(vertex, vertex.footprint.getCorridorDemand(location)));
     return demands;
   }

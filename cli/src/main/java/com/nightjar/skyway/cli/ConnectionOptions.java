@@ -6,6 +6,9 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.security.TokenVerifier;
+import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.JWTParser;
 import java.io.IOException;
 import java.net.URI;
@@ -138,11 +141,22 @@ public final class ConnectionOptions {
 
   /** Returns the operator that the token names, unverified, or null without a token. */
   public @Nullable String findTokenSubject() {
+    JWTClaimsSet claims = findTokenClaims();
+    return claims == null ? null : claims.getSubject();
+  }
+
+  /** Returns whether a token is given and, unverified, lacks {@code scope}. */
+  public boolean isScopeMissing(Scope scope) {
+    JWTClaimsSet claims = findTokenClaims();
+    return claims != null && !TokenVerifier.readScopes(claims).contains(scope);
+  }
+
+  private @Nullable JWTClaimsSet findTokenClaims() {
     Supplier<String> tokenSupplier = findTokenSupplier();
     try {
       return tokenSupplier == null
           ? null
-          : JWTParser.parse(tokenSupplier.get().strip()).getJWTClaimsSet().getSubject();
+          : JWTParser.parse(tokenSupplier.get().strip()).getJWTClaimsSet();
     } catch (ParseException error) {
       throw RequestException.createInvalid("the token is not a JWT: %s", error.toString());
     }

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.security.Scope;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,11 @@ public final class OrderCommand implements Callable<Integer> {
           "--through is %s, expected a position at or above --after %s",
           Positions.formatPosition(throughPosition), after);
     }
+    // Without the scope the listing omits other operators' plans, and the order would be wrong.
+    if (connection.isScopeMissing(Scope.AUTHORITY)) {
+      throw new RequestException(
+          ErrorCode.FORBIDDEN, "the token lacks scope authority, which reading all plans needs");
+    }
     PartialOrder order;
     try (SkywayClient client = connection.openClient()) {
       List<DecidedPlan> range = new ArrayList<>();
@@ -109,12 +115,6 @@ public final class OrderCommand implements Callable<Integer> {
         if (Positions.parsePosition("position", listed.position()) > throughPosition
             || count++ == maxCount) {
           return;
-        }
-        if (listed.plan() == null) {
-          throw new RequestException(
-              ErrorCode.FORBIDDEN,
-              "plan %s belongs to another operator; expected a token with scope authority"
-                  .formatted(listed.id()));
         }
         consumer.accept(listed.toDecidedPlan(client.getAirspace()));
       }

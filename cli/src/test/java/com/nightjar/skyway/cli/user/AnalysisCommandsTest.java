@@ -21,6 +21,8 @@ import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -126,6 +128,14 @@ class AnalysisCommandsTest {
         .isEqualTo(new Result(0, limited.output(), ""));
     assertThat(runOnNode(0, "order", "--after=yesterday").errors())
         .contains("--after is \"yesterday\"");
+  }
+
+  @Test
+  void refusesOrderWithOperatorToken() {
+    String token =
+        new PlainJWT(new JWTClaimsSet.Builder().claim("scope", "plans").build()).serialize();
+    assertThat(runOnNode(0, "order", "--token=" + token).errors())
+        .contains("lacks scope authority");
   }
 
   @Test

@@ -79,7 +79,7 @@ public final class TokenVerifier {
   }
 
   /** Issuers name the claim {@code scope} or {@code scp}, and give a string or an array. */
-  private static Set<Scope> readScopes(JWTClaimsSet claims) {
+  public static Set<Scope> readScopes(JWTClaimsSet claims) {
     List<?> names =
         switch (claims.getClaims().getOrDefault("scope", claims.getClaim("scp"))) {
           case String text -> List.of(text.split(" "));

@@ -1,6 +1,8 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.AreaBuilder;
+import com.nightjar.skyway.engine.index.Lanes;
 import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
@@ -12,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
 
 /**
  * Evaluates the capacity, noise or freeze rule for one plan. It goes through the periods in which
@@ -99,33 +100,34 @@ final class CellRuleCheck {
   }
 
   private void addCappedSuspects(long period, long[] cappedTiles) {
-    LongHashSet visitedTiles = new LongHashSet();
     state.reservations.visitBuckets(
         period,
         cappedTiles,
-        (tile, layer) -> {
-          // The noise guard reads all layers of a tile at once.
-          if (rule == Rule.CAPACITY || visitedTiles.add(tile)) {
-            List<TileConstraint> caps = Objects.requireNonNull(ownCapsByTile.get(tile));
-            Area area = new Area(tile, layer, period);
-            for (TileConstraint cap : caps) {
-              area.addResources(cap.getSlotMask(period), cap.containsLayer(layer) ? cap.mask() : 0);
-            }
-            addSuspects(area, caps, 0, false);
+        (tile, band) -> {
+          List<TileConstraint> caps = Objects.requireNonNull(ownCapsByTile.get(tile));
+          AreaBuilder builder = state.areaBuilder.startArea(tile, band, period);
+          for (TileConstraint cap : caps) {
+            // One layer names a cell for the noise guard, which reads all of them.
+            long layerMask =
+                rule == Rule.CAPACITY ? cap.layerMask() : 1L << Lanes.getLayer(band, 0);
+            builder.addResources(cap.mask(), layerMask, cap.startSlot(), cap.endSlot());
           }
+          addSuspects(builder.buildArea(), caps, 0, false);
         });
   }
 
   private void addSuspects(
       Area area, List<TileConstraint> constraints, long extraLoad, boolean isReserved) {
     Tile tile = state.tileTable.getTile(area.getTile());
-    int layer = rule == Rule.CAPACITY ? area.getLayer() : 0;
-    int slotMask = guard.findSuspects(rule, area, tile, constraints, extraLoad);
-    for (; slotMask != 0; slotMask &= slotMask - 1) {
-      int slotOffset = Integer.numberOfTrailingZeros(slotMask);
-      long slot = Tiles.getStartSlot(area.getPeriod()) + slotOffset;
-      long mask = guard.getSuspectMask(slotOffset);
-      suspects.add(new Suspects(slot, area.getTile(), layer, mask, isReserved));
+    if (!guard.findSuspects(rule, area, tile, constraints, extraLoad)) {
+      return;
+    }
+    for (int index = 0; index < area.getLaneCount(); index++) {
+      long mask = guard.getSuspectMask(index);
+      if (mask != 0) {
+        int layer = rule == Rule.CAPACITY ? area.getLayer(index) : 0;
+        suspects.add(new Suspects(area.getSlot(index), area.getTile(), layer, mask, isReserved));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.AreaBuilder;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.ReservationIndex;
@@ -26,6 +27,7 @@ final class EngineState {
   final Tiles tiles;
   final TileTable tileTable;
   final FootprintBuilder footprints;
+  final AreaBuilder areaBuilder;
   final PlanTable plans = new PlanTable();
   final ReservationIndex reservations;
   final ReplacementIndex replacements = new ReplacementIndex();
@@ -40,6 +42,7 @@ final class EngineState {
     this.history = history;
     airspace = config.airspace();
     tiles = new Tiles(airspace.getCellResolution());
+    areaBuilder = new AreaBuilder(tiles);
     tileTable = new TileTable(airspace.getConfig(), tiles);
     footprints =
         new FootprintBuilder(airspace, config.shardMap(), config.shard(), tiles, tileTable);
@@ -51,6 +54,15 @@ final class EngineState {
 
   boolean isOwnZone(int zone) {
     return config.shardMap().getShard(zone) == config.shard();
+  }
+
+  /** Returns the area of {@code mask} in one bucket, within the layers and [startSlot, endSlot). */
+  Area createArea(
+      long tile, int band, long period, long mask, long layerMask, long startSlot, long endSlot) {
+    return areaBuilder
+        .startArea(tile, band, period)
+        .addResources(mask, layerMask, startSlot, endSlot)
+        .buildArea();
   }
 
   TrackedAttempt getAttempt(int handle) {

@@ -2,12 +2,12 @@ package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
+import com.nightjar.skyway.engine.index.Lanes;
 import com.nightjar.skyway.engine.index.SlicedCounters;
 import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,17 +23,21 @@ final class LoadGuard {
 
   private final EngineState state;
   private final RuleCertificates certificates;
-  private final int layerCount;
+
   private final List<TileConstraint> overlappingConstraints = new ArrayList<>();
-  private final long[] suspectMasks = new long[Tiles.PERIOD_SLOT_COUNT];
+
+  /** By the index of a lane in the last area. */
+  private final long[] suspectMasks = new long[Lanes.LANE_COUNT];
+
+  /** By slot offset and cell. */
   private final long[] energies = new long[Tiles.PERIOD_SLOT_COUNT * Long.SIZE];
-  private int suspectSlotMask;
+
+  private boolean hasSuspect;
   private long peakUnits;
 
   LoadGuard(EngineState state, RuleCertificates certificates) {
     this.state = state;
     this.certificates = certificates;
-    layerCount = state.airspace.getConfig().layerCount();
   }
 
   static int getRuleBit(Rule rule) {
@@ -53,7 +57,7 @@ final class LoadGuard {
     for (int rest = ruleMask & ~attempt.suspectRuleMask; rest != 0; rest &= rest - 1) {
       Rule rule = RULES[Integer.numberOfTrailingZeros(rest)];
       if (footprint.getLoad(rule) > 0
-          && findSuspects(rule, area, tile, overlappingConstraints, 0) != 0) {
+          && findSuspects(rule, area, tile, overlappingConstraints, 0)) {
         attempt.suspectRuleMask |= getRuleBit(rule);
       } else if (rule == Rule.CAPACITY) {
         attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, peakUnits);
@@ -65,35 +69,33 @@ final class LoadGuard {
    * Finds the suspects of {@code rule} in {@code area}, for {@link #getSuspectMask}.
    *
    * @param extraLoad a load on the whole area that the index does not hold
-   * @return one bit for each slot offset with a suspect
+   * @return whether there is a suspect
    */
-  int findSuspects(
+  boolean findSuspects(
       Rule rule, Area area, Tile tile, List<TileConstraint> constraints, long extraLoad) {
-    if (suspectSlotMask != 0) {
-      Arrays.fill(suspectMasks, 0);
-      suspectSlotMask = 0;
-    }
+    clearSuspects();
     peakUnits = 0;
     boolean isOrdered = certificates.getPolicy(rule) == RuleCertificates.Policy.ORDER;
     if (rule == Rule.CAPACITY && isOrdered) {
-      addOverlap(area, area.getSlotMask(), -1L);
+      for (int index = 0; index < area.getLaneCount(); index++) {
+        addSuspects(index, area.getMask(index));
+      }
     } else if (rule == Rule.CAPACITY) {
       findCapacitySuspects(area, tile, constraints, extraLoad);
-    } else if (rule == Rule.NOISE && !isOrdered) {
-      findNoiseSuspects(area, constraints, extraLoad);
     } else {
       // Counters say nothing about a freeze or a corridor clause, so every overlap is a suspect.
-      for (TileConstraint constraint : constraints) {
-        if (constraint.rule() == rule) {
-          addOverlap(area, constraint.getSlotMask(area.getPeriod()), constraint.mask());
-        }
+      addOverlaps(rule, area, constraints);
+      if (rule == Rule.NOISE && hasSuspect && !isOrdered) {
+        clearSuspects();
+        findNoiseSuspects(area, constraints, extraLoad);
       }
     }
-    return suspectSlotMask;
+    return hasSuspect;
   }
 
-  long getSuspectMask(int slotOffset) {
-    return suspectMasks[slotOffset];
+  /** Returns the suspects in the lane at {@code index} of the last area. */
+  long getSuspectMask(int index) {
+    return suspectMasks[index];
   }
 
   /** Returns the highest load in units of the last area's resources that are not suspects. */
@@ -104,129 +106,115 @@ final class LoadGuard {
   private void findCapacitySuspects(
       Area area, Tile tile, List<TileConstraint> constraints, long extraUnits) {
     SlicedCounters counters = state.reservations.readCounters(area);
-    peakUnits = findPeakUnits(counters, area, extraUnits);
+    peakUnits = counters.findMaximum(area) + extraUnits;
     if (peakUnits > tile.getDefaultCapacity()) {
-      addOverload(
-          counters,
-          area,
-          area.getSlotMask(),
-          ~tile.getClassMask(),
-          tile.getDefaultCapacity() - extraUnits);
+      addOverloads(counters, area, ~tile.getClassMask(), tile.getDefaultCapacity() - extraUnits);
     }
     if (peakUnits > tile.getMinClassCapacity()) {
       for (Tile.CapacityClass cells : tile.listCapacityClasses()) {
-        addOverload(
-            counters, area, area.getSlotMask(), cells.mask(), cells.capacity() - extraUnits);
+        addOverloads(counters, area, cells.mask(), cells.capacity() - extraUnits);
       }
     }
-    for (int index = 0; index < constraints.size(); index++) {
-      TileConstraint cap = constraints.get(index);
-      if (cap.rule() == Rule.CAPACITY
-          && cap.limit() < peakUnits
-          && cap.containsLayer(area.getLayer())) {
-        int slotMask = cap.getSlotMask(area.getPeriod());
-        addOverload(counters, area, slotMask, cap.mask(), cap.limit() - extraUnits);
+    for (int capIndex = 0; capIndex < constraints.size(); capIndex++) {
+      TileConstraint cap = constraints.get(capIndex);
+      if (cap.rule() == Rule.CAPACITY && cap.limit() < peakUnits) {
+        for (int index = 0; index < area.getLaneCount(); index++) {
+          long mask = getOverlap(area, index, cap);
+          addSuspects(
+              index, counters.findAbove(area.getLane(index), mask, cap.limit() - extraUnits));
+        }
       }
     }
-    if (suspectSlotMask != 0) {
-      peakUnits = findPeakUnits(counters, area, extraUnits);
-    }
-  }
-
-  private long findPeakUnits(SlicedCounters counters, Area area, long extraUnits) {
-    long peak = 0;
-    for (int rest = area.getSlotMask(); rest != 0; rest &= rest - 1) {
-      int slotOffset = Integer.numberOfTrailingZeros(rest);
-      long mask = area.getMask(slotOffset) & ~suspectMasks[slotOffset];
-      peak = Math.max(peak, mask == 0 ? 0 : counters.findMaximum(slotOffset, mask) + extraUnits);
-    }
-    return peak;
-  }
-
-  private void addOverload(
-      SlicedCounters counters, Area area, int slotMask, long mask, long limit) {
-    for (int rest = slotMask & area.getSlotMask(); rest != 0; rest &= rest - 1) {
-      int slotOffset = Integer.numberOfTrailingZeros(rest);
-      addSuspects(
-          slotOffset, counters.findAbove(slotOffset, mask & area.getMask(slotOffset), limit));
-    }
-  }
-
-  private void addOverlap(Area area, int slotMask, long mask) {
-    for (int rest = slotMask & area.getSlotMask(); rest != 0; rest &= rest - 1) {
-      int slotOffset = Integer.numberOfTrailingZeros(rest);
-      addSuspects(slotOffset, mask & area.getMask(slotOffset));
-    }
-  }
-
-  private void addSuspects(int slotOffset, long mask) {
-    suspectMasks[slotOffset] |= mask;
-    suspectSlotMask |= mask == 0 ? 0 : 1 << slotOffset;
-  }
-
-  /** Compares the caps with the whole tile's energy first, and with each cell's only if needed. */
-  private void findNoiseSuspects(Area area, List<TileConstraint> constraints, long extraEnergy) {
-    long lowestLimit = Long.MAX_VALUE;
-    for (TileConstraint cap : constraints) {
-      if (cap.rule() == Rule.NOISE) {
-        addOverlap(area, cap.getSlotMask(area.getPeriod()), cap.mask());
-        lowestLimit = Math.min(lowestLimit, cap.limit());
-      }
-    }
-    if (suspectSlotMask == 0) {
-      return;
-    }
-    Area cappedArea = new Area(area.getTile(), 0, area.getPeriod());
-    for (int slotOffset = 0; slotOffset < suspectMasks.length; slotOffset++) {
-      cappedArea.addResources(1 << slotOffset, suspectMasks[slotOffset]);
-      suspectMasks[slotOffset] = 0;
-    }
-    suspectSlotMask = 0;
-    if (isTileEnergyWithin(area, lowestLimit - extraEnergy)) {
-      return;
-    }
-    sumEnergies(cappedArea);
-    for (TileConstraint cap : constraints) {
-      if (cap.rule() == Rule.NOISE) {
-        addNoiseOverload(cappedArea, cap, extraEnergy);
-      }
-    }
-  }
-
-  private boolean isTileEnergyWithin(Area area, long limit) {
-    long headroom = limit;
-    for (int layer = 0; layer < layerCount && headroom >= 0; layer++) {
-      headroom -= state.reservations.getTotalEnergy(area.getTile(), layer, area.getPeriod());
-    }
-    return headroom >= 0;
-  }
-
-  /** Sums the entries of all layers. A plan in several layers of a cell counts several times. */
-  private void sumEnergies(Area area) {
-    Arrays.fill(energies, 0);
-    for (int layer = 0; layer < layerCount; layer++) {
-      EntryCursor entry = state.reservations.openCursor(area.getTile(), layer, area.getPeriod());
-      while (entry.advanceEntry()) {
-        long energy = Noise.getEnergy(entry.getNoiseDb());
-        for (int slots = entry.getSlotMask() & area.getSlotMask(); slots != 0; slots &= slots - 1) {
-          int slotOffset = Integer.numberOfTrailingZeros(slots);
-          long mask = entry.getMask(slotOffset) & area.getMask(slotOffset);
-          for (; mask != 0; mask &= mask - 1) {
-            int index = slotOffset * Long.SIZE + Long.numberOfTrailingZeros(mask);
-            energies[index] = Math.min(energies[index] + energy, Long.MAX_VALUE / 2);
-          }
+    if (hasSuspect) {
+      peakUnits = 0;
+      for (int index = 0; index < area.getLaneCount(); index++) {
+        long mask = area.getMask(index) & ~suspectMasks[index];
+        if (mask != 0) {
+          peakUnits =
+              Math.max(peakUnits, counters.findMaximum(area.getLane(index), mask) + extraUnits);
         }
       }
     }
   }
 
-  private void addNoiseOverload(Area area, TileConstraint cap, long extraEnergy) {
-    for (int slots = cap.getSlotMask(area.getPeriod()); slots != 0; slots &= slots - 1) {
-      int slotOffset = Integer.numberOfTrailingZeros(slots);
-      for (long mask = cap.mask() & area.getMask(slotOffset); mask != 0; mask &= mask - 1) {
-        long energy = energies[slotOffset * Long.SIZE + Long.numberOfTrailingZeros(mask)];
-        addSuspects(slotOffset, energy + extraEnergy > cap.limit() ? Long.lowestOneBit(mask) : 0);
+  private void addOverloads(SlicedCounters counters, Area area, long mask, long limit) {
+    for (int index = 0; index < area.getLaneCount(); index++) {
+      addSuspects(
+          index, counters.findAbove(area.getLane(index), mask & area.getMask(index), limit));
+    }
+  }
+
+  private void addOverlaps(Rule rule, Area area, List<TileConstraint> constraints) {
+    for (TileConstraint constraint : constraints) {
+      for (int index = 0; constraint.rule() == rule && index < area.getLaneCount(); index++) {
+        addSuspects(index, getOverlap(area, index, constraint));
       }
+    }
+  }
+
+  /** Compares the caps with the whole tile's energy first, and with each cell's only if needed. */
+  private void findNoiseSuspects(Area area, List<TileConstraint> constraints, long extraEnergy) {
+    List<TileConstraint> caps =
+        constraints.stream().filter(cap -> cap.rule() == Rule.NOISE).toList();
+    long headroom =
+        caps.stream().mapToLong(TileConstraint::limit).min().orElseThrow() - extraEnergy;
+    for (int band = 0; band < state.reservations.getBandCount() && headroom >= 0; band++) {
+      headroom -= state.reservations.getTotalEnergy(area.getTile(), band, area.getPeriod());
+    }
+    if (headroom >= 0) {
+      return;
+    }
+    sumEnergies(area);
+    for (TileConstraint cap : caps) {
+      for (int index = 0; index < area.getLaneCount(); index++) {
+        for (long rest = getOverlap(area, index, cap); rest != 0; rest &= rest - 1) {
+          long energy = energies[getEnergyIndex(area.getLane(index), rest)] + extraEnergy;
+          addSuspects(index, energy > cap.limit() ? Long.lowestOneBit(rest) : 0);
+        }
+      }
+    }
+  }
+
+  /** Sums the entries of all layers. A plan in several layers of a cell counts several times. */
+  private void sumEnergies(Area area) {
+    Arrays.fill(energies, 0);
+    for (int band = 0; band < state.reservations.getBandCount(); band++) {
+      EntryCursor entry =
+          state.reservations.openCursor(
+              state.createArea(
+                  area.getTile(),
+                  band,
+                  area.getPeriod(),
+                  area.getUnionMask(),
+                  -1L,
+                  area.getStartSlot(),
+                  area.getEndSlot()));
+      while (entry.advanceEntry()) {
+        for (long rest = entry.getMask(); rest != 0; rest &= rest - 1) {
+          int index = getEnergyIndex(entry.getLane(), rest);
+          energies[index] = Math.min(energies[index] + entry.getEnergy(), Long.MAX_VALUE / 2);
+        }
+      }
+    }
+  }
+
+  private static int getEnergyIndex(int lane, long mask) {
+    return Lanes.getSlotOffset(lane) * Long.SIZE + Long.numberOfTrailingZeros(mask);
+  }
+
+  private static long getOverlap(Area area, int index, TileConstraint constraint) {
+    return area.getMask(index) & constraint.getMask(area.getSlot(index), area.getLayer(index));
+  }
+
+  private void addSuspects(int index, long mask) {
+    suspectMasks[index] |= mask;
+    hasSuspect |= mask != 0;
+  }
+
+  private void clearSuspects() {
+    if (hasSuspect) {
+      Arrays.fill(suspectMasks, 0);
+      hasSuspect = false;
     }
   }
 }

@@ -194,22 +194,17 @@ final class NetworkCheck {
     }
     BitSet reserved = new BitSet();
     visitOwnReservations(
-        firstSlot,
-        afterSlot,
-        (_, wordIndex, mask) -> NetworkReservations.addCorridors(reserved, wordIndex, mask));
+        firstSlot, afterSlot, (_, tile, mask) -> Tiles.addCorridors(reserved, tile, mask));
     return new CorridorDemand(ownClauses, reserved);
   }
 
   private void visitOwnReservations(
       long firstSlot, long afterSlot, NetworkReservations.MaskVisitor visitor) {
     for (Area area : ownAreas) {
-      int slots = area.getSlotMask() & Tiles.getSlotMask(area.getPeriod(), firstSlot, afterSlot);
-      for (; slots != 0; slots &= slots - 1) {
-        int slotOffset = Integer.numberOfTrailingZeros(slots);
-        visitor.visitMask(
-            Tiles.getStartSlot(area.getPeriod()) + slotOffset,
-            Tiles.getWordIndex(area.getTile()),
-            area.getMask(slotOffset));
+      for (int index = 0; index < area.getLaneCount(); index++) {
+        if (firstSlot <= area.getSlot(index) && area.getSlot(index) < afterSlot) {
+          visitor.visitMask(area.getSlot(index), area.getTile(), area.getMask(index));
+        }
       }
     }
   }

@@ -9,14 +9,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the reserved corridors and the clauses of one network from the index. */
 final class NetworkReservations {
-  /** Receives the reserved corridors from {@code 64 * wordIndex} in one slot. */
+  /** Receives the reserved corridors of one tile in one slot. */
   interface MaskVisitor {
-    void visitMask(long slot, int wordIndex, long mask);
+    void visitMask(long slot, long tile, long mask);
   }
 
   /**
@@ -24,7 +25,7 @@ final class NetworkReservations {
    *
    * @param lastHandles for each corridor, the highest plan that is certainly active
    * @param blocker an attempt on which a higher reserver depends, if there is one
-   * @param entries the handle, word index and mask of each reserver's entry
+   * @param entries the handle, tile and mask of each reserver's entry
    */
   record Reservers(
       BitSet possibleCorridors,
@@ -38,7 +39,7 @@ final class NetworkReservations {
       BitSet corridors = new BitSet();
       for (int index = 0; index < entries.size(); index += ENTRY_SIZE) {
         if (entries.getLong(index) == handle) {
-          addCorridors(corridors, (int) entries.getLong(index + 1), entries.getLong(index + 2));
+          Tiles.addCorridors(corridors, entries.getLong(index + 1), entries.getLong(index + 2));
         }
       }
       return corridors;
@@ -55,21 +56,15 @@ final class NetworkReservations {
     this.networkIndex = networkIndex;
   }
 
-  static void addCorridors(BitSet corridors, int wordIndex, long mask) {
-    for (long rest = mask; rest != 0; rest &= rest - 1) {
-      corridors.set(wordIndex * Long.SIZE + Long.numberOfTrailingZeros(rest));
-    }
-  }
-
   /** Returns the indexed constraints of the network that overlap the slots. */
   List<TileConstraint> listConstraints(long startSlot, long endSlot) {
     int corridorCount =
         state.airspace.getConfig().corridorNetworks().get(networkIndex).corridors().size();
     List<TileConstraint> constraints = new ArrayList<>();
-    for (int wordIndex = 0; wordIndex * Long.SIZE < corridorCount; wordIndex++) {
+    for (int index = 0; index < corridorCount; index += Tiles.TILE_CORRIDOR_COUNT) {
       state
           .tileTable
-          .getTile(Tiles.getCorridorTile(networkIndex, wordIndex))
+          .getTile(Tiles.getCorridorTile(networkIndex, index))
           .collectConstraints(startSlot, endSlot, -1L, constraints);
     }
     return constraints;
@@ -79,27 +74,18 @@ final class NetworkReservations {
   BitSet findReserved(BitSet corridors, long startSlot, long endSlot) {
     BitSet reserved = new BitSet();
     visitReserved(
-        corridors,
-        startSlot,
-        endSlot,
-        (_, wordIndex, mask) -> addCorridors(reserved, wordIndex, mask));
+        corridors, startSlot, endSlot, (_, tile, mask) -> Tiles.addCorridors(reserved, tile, mask));
     return reserved;
   }
 
   /** Visits each slot in which an indexed plan reserves one of {@code corridors}. */
   void visitReserved(BitSet corridors, long startSlot, long endSlot, MaskVisitor visitor) {
-    long[] words = corridors.toLongArray();
-    for (long period : state.reservations.listPeriods(startSlot, endSlot)) {
-      for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-        Area area = new Area(Tiles.getCorridorTile(networkIndex, wordIndex), 0, period);
-        area.addResources(Tiles.getSlotMask(period, startSlot, endSlot), words[wordIndex]);
-        SlicedCounters counters = state.reservations.readCounters(area);
-        for (int slots = area.getSlotMask(); slots != 0; slots &= slots - 1) {
-          int slotOffset = Integer.numberOfTrailingZeros(slots);
-          long mask = counters.findAbove(slotOffset, words[wordIndex], 0);
-          if (mask != 0) {
-            visitor.visitMask(Tiles.getStartSlot(period) + slotOffset, wordIndex, mask);
-          }
+    for (Area area : listAreas(corridors, startSlot, endSlot)) {
+      SlicedCounters counters = state.reservations.readCounters(area);
+      for (int index = 0; index < area.getLaneCount(); index++) {
+        long mask = counters.findAbove(area.getLane(index), area.getMask(index), 0);
+        if (mask != 0) {
+          visitor.visitMask(area.getSlot(index), area.getTile(), mask);
         }
       }
     }
@@ -109,22 +95,25 @@ final class NetworkReservations {
   Reservers findLastReservers(
       BitSet corridors, long slot, IntFunction<PlanView.Presence> getPresence, PlanView view) {
     LongArrayList entries = listEntries(corridors, slot);
-    long[] remainingMasks = corridors.toLongArray();
+    Long2LongHashMap remainingMasks = Tiles.groupCorridors(networkIndex, corridors);
     BitSet possible = new BitSet();
     BitSet certain = new BitSet();
     List<Integer> lastHandles = new ArrayList<>();
     TrackedAttempt blocker = null;
     for (int index = entries.size() - ENTRY_SIZE; index >= 0; index -= ENTRY_SIZE) {
       int handle = (int) entries.getLong(index);
-      int wordIndex = (int) entries.getLong(index + 1);
-      long mask = entries.getLong(index + 2) & remainingMasks[wordIndex];
+      long tile = entries.getLong(index + 1);
+      long mask = entries.getLong(index + 2) & remainingMasks.get(tile);
       PlanView.Presence presence = mask == 0 ? PlanView.Presence.ABSENT : getPresence.apply(handle);
       if (presence != PlanView.Presence.ABSENT) {
-        addCorridors(possible, wordIndex, mask);
+        Tiles.addCorridors(possible, tile, mask);
       }
       if (presence == PlanView.Presence.CERTAIN) {
-        addCorridors(certain, wordIndex, mask);
-        remainingMasks[wordIndex] &= ~mask;
+        Tiles.addCorridors(certain, tile, mask);
+        long remainingMask = remainingMasks.remove(tile) & ~mask;
+        if (remainingMask != 0) {
+          remainingMasks.put(tile, remainingMask);
+        }
         lastHandles.add(handle);
       } else if (presence == PlanView.Presence.POSSIBLE && blocker == null) {
         blocker = view.getBlocker();
@@ -133,19 +122,24 @@ final class NetworkReservations {
     return new Reservers(possible, certain, lastHandles, blocker, entries);
   }
 
+  private List<Area> listAreas(BitSet corridors, long startSlot, long endSlot) {
+    Long2LongHashMap maskByTile = Tiles.groupCorridors(networkIndex, corridors);
+    List<Area> areas = new ArrayList<>();
+    for (long period : state.reservations.listPeriods(startSlot, endSlot)) {
+      maskByTile.forEachLong((tile, mask) ->
+          areas.add(state.createArea(tile, 0, period, mask, 1, startSlot, endSlot)));
+    }
+    return areas;
+  }
+
   private LongArrayList listEntries(BitSet corridors, long slot) {
     LongArrayList entries = new LongArrayList();
-    long[] words = corridors.toLongArray();
-    for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
-      long tile = Tiles.getCorridorTile(networkIndex, wordIndex);
-      EntryCursor entry = state.reservations.openCursor(tile, 0, Tiles.getPeriod(slot));
-      while (words[wordIndex] != 0 && entry.advanceEntry()) {
-        long mask = entry.getMask(Tiles.getSlotOffset(slot)) & words[wordIndex];
-        if (mask != 0) {
-          entries.addLong(entry.getHandle());
-          entries.addLong(wordIndex);
-          entries.addLong(mask);
-        }
+    for (Area area : listAreas(corridors, slot, slot + 1)) {
+      EntryCursor entry = state.reservations.openCursor(area);
+      while (entry.advanceEntry()) {
+        entries.addLong(entry.getHandle());
+        entries.addLong(area.getTile());
+        entries.addLong(entry.getMask());
       }
     }
     return entries;

@@ -1,12 +1,12 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Footprint;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ final class ResourceCheck {
     long airspaceLimit = rule == Rule.CAPACITY ? state.airspace.getCapacity(cell) : NO_LIMIT;
     long ownLimit = NO_LIMIT;
     for (TileConstraint constraint : constraints) {
-      if (constraint.containsResource(resource.slot(), resource.bit(), resource.layer())) {
+      if ((constraint.getMask(resource.slot(), resource.layer()) & resource.bit()) != 0) {
         if (constraint.handle() == evaluation.handle) {
           ownLimit = Math.min(ownLimit, constraint.limit());
         } else {
@@ -94,12 +94,20 @@ final class ResourceCheck {
   }
 
   private boolean addLoads(Resource resource, long certainLimit) {
-    if (rule == Rule.CAPACITY) {
-      return addBucketLoads(resource, resource.layer(), certainLimit);
-    }
+    long slot = resource.slot();
+    long layerMask = rule == Rule.CAPACITY ? 1L << resource.layer() : -1L;
     boolean isScanComplete = true;
-    for (int layer = 0; layer < state.airspace.getConfig().layerCount(); layer++) {
-      isScanComplete &= addBucketLoads(resource, layer, certainLimit);
+    for (int band = 0; band < state.reservations.getBandCount(); band++) {
+      Area filter =
+          state.createArea(
+              resource.tile(),
+              band,
+              Tiles.getPeriod(slot),
+              resource.bit(),
+              layerMask,
+              slot,
+              slot + 1);
+      isScanComplete &= filter.getLaneCount() == 0 || addBucketLoads(filter, certainLimit);
     }
     return isScanComplete;
   }
@@ -109,30 +117,24 @@ final class ResourceCheck {
    * stops once the worst case alone exceeds {@code certainLimit}: no later plan can have been
    * certified here, so a scan is bounded by the limit and not by the number of undecided plans.
    */
-  private boolean addBucketLoads(Resource resource, int layer, long certainLimit) {
-    long period = Tiles.getPeriod(resource.slot());
-    int slotOffset = Tiles.getSlotOffset(resource.slot());
-    EntryCursor entry = state.reservations.openCursor(resource.tile(), layer, period);
+  private boolean addBucketLoads(Area filter, long certainLimit) {
+    EntryCursor entry = state.reservations.openCursor(filter);
     long worstLoad = 0;
+    int previousHandle = PlanTable.NO_HANDLE;
     int skippedCount = 0;
     boolean isScanComplete = true;
-    while (isScanComplete && entry.advanceEntry()) {
-      if ((entry.getMask(slotOffset) & resource.bit()) == 0) {
-        continue;
-      }
+    while (isScanComplete && entry.advanceEntry() && !evaluation.view.isAbove(entry.getHandle())) {
       int handle = entry.getHandle();
-      if (evaluation.view.isAbove(handle)) {
-        break;
-      }
-      long load = rule == Rule.CAPACITY ? entry.getUnits() : Noise.getEnergy(entry.getNoiseDb());
+      long load = rule == Rule.CAPACITY ? entry.getUnits() : entry.getEnergy();
       if (state.plans.hasFlag(handle, PlanTable.Flag.REMOVED)) {
         skippedCount++;
-      } else if (load > 0 && addTerm(handle, load, NO_LIMIT)) {
+      } else if (load > 0 && handle != previousHandle && addTerm(handle, load, NO_LIMIT)) {
         worstLoad += load;
         isScanComplete = blocker == null || worstLoad <= certainLimit;
       }
+      previousHandle = handle;
     }
-    state.reservations.reportSkippedEntries(resource.tile(), layer, period, skippedCount);
+    state.reservations.reportSkippedEntries(filter, skippedCount);
     return isScanComplete;
   }
 

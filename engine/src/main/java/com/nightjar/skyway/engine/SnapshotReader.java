@@ -2,10 +2,10 @@ package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
+import com.nightjar.skyway.engine.index.Lanes;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
-import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -42,8 +42,11 @@ final class SnapshotReader {
   private final Retention retention;
   private final Evaluator evaluator;
 
-  /** The units of one bucket by slot offset and cell. All are 0 between buckets. */
-  private final long[] units = new long[Tiles.PERIOD_SLOT_COUNT * Long.SIZE];
+  /** The units of one bucket by lane and cell. All are 0 between buckets. */
+  private final long[] units = new long[Lanes.LANE_COUNT * Long.SIZE];
+
+  /** The cells with units, by lane. */
+  private final long[] occupiedMasks = new long[Lanes.LANE_COUNT];
 
   SnapshotReader(EngineState state, ZoneSweep sweep, Retention retention, Evaluator evaluator) {
     this.state = state;
@@ -112,12 +115,9 @@ final class SnapshotReader {
           }
         };
     for (Area area : listOccupiedAreas(cells, window)) {
-      EntryCursor entry =
-          state.reservations.openCursor(area.getTile(), area.getLayer(), area.getPeriod());
+      EntryCursor entry = state.reservations.openCursor(area);
       while (entry.advanceEntry()) {
-        if (entry.overlapsArea(area)) {
-          addPlan.accept(entry.getHandle());
-        }
+        addPlan.accept(entry.getHandle());
       }
     }
     long startSlot = state.airspace.getStartSlot(window);
@@ -189,62 +189,56 @@ final class SnapshotReader {
       state.reservations.visitBuckets(
           period,
           sortedTiles,
-          (tile, layer) -> {
-            Area area = new Area(tile, layer, period);
-            area.addResources(Tiles.getSlotMask(period, startSlot, endSlot), maskByTile.get(tile));
-            areas.add(area);
-          });
+          (tile, band) ->
+              areas.add(
+                  state.createArea(
+                      tile, band, period, maskByTile.get(tile), -1L, startSlot, endSlot)));
     }
     return areas;
   }
 
   /** Adds the occupied resources of {@code area}. Returns false if one is not yet decided. */
   private boolean addEntries(Area area, PlanView view, List<OccupancyEntry> entries) {
-    Area occupied = new Area(area.getTile(), area.getLayer(), area.getPeriod());
-    boolean isDecided = sumUnits(area, view, occupied);
+    boolean isDecided = sumUnits(area, view);
     List<TileConstraint> caps =
         state.tileTable.listConstraints(
-            area.getTile(), occupied.getUnionMask(), area.getStartSlot(), area.getEndSlot());
+            area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
     caps.removeIf(cap -> cap.rule() != Rule.CAPACITY);
-    for (int slots = occupied.getSlotMask(); slots != 0; slots &= slots - 1) {
-      int slotOffset = Integer.numberOfTrailingZeros(slots);
-      long slot = Tiles.getStartSlot(area.getPeriod()) + slotOffset;
-      for (long mask = occupied.getMask(slotOffset); mask != 0; mask &= mask - 1) {
-        long cell = state.tiles.getCell(area.getTile(), mask);
+    for (int index = 0; index < area.getLaneCount(); index++) {
+      int lane = area.getLane(index);
+      long slot = area.getSlot(index);
+      int layer = area.getLayer(index);
+      for (long rest = occupiedMasks[lane]; rest != 0; rest &= rest - 1) {
+        long cell = state.tiles.getCell(area.getTile(), rest);
         long capacity = state.airspace.getCapacity(cell);
         for (TileConstraint cap : caps) {
-          if (cap.containsResource(slot, Long.lowestOneBit(mask), area.getLayer())) {
+          if ((cap.getMask(slot, layer) & Long.lowestOneBit(rest)) != 0) {
             PlanView.Presence presence = view.getPresence(cap.handle());
             isDecided &= presence != PlanView.Presence.POSSIBLE;
             capacity =
                 presence == PlanView.Presence.CERTAIN ? Math.min(capacity, cap.limit()) : capacity;
           }
         }
-        int index = slotOffset * Long.SIZE + Long.numberOfTrailingZeros(mask);
-        entries.add(new OccupancyEntry(cell, area.getLayer(), slot, units[index], capacity));
-        units[index] = 0;
+        int unitsIndex = lane * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        entries.add(new OccupancyEntry(cell, layer, slot, units[unitsIndex], capacity));
+        units[unitsIndex] = 0;
       }
+      occupiedMasks[lane] = 0;
     }
     return isDecided;
   }
 
-  private boolean sumUnits(Area area, PlanView view, Area occupied) {
-    EntryCursor entry =
-        state.reservations.openCursor(area.getTile(), area.getLayer(), area.getPeriod());
+  private boolean sumUnits(Area area, PlanView view) {
+    EntryCursor entry = state.reservations.openCursor(area);
     while (entry.advanceEntry()) {
-      PlanView.Presence presence =
-          entry.overlapsArea(area) ? view.getPresence(entry.getHandle()) : PlanView.Presence.ABSENT;
+      PlanView.Presence presence = view.getPresence(entry.getHandle());
       if (presence == PlanView.Presence.POSSIBLE) {
         return false;
       }
-      int slots =
-          presence == PlanView.Presence.CERTAIN ? entry.getSlotMask() & area.getSlotMask() : 0;
-      for (; slots != 0; slots &= slots - 1) {
-        int slotOffset = Integer.numberOfTrailingZeros(slots);
-        long mask = entry.getMask(slotOffset) & area.getMask(slotOffset);
-        occupied.addResources(1 << slotOffset, mask);
-        for (; mask != 0; mask &= mask - 1) {
-          units[slotOffset * Long.SIZE + Long.numberOfTrailingZeros(mask)] += entry.getUnits();
+      if (presence == PlanView.Presence.CERTAIN) {
+        occupiedMasks[entry.getLane()] |= entry.getMask();
+        for (long rest = entry.getMask(); rest != 0; rest &= rest - 1) {
+          units[entry.getLane() * Long.SIZE + Long.numberOfTrailingZeros(rest)] += entry.getUnits();
         }
       }
     }

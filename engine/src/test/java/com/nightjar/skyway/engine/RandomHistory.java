@@ -56,7 +56,7 @@ final class RandomHistory {
     random = new Random(seed);
     int resolution = random.nextInt(4) == 0 ? random.nextInt(16) : 9;
     slotSeconds = random.nextInt(4) == 0 ? 7 : 60;
-    slotRange = 1 + random.nextInt(random.nextBoolean() ? 3 : 20);
+    slotRange = 1 + random.nextInt(random.nextBoolean() ? 3 : 30);
     constraintShare = new double[] {0, 0.03, 0.15, 0.5}[random.nextInt(4)];
     cells = createCells(resolution);
     airspace = new Airspace(createAirspace(resolution));
@@ -124,7 +124,7 @@ final class RandomHistory {
     for (int network = 0; network < networkCount; network++) {
       List<AirspaceConfig.Corridor> corridors = new ArrayList<>();
       List<String> names = new ArrayList<>();
-      // A stride of 20 spreads the corridors that plans use over several 64-bit words.
+      // A stride of 20 spreads the corridors that plans use over several tiles.
       int stride = random.nextBoolean() ? 1 : 20;
       for (int index = 0; index < 6 * stride; index++) {
         int cellIndex = random.nextInt(cells.length);
@@ -142,7 +142,7 @@ final class RandomHistory {
     }
     return new AirspaceConfig(
         resolution,
-        1 + random.nextInt(3),
+        1 + random.nextInt(random.nextInt(4) == 0 ? 10 : 3),
         30,
         slotSeconds,
         new int[] {2, 4, 30, 1000}[random.nextInt(4)],

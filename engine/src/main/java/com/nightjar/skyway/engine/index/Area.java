@@ -1,44 +1,38 @@
 package com.nightjar.skyway.engine.index;
 
-/** A set of resources in one bucket: one tile and layer, in the slots of one period. */
+/** An immutable set of resources in one bucket: a mask for each of some {@link Lanes}. */
 public final class Area {
   private final long tile;
-  private final int layer;
+  private final int band;
   private final long period;
+  private final long[] words;
+  private final int slotMask;
+  private final long unionMask;
   private final int coarseZone;
-  private final long[] masks = new long[Tiles.PERIOD_SLOT_COUNT];
-  private int slotMask;
-  private long unionMask;
 
-  /** Creates an empty area that belongs to no footprint. */
-  public Area(long tile, int layer, long period) {
-    this(tile, layer, period, -1);
-  }
-
-  Area(long tile, int layer, long period, int coarseZone) {
+  Area(
+      long tile,
+      int band,
+      long period,
+      long[] words,
+      int slotMask,
+      long unionMask,
+      int coarseZone) {
     this.tile = tile;
-    this.layer = layer;
+    this.band = band;
     this.period = period;
+    this.words = words;
+    this.slotMask = slotMask;
+    this.unionMask = unionMask;
     this.coarseZone = coarseZone;
-  }
-
-  /** Adds the resources of {@code mask} in each slot whose bit is set in {@code slots}. */
-  public void addResources(int slots, long mask) {
-    if (mask != 0 && slots != 0) {
-      unionMask |= mask;
-      slotMask |= slots;
-      for (int rest = slots; rest != 0; rest &= rest - 1) {
-        masks[Integer.numberOfTrailingZeros(rest)] |= mask;
-      }
-    }
   }
 
   public long getTile() {
     return tile;
   }
 
-  public int getLayer() {
-    return layer;
+  public int getBand() {
+    return band;
   }
 
   public long getPeriod() {
@@ -49,16 +43,28 @@ public final class Area {
     return coarseZone;
   }
 
-  /** Returns one bit for each slot offset whose mask is not empty. */
-  public int getSlotMask() {
-    return slotMask;
+  /** Returns the number of lanes with resources. The methods below take an index under it. */
+  public int getLaneCount() {
+    return words.length;
   }
 
-  public long getMask(int slotOffset) {
-    return masks[slotOffset];
+  public int getLane(int index) {
+    return Lanes.getWordLane(words[index]);
   }
 
-  /** Returns the resources of any slot. */
+  public long getMask(int index) {
+    return Lanes.getWordMask(words[index]);
+  }
+
+  public long getSlot(int index) {
+    return Tiles.getStartSlot(period) + Lanes.getSlotOffset(getLane(index));
+  }
+
+  public int getLayer(int index) {
+    return Lanes.getLayer(band, getLane(index));
+  }
+
+  /** Returns the resources of any lane. */
   public long getUnionMask() {
     return unionMask;
   }
@@ -69,5 +75,10 @@ public final class Area {
 
   public long getEndSlot() {
     return Tiles.getStartSlot(period) + Integer.SIZE - Integer.numberOfLeadingZeros(slotMask);
+  }
+
+  /** Returns the lane words. Nobody modifies them. */
+  long[] getWords() {
+    return words;
   }
 }

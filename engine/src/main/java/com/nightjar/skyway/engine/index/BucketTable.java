@@ -1,10 +1,10 @@
 package com.nightjar.skyway.engine.index;
 
-/** An open-addressing map from a tile and layer to one word, which is 0 for a new bucket. */
+/** An open-addressing map from a tile and band to one word, which is 0 for a new bucket. */
 final class BucketTable {
   static final int MISSING = -1;
 
-  private static final int LAYER_BITS = 6;
+  private static final int BAND_BITS = 4;
   private static final long OCCUPIED_FLAG = Long.MIN_VALUE;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
@@ -14,14 +14,14 @@ final class BucketTable {
   private int bucketCount;
 
   /** Returns the index of a bucket, or {@link #MISSING}. */
-  int findBucket(long tile, int layer) {
-    int index = findIndex(createKey(tile, layer));
+  int findBucket(long tile, int band) {
+    int index = findIndex(createKey(tile, band));
     return words[index] == 0 ? MISSING : index;
   }
 
   /** Returns the index of a bucket. A later call invalidates it. */
-  int getOrCreateBucket(long tile, int layer) {
-    long key = createKey(tile, layer);
+  int getOrCreateBucket(long tile, int band) {
+    long key = createKey(tile, band);
     int index = findIndex(key);
     if (words[index] == 0) {
       if (++bucketCount > words.length / 8 * 3) {
@@ -34,8 +34,8 @@ final class BucketTable {
   }
 
   /** Reads the first word that a lookup of the bucket reads. */
-  long prefetchBucket(long tile, int layer) {
-    return words[getHomeIndex(createKey(tile, layer))];
+  long prefetchBucket(long tile, int band) {
+    return words[getHomeIndex(createKey(tile, band))];
   }
 
   long getValue(int index) {
@@ -58,13 +58,13 @@ final class BucketTable {
     for (int index = 0; index < words.length; index += 2) {
       if (words[index] != 0) {
         long key = words[index] & ~OCCUPIED_FLAG;
-        visitor.visitBucket(key >>> LAYER_BITS, (int) key & ((1 << LAYER_BITS) - 1));
+        visitor.visitBucket(key >>> BAND_BITS, (int) key & ((1 << BAND_BITS) - 1));
       }
     }
   }
 
-  private static long createKey(long tile, int layer) {
-    return OCCUPIED_FLAG | tile << LAYER_BITS | layer;
+  private static long createKey(long tile, int band) {
+    return OCCUPIED_FLAG | tile << BAND_BITS | band;
   }
 
   private int getHomeIndex(long key) {

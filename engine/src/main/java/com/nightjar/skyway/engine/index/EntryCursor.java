@@ -1,128 +1,88 @@
 package com.nightjar.skyway.engine.index;
 
-import com.nightjar.skyway.model.Noise;
-
-/**
- * Iterates over the entries of one bucket in position order, and defines their layout.
- *
- * <p>A bucket is a chain of blocks. A block is a header word (next address, capacity, size) and
- * entries. An entry is one plan's area: a header word (handle, noise, units, slot mask), then one
- * resource mask for each bit of the slot mask.
- */
+/** Iterates, in position order, over the lane words of one bucket that overlap a filter. */
 public final class EntryCursor {
-  static final int BLOCK_HEADER_SIZE = 1;
+  /** The filter's mask by lane. The upper half stays 0, so that no header word matches. */
+  private final long[] filterMasks = new long[2 * Lanes.LANE_COUNT];
 
-  private static final int SIZE_MASK = 0xffff;
-  private static final int CAPACITY_SHIFT = 16;
-  private static final int UNITS_SHIFT = 16;
-  private static final int UNITS_MASK = 0x3ff;
-  private static final int NOISE_SHIFT = 26;
-  private static final int NOISE_MASK = 0x7f;
-  private static final int HANDLE_SHIFT = 33;
-
-  private final WordArena arena;
+  private long[] filterWords = {};
+  private WordArena arena = new WordArena();
   private long[] words = {};
-  private int nextBlock;
-  private int blockBase;
   private int offset;
-  private int nextOffset;
   private int endOffset;
+  private int nextBlock;
   private long header;
+  private long word;
 
-  EntryCursor(WordArena arena) {
-    this.arena = arena;
-  }
-
-  static long createBlockHeader(int nextBlock, int capacity, int size) {
-    return (long) nextBlock << Integer.SIZE | (long) capacity << CAPACITY_SHIFT | size;
-  }
-
-  static int getNextBlock(long blockHeader) {
-    return (int) (blockHeader >>> Integer.SIZE);
-  }
-
-  static int getBlockCapacity(long blockHeader) {
-    return (int) (blockHeader >>> CAPACITY_SHIFT) & SIZE_MASK;
-  }
-
-  static int getBlockSize(long blockHeader) {
-    return (int) blockHeader & SIZE_MASK;
-  }
-
-  static long createEntryHeader(int handle, int noiseDb, int units, int slotMask) {
-    return (long) handle << HANDLE_SHIFT
-        | (long) (noiseDb - Noise.SILENT) << NOISE_SHIFT
-        | (long) units << UNITS_SHIFT
-        | slotMask;
-  }
-
-  static int getEntrySize(int slotMask) {
-    return 1 + Integer.bitCount(slotMask);
-  }
-
-  /** Positions the cursor before the first entry of {@code block}, which may be null. */
-  EntryCursor moveToBlock(int block) {
-    nextBlock = block;
-    nextOffset = 0;
-    endOffset = 0;
+  /** Starts at {@code size} words from {@code address}, followed by the chain of {@code block}. */
+  EntryCursor openWords(Area filter, WordArena newArena, int address, int size, int block) {
+    for (long filterWord : filterWords) {
+      filterMasks[Lanes.getWordLane(filterWord)] = 0;
+    }
+    filterWords = filter.getWords();
+    for (long filterWord : filterWords) {
+      filterMasks[Lanes.getWordLane(filterWord)] = Lanes.getWordMask(filterWord);
+    }
+    arena = newArena;
+    moveToWords(address, size, block);
     return this;
   }
 
-  /** Moves to the next entry, and returns whether there is one. */
+  /** Moves to the next lane word that overlaps the filter, and returns whether there is one. */
   public boolean advanceEntry() {
-    while (nextOffset == endOffset) {
+    while (!advanceInBlock()) {
       if (nextBlock == WordArena.NULL) {
         return false;
       }
-      words = arena.getChunk(nextBlock);
-      int blockOffset = WordArena.getOffset(nextBlock);
-      blockBase = nextBlock - blockOffset;
-      nextBlock = getNextBlock(words[blockOffset]);
-      nextOffset = blockOffset + BLOCK_HEADER_SIZE;
-      endOffset = blockOffset + getBlockSize(words[blockOffset]);
+      long link = arena.getWord(nextBlock);
+      moveToWords(nextBlock + 1, BlockChain.getSize(link), BlockChain.getNextBlock(link));
     }
-    offset = nextOffset;
-    header = words[offset];
-    nextOffset += getEntrySize(getSlotMask());
     return true;
   }
 
   public int getHandle() {
-    return (int) (header >>> HANDLE_SHIFT);
+    return Entries.getHandle(header);
   }
 
   public int getUnits() {
-    return (int) (header >>> UNITS_SHIFT) & UNITS_MASK;
+    return Entries.getUnits(header);
   }
 
-  public int getNoiseDb() {
-    return ((int) (header >>> NOISE_SHIFT) & NOISE_MASK) + Noise.SILENT;
+  public long getEnergy() {
+    return Entries.getEnergy(header);
   }
 
-  public int getSlotMask() {
-    return (int) header & SIZE_MASK;
+  public int getLane() {
+    return Lanes.getWordLane(word);
   }
 
-  /** Returns the resources that the entry reserves in one slot. */
-  public long getMask(int slotOffset) {
-    int slotBit = 1 << slotOffset;
-    return (header & slotBit) == 0
-        ? 0
-        : words[offset + 1 + Integer.bitCount(getSlotMask() & (slotBit - 1))];
+  /** Returns the resources that the plan reserves in the lane and that the filter has. */
+  public long getMask() {
+    return word & filterMasks[getLane()];
   }
 
-  /** Returns whether the entry reserves a resource of {@code area}. */
-  public boolean overlapsArea(Area area) {
-    for (int rest = getSlotMask() & area.getSlotMask(); rest != 0; rest &= rest - 1) {
-      int slotOffset = Integer.numberOfTrailingZeros(rest);
-      if ((getMask(slotOffset) & area.getMask(slotOffset)) != 0) {
+  private void moveToWords(int address, int size, int block) {
+    words = arena.getChunk(address);
+    offset = WordArena.getOffset(address);
+    endOffset = offset + size;
+    nextBlock = block;
+  }
+
+  /** The hot loop of the engine. Its only unpredictable branch is the match. */
+  private boolean advanceInBlock() {
+    long lastHeader = header;
+    for (int index = offset; index < endOffset; index++) {
+      long next = words[index];
+      lastHeader ^= (lastHeader ^ next) & (next >> (Long.SIZE - 1));
+      if ((next & filterMasks[Lanes.getWordLane(next)]) != 0) {
+        header = lastHeader;
+        word = next;
+        offset = index + 1;
         return true;
       }
     }
+    header = lastHeader;
+    offset = endOffset;
     return false;
-  }
-
-  int getAddress() {
-    return blockBase + offset;
   }
 }

@@ -13,17 +13,17 @@ import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Converts encoded plans to the footprints of one shard. It reuses its buffers. */
 public final class FootprintBuilder {
-  /** Up to this many areas, a linear search is faster than a hash lookup. */
+  /** This many builders are reused and searched linearly. A larger plan gets the rest by hash. */
   private static final int MAX_LINEAR_SEARCH_COUNT = 32;
 
-  private record BucketKey(long tile, int layer, long period) {}
+  private record BucketKey(long tile, int band, long period) {}
 
   /** Collects the masks of one reservation by tile, and then adds them to the areas. */
   private final class ReservationCollector implements PlanCodec.ReservationVisitor {
@@ -62,8 +62,9 @@ public final class FootprintBuilder {
   private final int shard;
   private final Tiles tiles;
   private final TileTable tileTable;
-  private final List<Area> areas = new ArrayList<>();
-  private Map<BucketKey, Area> laterAreas = new HashMap<>();
+  private final AreaBuilder[] builders = new AreaBuilder[MAX_LINEAR_SEARCH_COUNT];
+  private int builderCount;
+  private Map<BucketKey, AreaBuilder> extraBuilders = Map.of();
 
   public FootprintBuilder(
       Airspace airspace, ShardMap shardMap, int shard, Tiles tiles, TileTable tileTable) {
@@ -72,16 +73,18 @@ public final class FootprintBuilder {
     this.shard = shard;
     this.tiles = tiles;
     this.tileTable = tileTable;
+    Arrays.setAll(builders, _ -> new AreaBuilder(tiles));
   }
 
   /** Returns the footprint of {@code encodedPlan}, whose constraints name {@code handle}. */
   public TileFootprint buildFootprint(EncodedPlan encodedPlan, int handle) {
-    areas.clear();
-    if (!laterAreas.isEmpty()) {
-      laterAreas = new HashMap<>();
-    }
     Plan plan = PlanCodec.decodePlan(encodedPlan.content(), reservationCollector);
-    addCorridorAreas();
+    List<Area> areas = new ArrayList<>(builderCount + 2);
+    finishAreas(areas);
+    for (int index = 0; index < areas.size(); index++) {
+      addCorridors(areas.get(index));
+    }
+    finishAreas(areas);
     if (shardMap.shardCount() > 1) {
       areas.removeIf(area -> shardMap.getShard(tiles.getZone(area.getTile())) != shard);
     }
@@ -91,58 +94,61 @@ public final class FootprintBuilder {
     }
 
     return new TileFootprint(
-        plan.units(),
-        plan.noiseDb(),
-        plan.isEmergency(),
-        new ArrayList<>(areas),
-        constraints,
-        plan.replaces());
+        plan.units(), plan.noiseDb(), plan.isEmergency(), areas, constraints, plan.replaces());
   }
 
   private void addResources(long tile, long mask, long layerMask, long startSlot, long endSlot) {
+    int lastBand = Lanes.getBand(Long.SIZE - 1 - Long.numberOfLeadingZeros(layerMask));
     for (long period = Tiles.getPeriod(startSlot); Tiles.getStartSlot(period) < endSlot; period++) {
-      int slotMask = Tiles.getSlotMask(period, startSlot, endSlot);
-      for (long rest = layerMask; rest != 0; rest &= rest - 1) {
-        getOrCreateArea(tile, Long.numberOfTrailingZeros(rest), period)
-            .addResources(slotMask, mask);
-      }
-    }
-  }
-
-  /** Adds the corridors that contain reserved cells, which may be another shard's. */
-  private void addCorridorAreas() {
-    for (int index = 0, cellAreaCount = areas.size(); index < cellAreaCount; index++) {
-      Area area = areas.get(index);
-      for (Tile.CorridorCells corridor :
-          tileTable.getTile(area.getTile()).listCorridors(area.getUnionMask())) {
-        int slotMask = 0;
-        for (int slotOffset = 0; slotOffset < Tiles.PERIOD_SLOT_COUNT; slotOffset++) {
-          slotMask |= (area.getMask(slotOffset) & corridor.mask()) == 0 ? 0 : 1 << slotOffset;
-        }
-        if (slotMask != 0) {
-          getOrCreateArea(corridor.corridorTile(), 0, area.getPeriod())
-              .addResources(slotMask, corridor.corridorBit());
+      for (int band = Lanes.getBand(Long.numberOfTrailingZeros(layerMask));
+          band <= lastBand;
+          band++) {
+        if (Lanes.createLaneSet(band, layerMask, 1) != 0) {
+          getOrStartBuilder(tile, band, period).addResources(mask, layerMask, startSlot, endSlot);
         }
       }
     }
   }
 
-  private Area getOrCreateArea(long tile, int layer, long period) {
-    for (int index = Math.min(areas.size(), MAX_LINEAR_SEARCH_COUNT) - 1; index >= 0; index--) {
-      Area area = areas.get(index);
-      if (area.getTile() == tile && area.getPeriod() == period && area.getLayer() == layer) {
-        return area;
+  /** Adds the corridors that contain cells of {@code area}, which may be another shard's. */
+  private void addCorridors(Area area) {
+    for (Tile.CorridorCells corridor :
+        tileTable.getTile(area.getTile()).listCorridors(area.getUnionMask())) {
+      for (int index = 0; index < area.getLaneCount(); index++) {
+        if ((area.getMask(index) & corridor.mask()) != 0) {
+          long slot = area.getSlot(index);
+          addResources(corridor.corridorTile(), corridor.corridorBit(), 1, slot, slot + 1);
+        }
       }
     }
-    Area area = new Area(tile, layer, period, Zones.getCoarseZone(tiles.getZone(tile)));
-    if (areas.size() >= MAX_LINEAR_SEARCH_COUNT) {
-      Area existing = laterAreas.putIfAbsent(new BucketKey(tile, layer, period), area);
-      if (existing != null) {
-        return existing;
+  }
+
+  private AreaBuilder getOrStartBuilder(long tile, int band, long period) {
+    for (int index = builderCount - 1; index >= 0; index--) {
+      if (builders[index].isBucket(tile, band, period)) {
+        return builders[index];
       }
     }
-    areas.add(area);
-    return area;
+    if (builderCount < builders.length) {
+      return builders[builderCount++].startArea(tile, band, period);
+    }
+    if (extraBuilders.isEmpty()) {
+      extraBuilders = new LinkedHashMap<>();
+    }
+    return extraBuilders.computeIfAbsent(
+        new BucketKey(tile, band, period),
+        _ -> new AreaBuilder(tiles).startArea(tile, band, period));
+  }
+
+  private void finishAreas(List<Area> output) {
+    for (int index = 0; index < builderCount; index++) {
+      output.add(builders[index].buildArea());
+    }
+    builderCount = 0;
+    if (!extraBuilders.isEmpty()) {
+      extraBuilders.values().forEach(builder -> output.add(builder.buildArea()));
+      extraBuilders = Map.of();
+    }
   }
 
   private void addConstraint(Constraint constraint, int handle, List<TileConstraint> output) {
@@ -153,7 +159,7 @@ public final class FootprintBuilder {
           maskByTile = tiles.groupCells(cellConstraint.cells());
       case Constraint.CorridorConstraint corridor -> {
         clause = CorridorClause.of(corridor, airspace);
-        maskByTile = groupCorridors(clause);
+        maskByTile = Tiles.groupCorridors(clause.networkIndex(), clause.corridors());
       }
     }
     for (Map.Entry<Long, Long> entry : maskByTile.entrySet()) {
@@ -174,17 +180,6 @@ public final class FootprintBuilder {
         clause = null;
       }
     }
-  }
-
-  private static Long2LongHashMap groupCorridors(CorridorClause clause) {
-    Long2LongHashMap maskByTile = new Long2LongHashMap(0);
-    long[] words = clause.corridors().toLongArray();
-    for (int index = 0; index < words.length; index++) {
-      if (words[index] != 0) {
-        maskByTile.put(Tiles.getCorridorTile(clause.networkIndex(), index), words[index]);
-      }
-    }
-    return maskByTile;
   }
 
   private static Rule getRule(Constraint constraint) {

@@ -6,19 +6,19 @@ import java.util.SortedSet;
 import java.util.function.IntPredicate;
 
 /**
- * The reserved cells and corridors, in buckets of one tile, layer and period. Callers add the
+ * The reserved cells and corridors, in buckets of one tile, band and period. Callers add the
  * entries of a bucket in position order. A returned cursor or counter view is valid until the next
  * call.
  */
 public final class ReservationIndex {
   /** Receives the buckets of one period. */
   public interface BucketVisitor {
-    void visitBucket(long tile, int layer);
+    void visitBucket(long tile, int band);
   }
 
   private static final int PREFETCH_BATCH_SIZE = 256;
 
-  private final int layerCount;
+  private final int bandCount;
   private final SortedLongMap<PeriodIndex> periods;
   private final PeriodIndex emptyPeriod;
   private long firstLivePeriod = Long.MIN_VALUE;
@@ -34,11 +34,10 @@ public final class ReservationIndex {
    * @param isRemoved tells, by handle, the plans that were passed to {@link #removeEntry}
    */
   public ReservationIndex(int layerCount, IntPredicate isRemoved) {
-    this.layerCount = layerCount;
-    SlicedCounters counters = new SlicedCounters();
-    long[] scratchWords = PeriodIndex.createScratchWords();
-    periods = new SortedLongMap<>(() -> new PeriodIndex(isRemoved, counters, scratchWords));
-    emptyPeriod = new PeriodIndex(isRemoved, counters, scratchWords);
+    bandCount = Lanes.getBandCount(layerCount);
+    BucketScanner scanner = new BucketScanner();
+    periods = new SortedLongMap<>(() -> new PeriodIndex(isRemoved, scanner));
+    emptyPeriod = new PeriodIndex(isRemoved, scanner);
   }
 
   /**
@@ -53,17 +52,17 @@ public final class ReservationIndex {
     long sum = 0;
     for (int index = 0; index < count; index++) {
       Area area = areas.get(index);
-      sum += prefetchPeriods[index].getTable().prefetchBucket(area.getTile(), area.getLayer());
+      sum += prefetchPeriods[index].getTable().prefetchBucket(area.getTile(), area.getBand());
     }
     for (int index = 0; index < count; index++) {
       Area area = areas.get(index);
-      prefetchBuckets[index] = prefetchPeriods[index].findBucket(area.getTile(), area.getLayer());
+      prefetchBuckets[index] = prefetchPeriods[index].findBucket(area.getTile(), area.getBand());
     }
     for (int index = 0; index < count; index++) {
-      sum += prefetchPeriods[index].prefetchHeader(prefetchBuckets[index]);
+      sum += prefetchPeriods[index].prefetchStart(prefetchBuckets[index]);
     }
     for (int index = 0; index < count; index++) {
-      sum += prefetchPeriods[index].prefetchBody(prefetchBuckets[index]);
+      sum += prefetchPeriods[index].prefetchRest(prefetchBuckets[index], areas.get(index));
     }
     Arrays.fill(prefetchPeriods, 0, count, emptyPeriod);
     prefetchSum = sum;
@@ -74,14 +73,13 @@ public final class ReservationIndex {
     if (area.getPeriod() >= firstLivePeriod) {
       periods
           .getOrCreateValue(area.getPeriod())
-          .addEntry(area, handle, getUnits(area, footprint), footprint.noiseDb());
+          .addEntry(createHeader(area, handle, footprint), area);
     }
   }
 
   /** Removes an entry from the counters. Cursors may return it until its bucket is compacted. */
   public void removeEntry(Area area, int handle, TileFootprint footprint) {
-    getPeriod(area.getPeriod())
-        .removeEntry(area, handle, getUnits(area, footprint), footprint.noiseDb());
+    getPeriod(area.getPeriod()).removeEntry(createHeader(area, handle, footprint), area);
   }
 
   /** Returns the units of all entries, for the resources of {@code area}. */
@@ -90,19 +88,26 @@ public final class ReservationIndex {
   }
 
   /** Returns an upper bound on the noise energy that a bucket puts in any cell and slot. */
-  public long getTotalEnergy(long tile, int layer, long period) {
-    return getPeriod(period).getTotalEnergy(tile, layer);
+  public long getTotalEnergy(long tile, int band, long period) {
+    return getPeriod(period).getTotalEnergy(tile, band);
   }
 
-  public EntryCursor openCursor(long tile, int layer, long period) {
-    return getPeriod(period).openCursor(tile, layer);
+  /** Returns a cursor over the reservations that overlap {@code filter}. */
+  public EntryCursor openCursor(Area filter) {
+    PeriodIndex index = getPeriod(filter.getPeriod());
+    return index.openCursor(index.findBucket(filter.getTile(), filter.getBand()), filter);
   }
 
   /** Reports that a scan passed removed entries, so that repeated scans cause a compaction. */
-  public void reportSkippedEntries(long tile, int layer, long period, int skippedCount) {
+  public void reportSkippedEntries(Area filter, int skippedCount) {
     if (skippedCount > 0) {
-      getPeriod(period).addDebt(tile, layer, skippedCount);
+      PeriodIndex index = getPeriod(filter.getPeriod());
+      index.addDebt(index.findBucket(filter.getTile(), filter.getBand()), skippedCount);
     }
+  }
+
+  public int getBandCount() {
+    return bandCount;
   }
 
   /** Returns the periods with buckets that overlap the slots [startSlot, endSlot), rising. */
@@ -114,17 +119,17 @@ public final class ReservationIndex {
   public void visitBuckets(long period, long[] sortedTiles, BucketVisitor visitor) {
     BucketTable table = getPeriod(period).getTable();
     if (table.getBucketCount() < sortedTiles.length) {
-      table.visitBuckets((tile, layer) -> {
+      table.visitBuckets((tile, band) -> {
         if (Arrays.binarySearch(sortedTiles, tile) >= 0) {
-          visitor.visitBucket(tile, layer);
+          visitor.visitBucket(tile, band);
         }
       });
       return;
     }
     for (long tile : sortedTiles) {
-      for (int layer = 0; layer < layerCount; layer++) {
-        if (table.findBucket(tile, layer) != BucketTable.MISSING) {
-          visitor.visitBucket(tile, layer);
+      for (int band = 0; band < bandCount; band++) {
+        if (table.findBucket(tile, band) != BucketTable.MISSING) {
+          visitor.visitBucket(tile, band);
         }
       }
     }
@@ -148,7 +153,8 @@ public final class ReservationIndex {
   }
 
   /** A corridor is only reserved or not, so its counters count plans. */
-  private static int getUnits(Area area, TileFootprint footprint) {
-    return Tiles.isCorridorTile(area.getTile()) ? 1 : footprint.units();
+  private static long createHeader(Area area, int handle, TileFootprint footprint) {
+    int units = Tiles.isCorridorTile(area.getTile()) ? 1 : footprint.units();
+    return Entries.createHeader(handle, footprint.noiseDb(), units);
   }
 }

@@ -1,36 +1,51 @@
 package com.nightjar.skyway.engine.index;
 
 /**
- * A view of one counter for each resource and slot of a bucket. Plane k holds bit k of all
- * counters, one word for each slot, so an operation on 64 counters takes one step for each plane.
+ * A view of one counter for each resource and lane of a bucket. A lane has one word for each
+ * <em>plane</em>, and plane k holds bit k of all its counters. An operation on a whole mask of
+ * counters therefore takes one step for each plane.
  */
 public final class SlicedCounters {
-  static final int PLANE_SIZE = Tiles.PERIOD_SLOT_COUNT;
-
   private long[] words = {};
   private int offset;
+  private int laneSize;
   private int planeCount;
 
-  void wrapWords(long[] newWords, int newOffset, int newPlaneCount) {
+  static int getPlaneCount(long maximum) {
+    return Long.SIZE - Long.numberOfLeadingZeros(maximum);
+  }
+
+  void wrapWords(long[] newWords, int newOffset, int newLaneSize, int newPlaneCount) {
     words = newWords;
     offset = newOffset;
+    laneSize = newLaneSize;
     planeCount = newPlaneCount;
   }
 
   /** Returns the highest counter of {@code mask}, or 0 if the mask is empty. */
-  public long findMaximum(int slotOffset, long mask) {
+  public long findMaximum(int lane, long mask) {
     long maximum = 0;
     long candidates = mask;
     for (int plane = planeCount - 1; plane >= 0; plane--) {
-      long remaining = candidates & words[offset + plane * PLANE_SIZE + slotOffset];
-      maximum = maximum << 1 | (remaining != 0 ? 1 : 0);
-      candidates = remaining != 0 ? remaining : candidates;
+      long remaining = candidates & words[offset + lane * laneSize + plane];
+      long isSet = (remaining | -remaining) >> (Long.SIZE - 1);
+      maximum = 2 * maximum - isSet;
+      candidates = remaining | (candidates & ~isSet);
+    }
+    return maximum;
+  }
+
+  /** Returns the highest counter of {@code area}. */
+  public long findMaximum(Area area) {
+    long maximum = 0;
+    for (int index = 0; planeCount > 0 && index < area.getLaneCount(); index++) {
+      maximum = Math.max(maximum, findMaximum(area.getLane(index), area.getMask(index)));
     }
     return maximum;
   }
 
   /** Returns the bits of {@code mask} whose counters exceed {@code limit}. */
-  public long findAbove(int slotOffset, long mask, long limit) {
+  public long findAbove(int lane, long mask, long limit) {
     if (limit < 0) {
       return mask;
     }
@@ -40,22 +55,19 @@ public final class SlicedCounters {
     long above = 0;
     long equal = mask;
     for (int plane = planeCount - 1; plane >= 0; plane--) {
-      long word = words[offset + plane * PLANE_SIZE + slotOffset];
-      if ((limit >>> plane & 1) == 0) {
-        above |= equal & word;
-        equal &= ~word;
-      } else {
-        equal &= word;
-      }
+      long word = words[offset + lane * laneSize + plane];
+      long limitBits = -(limit >>> plane & 1);
+      above |= equal & word & ~limitBits;
+      equal &= ~(word ^ limitBits);
     }
     return above;
   }
 
   /** Adds {@code value}, which may be negative, to each counter of {@code mask}. The sums fit. */
-  void addValue(int slotOffset, long mask, long value) {
+  void addValue(int lane, long mask, long value) {
     long carry = 0;
-    for (int plane = 0; plane < planeCount && (carry != 0 || value >> plane != 0); plane++) {
-      int index = offset + plane * PLANE_SIZE + slotOffset;
+    for (int plane = 0; plane < planeCount; plane++) {
+      int index = offset + lane * laneSize + plane;
       long word = words[index];
       long addend = mask & -(value >> plane & 1);
       words[index] = word ^ addend ^ carry;
@@ -63,7 +75,9 @@ public final class SlicedCounters {
     }
   }
 
-  static int getPlaneCount(long maximum) {
-    return Long.SIZE - Long.numberOfLeadingZeros(maximum);
+  void addValue(Area area, long value) {
+    for (int index = 0; index < area.getLaneCount(); index++) {
+      addValue(area.getLane(index), area.getMask(index), value);
+    }
   }
 }

@@ -28,17 +28,8 @@ public record TileConstraint(
     return startSlot <= slot && slot < endSlot;
   }
 
-  public boolean containsLayer(int layer) {
-    return (layerMask >>> layer & 1) != 0;
-  }
-
-  /** Returns whether the constraint applies to the resource of {@code bit}. */
-  public boolean containsResource(long slot, long bit, int layer) {
-    return containsSlot(slot) && (mask & bit) != 0 && containsLayer(layer);
-  }
-
-  /** Returns the slots of {@code period} in which the constraint applies. */
-  public int getSlotMask(long period) {
-    return Tiles.getSlotMask(period, startSlot, endSlot);
+  /** Returns the resources to which the constraint applies in one slot and layer. */
+  public long getMask(long slot, int layer) {
+    return containsSlot(slot) && (layerMask >>> layer & 1) != 0 ? mask : 0;
   }
 }

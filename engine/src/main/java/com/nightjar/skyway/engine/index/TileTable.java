@@ -25,8 +25,8 @@ public final class TileTable {
     for (int network = 0; network < config.corridorNetworks().size(); network++) {
       List<AirspaceConfig.Corridor> corridors = config.corridorNetworks().get(network).corridors();
       for (int index = 0; index < corridors.size(); index++) {
-        long corridorTile = Tiles.getCorridorTile(network, index / Long.SIZE);
-        long corridorBit = 1L << (index % Long.SIZE);
+        long corridorTile = Tiles.getCorridorTile(network, index);
+        long corridorBit = Tiles.getCorridorBit(index);
         tiles
             .groupCells(corridors.get(index).cells())
             .forEachLong((tile, mask) ->

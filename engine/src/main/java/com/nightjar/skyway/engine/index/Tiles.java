@@ -4,19 +4,22 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Zones;
+import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * The coordinates of the index. A <em>tile</em> is up to 64 resources that share one bit mask: the
- * cells under one ancestor two resolutions up, or 64 corridors of one network. A tile lies in one
+ * The coordinates of the index. A <em>tile</em> is the resources that share one bit mask: the 49
+ * cells under one ancestor two resolutions up, or 32 corridors of one network. A tile lies in one
  * zone. A <em>period</em> is {@link #PERIOD_SLOT_COUNT} consecutive slots.
  */
 public final class Tiles {
-  public static final int PERIOD_SLOT_COUNT = 8;
+  public static final int PERIOD_SLOT_COUNT = 16;
+  public static final int TILE_CORRIDOR_COUNT = 32;
 
   private static final int MAX_TILE_DEPTH = 2;
   private static final long CORRIDOR_FLAG = 1L << 52;
-  private static final int NETWORK_TILE_COUNT = Airspace.MAX_NETWORK_CORRIDOR_COUNT / Long.SIZE;
+  private static final int NETWORK_TILE_COUNT =
+      Airspace.MAX_NETWORK_CORRIDOR_COUNT / TILE_CORRIDOR_COUNT;
 
   private final int resolution;
   private final int offsetBitCount;
@@ -56,9 +59,31 @@ public final class Tiles {
         : Zones.getCellZone(getCell(tile, 1));
   }
 
-  /** Returns the tile of the corridors from {@code 64 * wordIndex} of a network. */
-  public static long getCorridorTile(int networkIndex, int wordIndex) {
-    return CORRIDOR_FLAG | ((long) networkIndex * NETWORK_TILE_COUNT + wordIndex);
+  public static long getCorridorTile(int networkIndex, int corridorIndex) {
+    return CORRIDOR_FLAG
+        | ((long) networkIndex * NETWORK_TILE_COUNT + corridorIndex / TILE_CORRIDOR_COUNT);
+  }
+
+  public static long getCorridorBit(int corridorIndex) {
+    return 1L << (corridorIndex % TILE_CORRIDOR_COUNT);
+  }
+
+  /** Returns the mask of each tile that contains one of {@code corridors}. */
+  public static Long2LongHashMap groupCorridors(int networkIndex, BitSet corridors) {
+    Long2LongHashMap maskByTile = new Long2LongHashMap(0);
+    for (int index = corridors.nextSetBit(0); index >= 0; index = corridors.nextSetBit(index + 1)) {
+      long tile = getCorridorTile(networkIndex, index);
+      maskByTile.put(tile, maskByTile.get(tile) | getCorridorBit(index));
+    }
+    return maskByTile;
+  }
+
+  /** Sets in {@code corridors} the indexes of the corridors of {@code mask}. */
+  public static void addCorridors(BitSet corridors, long corridorTile, long mask) {
+    int firstIndex = (int) (corridorTile % NETWORK_TILE_COUNT) * TILE_CORRIDOR_COUNT;
+    for (long rest = mask; rest != 0; rest &= rest - 1) {
+      corridors.set(firstIndex + Long.numberOfTrailingZeros(rest));
+    }
   }
 
   public static boolean isCorridorTile(long tile) {
@@ -67,10 +92,6 @@ public final class Tiles {
 
   public static int getNetworkIndex(long corridorTile) {
     return (int) ((corridorTile & ~CORRIDOR_FLAG) / NETWORK_TILE_COUNT);
-  }
-
-  public static int getWordIndex(long corridorTile) {
-    return (int) (corridorTile % NETWORK_TILE_COUNT);
   }
 
   public static long getPeriod(long slot) {

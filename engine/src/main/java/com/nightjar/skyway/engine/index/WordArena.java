@@ -1,6 +1,8 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.Arrays;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates short runs of 64-bit words in a few large arrays, which the garbage collector need not
@@ -12,10 +14,15 @@ final class WordArena {
   private static final int OFFSET_BITS = 18;
   private static final int MAX_CHUNK_SIZE = 1 << OFFSET_BITS;
   private static final int MIN_CHUNK_SIZE = 64;
-  private static final int MAX_REUSED_SIZE = 128;
 
-  /** By size, the first free run. Its first word is the address of the next. */
-  private final int[] freeLists = new int[MAX_REUSED_SIZE + 1];
+  /** Every run's size is a multiple of it. */
+  static final int SIZE_STEP = 4;
+
+  static final int MAX_FREE_RUN_SIZE = 256;
+
+  /** By size, the addresses of the free runs. A list through the runs would miss the cache. */
+  private final @Nullable IntArrayList[] freeRuns =
+      new IntArrayList[MAX_FREE_RUN_SIZE / SIZE_STEP + 1];
 
   private long[][] chunks = {new long[MIN_CHUNK_SIZE]};
   private int chunkCount = 1;
@@ -38,15 +45,16 @@ final class WordArena {
     getChunk(address)[getOffset(address)] = value;
   }
 
-  boolean hasFreeRun(int size) {
-    return size <= MAX_REUSED_SIZE && freeLists[size] != NULL;
+  /** Returns the address of a free run of {@code size} words, or {@link #NULL}. */
+  int reuseRun(int size) {
+    IntArrayList addresses = size <= MAX_FREE_RUN_SIZE ? freeRuns[size / SIZE_STEP] : null;
+    return addresses == null || addresses.isEmpty() ? NULL : addresses.popInt();
   }
 
   /** Returns the address of {@code size} words with arbitrary values. */
   int allocateRun(int size) {
-    if (hasFreeRun(size)) {
-      int address = freeLists[size];
-      freeLists[size] = (int) getWord(address);
+    int address = reuseRun(size);
+    if (address != NULL) {
       return address;
     }
     if (nextOffset + size > chunks[chunkCount - 1].length) {
@@ -57,9 +65,14 @@ final class WordArena {
   }
 
   void freeRun(int address, int size) {
-    if (size <= MAX_REUSED_SIZE) {
-      setWord(address, freeLists[size]);
-      freeLists[size] = address;
+    for (int offset = 0; offset < size; offset += MAX_FREE_RUN_SIZE) {
+      int index = Math.min(size - offset, MAX_FREE_RUN_SIZE) / SIZE_STEP;
+      IntArrayList addresses = freeRuns[index];
+      if (addresses == null) {
+        addresses = new IntArrayList();
+        freeRuns[index] = addresses;
+      }
+      addresses.addInt(address + offset);
     }
   }
 

@@ -1,0 +1,78 @@
+package com.nightjar.skyway.engine.index;
+
+import static com.nightjar.skyway.engine.index.WordArena.NULL;
+
+import java.util.function.LongConsumer;
+
+/**
+ * A sequence of words in linked blocks of an arena, so that an append moves nothing. A block starts
+ * with a link word: the next block's address, its own capacity, and the number of words it holds.
+ */
+final class BlockChain {
+  private static final int CAPACITY_SHIFT = 16;
+  private static final int SIZE_MASK = 0xffff;
+
+  /** A new block is the first of these that small buckets have freed, or else the last. */
+  private static final int[] BLOCK_CAPACITIES = {256, 224, 192, 160, 128, 112, 96, 80, 64};
+
+  private BlockChain() {}
+
+  static int getNextBlock(long link) {
+    return (int) (link >>> Integer.SIZE);
+  }
+
+  static int getSize(long link) {
+    return (int) link & SIZE_MASK;
+  }
+
+  static int createBlock(WordArena arena) {
+    int block = NULL;
+    int capacity = 0;
+    for (int index = 0; block == NULL && index < BLOCK_CAPACITIES.length; index++) {
+      capacity = BLOCK_CAPACITIES[index];
+      block = arena.reuseRun(capacity);
+    }
+    block = block == NULL ? arena.allocateRun(capacity) : block;
+    arena.setWord(block, (long) capacity << CAPACITY_SHIFT);
+    return block;
+  }
+
+  /** Appends {@code word} after {@code lastBlock}'s words, and returns the new last block. */
+  static int appendWord(WordArena arena, int lastBlock, long word) {
+    long link = arena.getWord(lastBlock);
+    if (getSize(link) + 1 == getCapacity(link)) {
+      int block = createBlock(arena);
+      arena.setWord(lastBlock, link | (long) block << Integer.SIZE);
+      return appendWord(arena, block, word);
+    }
+    arena.setWord(lastBlock, link + 1);
+    arena.setWord(lastBlock + 1 + getSize(link), word);
+    return lastBlock;
+  }
+
+  /** Removes the last {@code size} words of a block if they start with {@code header}. */
+  static boolean removeSuffix(WordArena arena, int lastBlock, long header, int size) {
+    long link = arena.getWord(lastBlock);
+    if (getSize(link) < size || arena.getWord(lastBlock + 1 + getSize(link) - size) != header) {
+      return false;
+    }
+    arena.setWord(lastBlock, link - size);
+    return true;
+  }
+
+  /** Passes the words of a chain to {@code consumer}, and frees each block after its words. */
+  static void drainChain(WordArena arena, int firstBlock, LongConsumer consumer) {
+    for (int block = firstBlock; block != NULL; ) {
+      long link = arena.getWord(block);
+      for (int index = 1; index <= getSize(link); index++) {
+        consumer.accept(arena.getWord(block + index));
+      }
+      arena.freeRun(block, getCapacity(link));
+      block = getNextBlock(link);
+    }
+  }
+
+  private static int getCapacity(long link) {
+    return (int) (link >>> CAPACITY_SHIFT) & SIZE_MASK;
+  }
+}

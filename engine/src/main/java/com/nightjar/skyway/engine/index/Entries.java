@@ -1,0 +1,39 @@
+package com.nightjar.skyway.engine.index;
+
+import com.nightjar.skyway.model.Noise;
+
+/**
+ * The layout of a bucket's entries. An entry is one plan's {@link Area}: a header word, which is
+ * negative and holds the plan's handle, noise and units, followed by the lane words.
+ */
+final class Entries {
+  private static final int UNITS_MASK = 0x3ff;
+  private static final int NOISE_SHIFT = 10;
+  private static final int NOISE_MASK = 0x7f;
+  private static final int HANDLE_SHIFT = 17;
+
+  private Entries() {}
+
+  static long createHeader(int handle, int noiseDb, int units) {
+    return Long.MIN_VALUE
+        | (long) handle << HANDLE_SHIFT
+        | (long) (noiseDb - Noise.SILENT) << NOISE_SHIFT
+        | units;
+  }
+
+  static boolean isHeader(long word) {
+    return word < 0;
+  }
+
+  static int getHandle(long header) {
+    return (int) (header >>> HANDLE_SHIFT);
+  }
+
+  static int getUnits(long header) {
+    return (int) header & UNITS_MASK;
+  }
+
+  static long getEnergy(long header) {
+    return Noise.getEnergy(((int) (header >>> NOISE_SHIFT) & NOISE_MASK) + Noise.SILENT);
+  }
+}

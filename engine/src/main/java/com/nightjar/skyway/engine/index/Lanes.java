@@ -1,0 +1,68 @@
+package com.nightjar.skyway.engine.index;
+
+/**
+ * A <em>bucket</em> is one tile in one period and one <em>band</em> of four layers. A <em>lane</em>
+ * is one of its 64 pairs of a layer and a slot, so a set of lanes is one word. A <em>lane word</em>
+ * holds a lane's number and a mask of the tile's resources, and is never negative.
+ */
+public final class Lanes {
+  public static final int LANE_COUNT = Long.SIZE;
+  public static final int BAND_LAYER_COUNT = LANE_COUNT / Tiles.PERIOD_SLOT_COUNT;
+
+  private static final int LANE_SHIFT = 57;
+  private static final long ALL_RESOURCES = (1L << LANE_SHIFT) - 1;
+
+  private Lanes() {}
+
+  public static int getBand(int layer) {
+    return layer / BAND_LAYER_COUNT;
+  }
+
+  public static int getBandCount(int layerCount) {
+    return Math.ceilDiv(layerCount, BAND_LAYER_COUNT);
+  }
+
+  public static int getLane(int layer, long slot) {
+    return layer % BAND_LAYER_COUNT * Tiles.PERIOD_SLOT_COUNT + Tiles.getSlotOffset(slot);
+  }
+
+  public static int getLayer(int band, int lane) {
+    return band * BAND_LAYER_COUNT + lane / Tiles.PERIOD_SLOT_COUNT;
+  }
+
+  public static int getSlotOffset(int lane) {
+    return lane & (Tiles.PERIOD_SLOT_COUNT - 1);
+  }
+
+  /** Returns the lanes of {@code band} in the layers of {@code layerMask} and the given slots. */
+  public static long createLaneSet(int band, long layerMask, int slotMask) {
+    long layers = layerMask >>> (band * BAND_LAYER_COUNT);
+    long firstLanes = 0;
+    for (int layer = 0; layer < BAND_LAYER_COUNT; layer++) {
+      firstLanes |= (layers >>> layer & 1) << (layer * Tiles.PERIOD_SLOT_COUNT);
+    }
+    return firstLanes * slotMask;
+  }
+
+  /** Returns one bit for each slot offset that one of {@code lanes} has. */
+  static int getSlotMask(long lanes) {
+    long slots = 0;
+    for (int layer = 0; layer < BAND_LAYER_COUNT; layer++) {
+      slots |= lanes >>> (layer * Tiles.PERIOD_SLOT_COUNT);
+    }
+    return (int) slots & ((1 << Tiles.PERIOD_SLOT_COUNT) - 1);
+  }
+
+  static long createWord(int lane, long mask) {
+    return (long) lane << LANE_SHIFT | mask;
+  }
+
+  /** Returns the lane of a lane word, or at least {@link #LANE_COUNT} for a negative word. */
+  static int getWordLane(long word) {
+    return (int) (word >>> LANE_SHIFT);
+  }
+
+  static long getWordMask(long word) {
+    return word & ALL_RESOURCES;
+  }
+}

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.Reservation;
 import static com.nightjar.skyway.engine.ScriptedShard.CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.CORRIDOR_CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.WINDOW;
@@ -20,6 +19,7 @@ import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;

@@ -60,15 +60,20 @@ final class BlockChain {
     return true;
   }
 
-  /** Passes the words of a chain to {@code consumer}, and frees each block after its words. */
-  static void drainChain(WordArena arena, int firstBlock, LongConsumer consumer) {
+  static void visitWords(WordArena arena, int firstBlock, LongConsumer consumer) {
     for (int block = firstBlock; block != NULL; ) {
       long link = arena.getWord(block);
       for (int index = 1; index <= getSize(link); index++) {
         consumer.accept(arena.getWord(block + index));
       }
-      arena.freeRun(block, getCapacity(link));
+
       block = getNextBlock(link);
+    }
+  }
+
+  static void freeChain(WordArena arena, int firstBlock) {
+    for (int block = firstBlock; block != NULL; block = getNextBlock(arena.getWord(block))) {
+      arena.freeRun(block, getCapacity(arena.getWord(block)));
     }
   }
 

@@ -6,15 +6,19 @@ import com.nightjar.skyway.model.PlanValidator;
 final class BucketScanner {
   /** The counters of a small bucket need at most this many planes. */
   private static final int MAX_PLANE_COUNT =
-      SlicedCounters.getPlaneCount((long) WordArena.MAX_FREE_RUN_SIZE * PlanValidator.MAX_UNITS);
+      SlicedCounters.getPlaneCount((long) WordArena.MAX_RUN_SIZE * PlanValidator.MAX_UNITS);
 
   /** Enough planes for usual loads. Starting with a fixed number keeps the loops predictable. */
   private static final int MIN_PLANE_COUNT = 4;
 
-  final EntryCursor cursor = new EntryCursor();
+  final EntryCursor cursor;
   final SlicedCounters counters = new SlicedCounters();
 
   private final long[] counterWords = new long[Lanes.LANE_COUNT * MAX_PLANE_COUNT];
+
+  BucketScanner(WordArena arena) {
+    cursor = new EntryCursor(arena);
+  }
 
   /** Counts the units that the cursor, which is open on {@code area}, returns. */
   SlicedCounters countUnits(Area area) {

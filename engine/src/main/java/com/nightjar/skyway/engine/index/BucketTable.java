@@ -64,7 +64,7 @@ final class BucketTable {
   }
 
   private static long createKey(long tile, int band) {
-    return OCCUPIED_FLAG | tile << BAND_BITS | band;
+    return OCCUPIED_FLAG | (tile << BAND_BITS) | band;
   }
 
   private int getHomeIndex(long key) {

@@ -5,8 +5,9 @@ public final class EntryCursor {
   /** The filter's mask by lane. The upper half stays 0, so that no header word matches. */
   private final long[] filterMasks = new long[2 * Lanes.LANE_COUNT];
 
+  private final WordArena arena;
   private long[] filterWords = {};
-  private WordArena arena = new WordArena();
+
   private long[] words = {};
   private int offset;
   private int endOffset;
@@ -14,8 +15,12 @@ public final class EntryCursor {
   private long header;
   private long word;
 
+  EntryCursor(WordArena arena) {
+    this.arena = arena;
+  }
+
   /** Starts at {@code size} words from {@code address}, followed by the chain of {@code block}. */
-  EntryCursor openWords(Area filter, WordArena newArena, int address, int size, int block) {
+  EntryCursor openWords(Area filter, int address, int size, int block) {
     for (long filterWord : filterWords) {
       filterMasks[Lanes.getWordLane(filterWord)] = 0;
     }
@@ -23,7 +28,7 @@ public final class EntryCursor {
     for (long filterWord : filterWords) {
       filterMasks[Lanes.getWordLane(filterWord)] = Lanes.getWordMask(filterWord);
     }
-    arena = newArena;
+
     moveToWords(address, size, block);
     return this;
   }

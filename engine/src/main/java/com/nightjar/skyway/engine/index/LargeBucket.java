@@ -100,7 +100,7 @@ final class LargeBucket {
     int oldBlock = firstBlock;
     firstBlock = BlockChain.createBlock(arena);
     lastBlock = firstBlock;
-    BlockChain.drainChain(
+    BlockChain.visitWords(
         arena,
         oldBlock,
         word -> {
@@ -110,6 +110,7 @@ final class LargeBucket {
             lastBlock = BlockChain.appendWord(arena, lastBlock, word);
           }
         });
+    BlockChain.freeChain(arena, oldBlock);
   }
 
   private void growCounters(int newPlaneCount) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * The buckets of one period. They share an arena, so eviction drops the period as a whole.
+ * The buckets of one period, which are evicted together.
  *
  * <p>A small bucket is one run of {@link Entries} that moves when it grows, and its counters are
  * computed by a scan. Its word in the table holds the run's capacity, size and address. When it
@@ -15,7 +15,7 @@ import java.util.function.IntPredicate;
  * object's index.
  */
 final class PeriodIndex {
-  private static final int MAX_SMALL_SIZE = WordArena.MAX_FREE_RUN_SIZE;
+  private static final int MAX_SMALL_SIZE = WordArena.MAX_RUN_SIZE;
   private static final int SIZE_SHIFT = 32;
   private static final int CAPACITY_SHIFT = 48;
   private static final int SIZE_MASK = 0xffff;
@@ -25,12 +25,13 @@ final class PeriodIndex {
   private static final int GROWTH_BITS = 2;
 
   private final BucketTable table = new BucketTable();
-  private final WordArena arena = new WordArena();
+  private final WordArena arena;
   private final List<LargeBucket> largeBuckets = new ArrayList<>();
   private final IntPredicate isRemoved;
   private final BucketScanner scanner;
 
-  PeriodIndex(IntPredicate isRemoved, BucketScanner scanner) {
+  PeriodIndex(WordArena arena, IntPredicate isRemoved, BucketScanner scanner) {
+    this.arena = arena;
     this.isRemoved = isRemoved;
     this.scanner = scanner;
   }
@@ -40,9 +41,19 @@ final class PeriodIndex {
   }
 
   long getByteCount() {
-    return table.getByteCount()
-        + arena.getByteCount()
-        + largeBuckets.stream().mapToLong(LargeBucket::getByteCount).sum();
+    return table.getByteCount() + largeBuckets.stream().mapToLong(LargeBucket::getByteCount).sum();
+  }
+
+  /** Returns the memory of all buckets to the arena. The period is not used again. */
+  void freeBuckets() {
+    table.visitBuckets((tile, band) -> {
+      long bucket = findBucket(tile, band);
+      if (isLarge(bucket)) {
+        BlockChain.freeChain(arena, getLarge(bucket).getFirstBlock());
+      } else {
+        arena.freeRun(getAddress(bucket), getCapacity(bucket));
+      }
+    });
   }
 
   /** Returns the word of a bucket. A missing bucket is a small one without entries. */
@@ -138,8 +149,8 @@ final class PeriodIndex {
 
   EntryCursor openCursor(long bucket, Area filter) {
     return isLarge(bucket)
-        ? scanner.cursor.openWords(filter, arena, NULL, 0, getLarge(bucket).getFirstBlock())
-        : scanner.cursor.openWords(filter, arena, getAddress(bucket), getSize(bucket), NULL);
+        ? scanner.cursor.openWords(filter, NULL, 0, getLarge(bucket).getFirstBlock())
+        : scanner.cursor.openWords(filter, getAddress(bucket), getSize(bucket), NULL);
   }
 
   void addDebt(long bucket, int skippedCount) {
@@ -169,8 +180,7 @@ final class PeriodIndex {
   }
 
   private long moveRun(long bucket, int minCapacity) {
-    int step =
-        Math.max(2 * WordArena.SIZE_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
+    int step = Math.max(WordArena.SIZE_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
     int capacity = (minCapacity + step - 1) & -step;
     int address = arena.allocateRun(capacity);
     arena.copyWords(getAddress(bucket), address, getSize(bucket));

@@ -18,6 +18,7 @@ public final class ReservationIndex {
 
   private static final int PREFETCH_BATCH_SIZE = 256;
 
+  private final WordArena arena = new WordArena();
   private final int bandCount;
   private final SortedLongMap<PeriodIndex> periods;
   private final PeriodIndex emptyPeriod;
@@ -35,9 +36,9 @@ public final class ReservationIndex {
    */
   public ReservationIndex(int layerCount, IntPredicate isRemoved) {
     bandCount = Lanes.getBandCount(layerCount);
-    BucketScanner scanner = new BucketScanner();
-    periods = new SortedLongMap<>(() -> new PeriodIndex(isRemoved, scanner));
-    emptyPeriod = new PeriodIndex(isRemoved, scanner);
+    BucketScanner scanner = new BucketScanner(arena);
+    periods = new SortedLongMap<>(() -> new PeriodIndex(arena, isRemoved, scanner));
+    emptyPeriod = new PeriodIndex(arena, isRemoved, scanner);
   }
 
   /**
@@ -139,12 +140,13 @@ public final class ReservationIndex {
   public void evictBefore(long slot) {
     firstLivePeriod = Math.max(firstLivePeriod, Tiles.getPeriod(slot));
     while (periods.getFirstKey() < firstLivePeriod) {
-      periods.removeFirst();
+      periods.removeFirst().freeBuckets();
     }
   }
 
   public long getByteCount() {
-    return periods.listValues().stream().mapToLong(PeriodIndex::getByteCount).sum();
+    return arena.getByteCount()
+        + periods.listValues().stream().mapToLong(PeriodIndex::getByteCount).sum();
   }
 
   private PeriodIndex getPeriod(long period) {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.Collection;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -36,8 +37,8 @@ final class SortedLongMap<T> {
     return keys.isEmpty() ? Long.MAX_VALUE : keys.first();
   }
 
-  void removeFirst() {
-    valueByKey.remove((long) keys.removeFirst());
+  T removeFirst() {
+    return Objects.requireNonNull(valueByKey.remove((long) keys.removeFirst()));
   }
 
   /** Returns a view of the keys from {@code firstKey} to {@code lastKey}, inclusive. */

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates short runs of 64-bit words in a few large arrays, which the garbage collector need not
@@ -11,18 +11,20 @@ import org.jspecify.annotations.Nullable;
 final class WordArena {
   static final int NULL = 0;
 
-  private static final int OFFSET_BITS = 18;
+  private static final int OFFSET_BITS = 17;
   private static final int MAX_CHUNK_SIZE = 1 << OFFSET_BITS;
-  private static final int MIN_CHUNK_SIZE = 64;
+  private static final int MIN_CHUNK_SIZE = 1024;
 
   /** Every run's size is a multiple of it. */
-  static final int SIZE_STEP = 4;
+  static final int SIZE_STEP = 8;
 
-  static final int MAX_FREE_RUN_SIZE = 256;
+  static final int MAX_RUN_SIZE = 256;
 
   /** By size, the addresses of the free runs. A list through the runs would miss the cache. */
-  private final @Nullable IntArrayList[] freeRuns =
-      new IntArrayList[MAX_FREE_RUN_SIZE / SIZE_STEP + 1];
+  private final IntArrayList[] freeRuns =
+      Stream.generate(IntArrayList::new)
+          .limit(MAX_RUN_SIZE / SIZE_STEP + 1)
+          .toArray(IntArrayList[]::new);
 
   private long[][] chunks = {new long[MIN_CHUNK_SIZE]};
   private int chunkCount = 1;
@@ -47,8 +49,8 @@ final class WordArena {
 
   /** Returns the address of a free run of {@code size} words, or {@link #NULL}. */
   int reuseRun(int size) {
-    IntArrayList addresses = size <= MAX_FREE_RUN_SIZE ? freeRuns[size / SIZE_STEP] : null;
-    return addresses == null || addresses.isEmpty() ? NULL : addresses.popInt();
+    IntArrayList addresses = freeRuns[size / SIZE_STEP];
+    return addresses.isEmpty() ? NULL : addresses.popInt();
   }
 
   /** Returns the address of {@code size} words with arbitrary values. */
@@ -58,21 +60,16 @@ final class WordArena {
       return address;
     }
     if (nextOffset + size > chunks[chunkCount - 1].length) {
-      addChunk(Math.max(size, Math.clamp(wordCount / 16, MIN_CHUNK_SIZE, MAX_CHUNK_SIZE)));
+      addChunk(Math.clamp(wordCount, MIN_CHUNK_SIZE, MAX_CHUNK_SIZE));
     }
     nextOffset += size;
     return (chunkCount - 1) << OFFSET_BITS | (nextOffset - size);
   }
 
+  /** Makes a run available again. Its words keep their values until then. */
   void freeRun(int address, int size) {
-    for (int offset = 0; offset < size; offset += MAX_FREE_RUN_SIZE) {
-      int index = Math.min(size - offset, MAX_FREE_RUN_SIZE) / SIZE_STEP;
-      IntArrayList addresses = freeRuns[index];
-      if (addresses == null) {
-        addresses = new IntArrayList();
-        freeRuns[index] = addresses;
-      }
-      addresses.addInt(address + offset);
+    if (size > 0) {
+      freeRuns[size / SIZE_STEP].addInt(address);
     }
   }
 

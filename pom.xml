@@ -296,6 +296,9 @@
           <version>3.6.1</version>
           <configuration>
             <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm/common.options -Dskyway.home=${maven.multiModuleProjectDirectory}</argLine>
+            <environmentVariables>
+              <SKYWAY_WARM_UP_SECONDS>0</SKYWAY_WARM_UP_SECONDS>
+            </environmentVariables>
             <systemPropertyVariables>
               <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

@@ -1,14 +1,17 @@
 package com.nightjar.skyway.cli;
 
+import com.nightjar.skyway.cli.warmup.WarmUp;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.replica.ZonePolicy;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.runtime.NodeRuntime;
 import com.nightjar.skyway.server.runtime.NodeSettings;
 import com.nightjar.skyway.server.runtime.RoundTripMatrix;
+import com.nightjar.skyway.storage.DataDirectory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -22,6 +25,11 @@ import picocli.CommandLine.Option;
       "The command is the same for a first start, a restart and an empty or old data directory. SIGTERM hands the node's stream to a peer and then stops it."
     })
 final class NodeCommand implements Callable<Integer> {
+  private static final Duration FIRST_WARM_UP_LIMIT = Duration.ofSeconds(20);
+
+  /** Shorter, because the cluster tolerates one failure less until the node returns. */
+  private static final Duration RESTART_WARM_UP_LIMIT = Duration.ofSeconds(5);
+
   @Option(
       names = "--cluster",
       required = true,
@@ -59,6 +67,14 @@ final class NodeCommand implements Callable<Integer> {
           "When to promise that unused zones stay unused: ${COMPLETION-CANDIDATES}. Default: $$SKYWAY_ZONE_POLICY, or ADAPTIVE.")
   private ZonePolicy zonePolicy;
 
+  @Option(
+      names = "--warm-up-seconds",
+      paramLabel = "N",
+      defaultValue = "${env:SKYWAY_WARM_UP_SECONDS}",
+      description =
+          "The limit on the synthetic traffic that gets the code compiled before the node serves, from 0 to 60. Default: $$SKYWAY_WARM_UP_SECONDS, or 20 with a new data directory and 5 otherwise.")
+  private @Nullable Integer warmUpSeconds;
+
   // Off by default because it only adds latency. It emulates distant regions on one machine without
   // root. See journal/peer-transport.md.
   @Option(
@@ -83,21 +99,33 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
-    NodeRuntime node =
-        NodeRuntime.start(
-            new NodeSettings(
-                ClusterDirectory.open(clusterDirectory),
-                nodeName,
-                dataDirectory,
-                flushIntervalMicros,
-                zonePolicy,
-                isRecoveryForced,
-                linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile)));
+    Duration warmUpLimit = selectWarmUpLimit();
+    NodeSettings settings =
+        new NodeSettings(
+            ClusterDirectory.open(clusterDirectory),
+            nodeName,
+            dataDirectory,
+            flushIntervalMicros,
+            zonePolicy,
+            isRecoveryForced,
+            linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
+            LoggerFactory.getLogger(NodeRuntime.class));
+    NodeRuntime node = NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
     if (stopsOnEndOfInput) {
       Thread.ofPlatform().name("input").daemon().start(NodeCommand::exitAtEndOfInput);
     }
     throw node.waitForFailure();
+  }
+
+  private Duration selectWarmUpLimit() {
+    if (warmUpSeconds == null) {
+      return DataDirectory.isInitialized(dataDirectory)
+          ? RESTART_WARM_UP_LIMIT
+          : FIRST_WARM_UP_LIMIT;
+    }
+    PlanValidator.requireRange("--warm-up-seconds", warmUpSeconds, 0, 60);
+    return Duration.ofSeconds(warmUpSeconds);
   }
 
   private static void shutDownNode(NodeRuntime node) {

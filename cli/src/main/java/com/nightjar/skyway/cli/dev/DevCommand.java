@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.bench.workload.GeneratedWorkload;
 import com.nightjar.skyway.bench.workload.Profile;
 import com.nightjar.skyway.bench.workload.WorkloadConfig;
+import com.nightjar.skyway.cli.Directories;
 import com.nightjar.skyway.cli.SkywayCommand;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.model.Airspace;
@@ -20,10 +21,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -99,7 +98,9 @@ public final class DevCommand implements Callable<Integer> {
                 "--link-delays",
                 delaysFile.toString(),
                 "--flush-interval-us",
-                FLUSH_INTERVAL_MICROS));
+                FLUSH_INTERVAL_MICROS,
+                "--warm-up-seconds",
+                "0"));
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stopCluster(nodes, directory), "shutdown"));
 
@@ -183,19 +184,11 @@ public final class DevCommand implements Callable<Integer> {
     try {
       nodes.stopAllNodes();
       if (keptDirectory == null) {
-        deleteDirectory(directory);
+        Directories.deleteTree(directory);
       }
       spec.commandLine().getOut().printf("Stopped all nodes.%n");
     } catch (IOException | InterruptedException error) {
       spec.commandLine().getErr().printf("skyway dev: cannot clean up %s: %s%n", directory, error);
-    }
-  }
-
-  private static void deleteDirectory(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
     }
   }
 }

@@ -1,11 +1,9 @@
 package com.nightjar.skyway.cli.dev;
 
+import com.nightjar.skyway.cli.ClusterTls;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,13 +21,7 @@ final class HealthProbe implements AutoCloseable {
     isSecure = cluster.isSecure();
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (isSecure) {
-      JdkSslContext tls =
-          (JdkSslContext)
-              SslContextBuilder.forClient()
-                  .sslProvider(SslProvider.JDK)
-                  .trustManager(cluster.getSecurityFiles().getCaCertificate().toFile())
-                  .build();
-      builder.sslContext(tls.context());
+      builder.sslContext(ClusterTls.createClientContext(cluster));
     }
     client = builder.build();
   }

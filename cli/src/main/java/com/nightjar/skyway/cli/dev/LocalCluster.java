@@ -70,9 +70,10 @@ public final class LocalCluster {
     return Objects.requireNonNull(processes.get(nodeName), nodeName);
   }
 
-  public void startNode(String nodeName) throws IOException {
+  public void startNode(String nodeName, String... extraArguments) throws IOException {
     Files.createDirectories(getLogDirectory());
     List<String> arguments = new ArrayList<>(commonArguments);
+    arguments.addAll(List.of(extraArguments));
     arguments.addAll(List.of("--cluster", cluster.getPath().toString(), "--name", nodeName));
     arguments.addAll(List.of("--data", getDataDirectory(nodeName).toString()));
     processes.put(nodeName, new NodeProcess(arguments, getLogFile(nodeName)));

@@ -4,6 +4,7 @@ import static com.nightjar.skyway.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
@@ -89,7 +90,9 @@ final class NodeLifecycleTest {
               .extracting("status", "position", "conflict")
               .containsExactly(answer.status(), answer.position(), answer.conflict());
         }
-        digests.add(client.readState().digest());
+        StateAnswer state = client.readState();
+        assertThat(state.admitted() + state.excluded()).isEqualTo(answers.size());
+        digests.add(state.digest());
       }
     }
     assertThat(digests).containsOnly(digests.getFirst());
@@ -127,6 +130,15 @@ final class NodeLifecycleTest {
     nodes.startNode("san-francisco-0");
     nodes.waitUntilHealthy();
     assertThat(dataDirectory.resolve("corrupt-1")).isDirectory();
+  }
+
+  @Test
+  void warmUpLeavesNoPlanOrFileBehind() throws Exception {
+    nodes.getProcess("los-angeles-0").killProcess();
+    nodes.startNode("los-angeles-0", "--warm-up-seconds=4");
+    nodes.waitUntilHealthy();
+    assertThat(nodes.getLogFile("los-angeles-0")).content().contains("warmed up");
+    assertThat(nodes.getDataDirectory("los-angeles-0").resolve("warm-up")).doesNotExist();
   }
 
   @Test

@@ -10,7 +10,11 @@ final class FailureLatch {
   private final CompletableFuture<IllegalStateException> failure = new CompletableFuture<>();
 
   void reportFailure(String description, Throwable cause) {
-    failure.complete(new IllegalStateException(description + ": " + cause, cause));
+    Throwable rootCause = cause;
+    while (rootCause.getCause() != null) {
+      rootCause = rootCause.getCause();
+    }
+    failure.complete(new IllegalStateException(description + ": " + rootCause, cause));
   }
 
   boolean hasFailed() {

@@ -17,14 +17,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One running node. If its start fails, or it reports a failure, the process must exit. */
 public final class NodeRuntime {
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRuntime.class);
+
   private static final Duration MONITOR_INTERVAL = Duration.ofMillis(250);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
@@ -33,6 +33,7 @@ public final class NodeRuntime {
   private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(60);
 
   private final FailureLatch failure = new FailureLatch();
+  private final Logger logger;
   private final ReplicaConfig config;
   private final PeerTransport transport;
   private final DataDirectory dataDirectory;
@@ -43,12 +44,17 @@ public final class NodeRuntime {
   private final QueuedReplicaService service;
   private final ApiServer apiServer;
 
-  private NodeRuntime(NodeSettings settings) throws IOException {
+  private NodeRuntime(NodeSettings settings, Runnable preparation) throws IOException {
+    logger = settings.logger();
     NodeConfigs configs = new NodeConfigs(settings);
     config = configs.createReplicaConfig();
     transport = new PeerTransport(configs.createTransportConfig());
     dataDirectory = DataDirectory.open(settings.dataDirectory(), configs.createIdentity());
+    CompletableFuture<Void> prepared =
+        CompletableFuture.runAsync(
+            preparation, task -> Thread.ofPlatform().name("preparation").daemon().start(task));
     replica = LoadedReplica.load(config, dataDirectory, transport, failure);
+    prepared.join();
     executorLoop = new ExecutorLoop(replica, failure);
     protocolLoop =
         new ProtocolLoop(
@@ -61,9 +67,15 @@ public final class NodeRuntime {
     apiServer = ApiServer.start(configs.createApiConfig(), service, startMonitoring());
   }
 
-  /** Loads the data directory, binds the ports and starts recovery. */
-  public static NodeRuntime start(NodeSettings settings) throws IOException {
-    LOGGER
+  /**
+   * Loads the data directory, binds the ports and starts recovery.
+   *
+   * @param preparation runs beside the loading, once the data directory is locked and before any
+   *     port is bound
+   */
+  public static NodeRuntime start(NodeSettings settings, Runnable preparation) throws IOException {
+    Logger logger = settings.logger();
+    logger
         .atInfo()
         .addKeyValue("node", settings.nodeName())
         .addKeyValue("cluster_id", settings.cluster().getClusterId())
@@ -71,20 +83,24 @@ public final class NodeRuntime {
         .addKeyValue("data", settings.dataDirectory())
         .log("starting");
     if (settings.isRecoveryForced()) {
-      LOGGER.warn(
+      logger.warn(
           "--force-recovery: this node recovers from any majority of the disks. Acknowledged plans"
               + " that only the other disks hold are lost with their verdicts, and the airspace"
               + " that they held may be given to other plans. Remove the option before the next start");
     }
-    NodeRuntime node = new NodeRuntime(settings);
+    NodeRuntime node = new NodeRuntime(settings, preparation);
     node.startReplica();
     return node;
+  }
+
+  public boolean isServing() {
+    return service.getStatus().isServing();
   }
 
   /** Blocks until a core thread or a write fails, and returns the reason. */
   public RuntimeException waitForFailure() {
     RuntimeException error = failure.waitForFailure();
-    LOGGER.atError().setCause(error.getCause()).log("stopping: {}", error.getMessage());
+    logger.atError().setCause(error.getCause()).log("stopping: {}", error.getMessage());
     return error;
   }
 
@@ -96,7 +112,7 @@ public final class NodeRuntime {
     if (failure.hasFailed()) {
       return;
     }
-    LOGGER.info("shutting down");
+    logger.info("shutting down");
     service.startShutdown();
     waitUntil(
         () -> executorLoop.getQueuedRequestCount() + service.getStatus().waitingRequestCount() == 0,
@@ -105,6 +121,12 @@ public final class NodeRuntime {
       replica.environment().postToSequencer(Sequencer::startHandover);
       waitUntil(() -> !canHandOver(service.getStatus().replication()), HANDOVER_TIMEOUT);
     }
+    stopNode();
+  }
+
+  /** Stops the threads and closes the files, without a handover. */
+  public void stopNode() throws IOException, InterruptedException {
+    transport.stopListening();
     protocolLoop.getThread().stopThread();
     executorLoop.getThread().stopThread();
     apiServer.close();
@@ -113,7 +135,7 @@ public final class NodeRuntime {
       try (dataDirectory) {
         replica.closeFiles();
       }
-      LOGGER.info("stopped");
+      logger.info("stopped");
     }
   }
 
@@ -143,7 +165,7 @@ public final class NodeRuntime {
     metrics.registerStatus(config.topology());
     metrics.registerTransport(transport);
     metrics.registerLog(replica.environment().getLog());
-    StatusLogger statusLogger = new StatusLogger(config.topology());
+    StatusLogger statusLogger = new StatusLogger(config.topology(), logger);
     Runnable monitor =
         () -> {
           metrics.registerNewCounters();

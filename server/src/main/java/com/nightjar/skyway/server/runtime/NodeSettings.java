@@ -4,11 +4,13 @@ import com.nightjar.skyway.replica.ZonePolicy;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * What {@code skyway node} is told.
  *
  * @param linkDelays artificial delays between regions, or null
+ * @param logger receives the node's start, stop and changes of condition
  */
 public record NodeSettings(
     ClusterDirectory cluster,
@@ -17,4 +19,5 @@ public record NodeSettings(
     long flushIntervalMicros,
     ZonePolicy zonePolicy,
     boolean isRecoveryForced,
-    @Nullable RoundTripMatrix linkDelays) {}
+    @Nullable RoundTripMatrix linkDelays,
+    Logger logger) {}

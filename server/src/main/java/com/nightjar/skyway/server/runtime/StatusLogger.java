@@ -9,20 +9,20 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Logs changes of a node's condition. The deterministic core does no logging of its own. */
 final class StatusLogger {
-  private static final Logger LOGGER = LoggerFactory.getLogger(StatusLogger.class);
 
   /** {@code surrogates} maps the region of each taken-over stream to the region that leads it. */
   private record Condition(
       boolean isServing, boolean hasMajority, String detail, Map<String, String> surrogates) {}
 
   private final List<Topology.Region> regions;
+  private final Logger logger;
   private @Nullable Condition loggedCondition;
 
-  StatusLogger(Topology topology) {
+  StatusLogger(Topology topology, Logger logger) {
+    this.logger = logger;
     this.regions = topology.regions();
   }
 
@@ -35,7 +35,7 @@ final class StatusLogger {
             findSurrogates(status.replication().streams()));
     if (!Objects.equals(condition, loggedCondition)) {
       loggedCondition = condition;
-      LOGGER
+      logger
           .atInfo()
           .addKeyValue("detail", condition.detail())
           .addKeyValue("has_majority", condition.hasMajority())

@@ -52,7 +52,7 @@ final class PeerConnector {
 
   private void connectSocket(InetSocketAddress address) {
     isResolving = false;
-    if (address.isUnresolved()) {
+    if (address.isUnresolved() || endpoint.getEventLoop().isShuttingDown()) {
       failureListener.run();
       return;
     }

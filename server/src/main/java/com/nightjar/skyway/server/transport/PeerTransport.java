@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's connections to other nodes. Each traffic class runs on an epoll event loop that the
@@ -21,6 +22,7 @@ import java.util.Objects;
 public final class PeerTransport {
   private final TransportContext context;
   private final Map<TrafficClass, TrafficEndpoint> endpoints = new EnumMap<>(TrafficClass.class);
+  private @Nullable Channel listener;
 
   public PeerTransport(TransportConfig config) {
     this.context = new TransportContext(config);
@@ -66,6 +68,13 @@ public final class PeerTransport {
           "cannot listen for peers on %s:%d: %s"
               .formatted(address.host(), address.port(), binding.cause()),
           binding.cause());
+    }
+    listener = binding.channel();
+  }
+
+  public void stopListening() {
+    if (listener != null) {
+      listener.close().awaitUninterruptibly();
     }
   }
 

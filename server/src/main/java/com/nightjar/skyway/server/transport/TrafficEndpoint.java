@@ -62,7 +62,8 @@ final class TrafficEndpoint {
     boolean mayWait = lane != Lane.LIVE;
     if (eventLoop.inEventLoop()) {
       getLink(targetNode).sendFrame(frame, mayWait);
-    } else if (handoffBytes.get() > trafficClass.getMaxQueuedBytes()) {
+    } else if (handoffBytes.get() > trafficClass.getMaxQueuedBytes()
+        || eventLoop.isShuttingDown()) {
       dropFrame(frame);
     } else {
       handoffBytes.addAndGet(frame.readableBytes());

@@ -1,0 +1,132 @@
+package com.nightjar.skyway.cli.warmup;
+
+import com.nightjar.skyway.bench.workload.GeneratedWorkload;
+import com.nightjar.skyway.bench.workload.Profile;
+import com.nightjar.skyway.bench.workload.WorkloadConfig;
+import com.nightjar.skyway.cli.Directories;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ReferenceNetwork;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.runtime.NodeRuntime;
+import com.nightjar.skyway.server.runtime.NodeSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.helpers.NOPLogger;
+
+/**
+ * A temporary cluster inside a starting node's process. It has its own id, keys, airspace and
+ * loopback addresses, and shares nothing with the node except compiled code.
+ *
+ * <p>A node that meets peak traffic in the interpreter delays its watermarks, and with them the
+ * verdicts of every region. See journal/jit-warm-up.md.
+ */
+public final class WarmUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+  private static final WorkloadConfig WORKLOAD = new WorkloadConfig(Profile.RUSH, 10_000, 60, 1);
+  private static final long FLUSH_INTERVAL_MICROS = 2_000;
+
+  private final NodeSettings settings;
+  private final Path directory;
+  private final List<NodeRuntime> nodes = new ArrayList<>();
+
+  private WarmUp(NodeSettings settings) {
+    this.settings = settings;
+    this.directory = settings.dataDirectory().resolve("warm-up");
+  }
+
+  /**
+   * Runs for at most about {@code duration}. A failure costs only speed, so it is logged and not
+   * raised.
+   */
+  public static void warmUpNode(NodeSettings settings, Duration duration) {
+    if (duration.isZero()) {
+      return;
+    }
+    try {
+      long answerCount = new WarmUp(settings).runCluster(System.nanoTime() + duration.toNanos());
+      LOGGER.atInfo().addKeyValue("answered_requests", answerCount).log("warmed up");
+    } catch (IOException
+        | GeneralSecurityException
+        | InterruptedException
+        | RuntimeException error) {
+      LOGGER.warn("the warm-up failed, so the first seconds of traffic will be slow", error);
+    }
+  }
+
+  private long runCluster(long deadlineNanos)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    Directories.deleteTree(directory);
+    try {
+      GeneratedWorkload workload = new GeneratedWorkload(WORKLOAD);
+      Airspace airspace = new Airspace(workload.getAirspace());
+      Topology topology = createTopology();
+      ClusterDirectory cluster =
+          ClusterDirectory.create(
+              directory.resolve("cluster"),
+              topology,
+              airspace,
+              ShardMap.createHashed(topology.getShardCount(), airspace),
+              settings.cluster().isSecure());
+      for (Topology.Node node : topology.nodes()) {
+        nodes.add(NodeRuntime.start(createSettings(cluster, node.name()), () -> {}));
+      }
+      while (!nodes.stream().allMatch(NodeRuntime::isServing)
+          && deadlineNanos - System.nanoTime() > 0) {
+        Thread.sleep(10);
+      }
+      return new WarmUpTraffic(cluster, workload).sendRequests(deadlineNanos);
+    } finally {
+      for (NodeRuntime node : nodes) {
+        node.stopNode();
+      }
+      Directories.deleteTree(directory);
+    }
+  }
+
+  /** Uses the node's own port numbers, which nothing else binds, on random loopback addresses. */
+  private Topology createTopology() {
+    Topology realTopology = settings.cluster().getTopology();
+    Topology.Node realNode =
+        realTopology.nodes().get(realTopology.findNodeIndex(settings.nodeName()));
+    int shardCount = Math.min(realTopology.getShardCount(), 2);
+    List<Topology.Region> regions = ReferenceNetwork.REGIONS.subList(0, shardCount == 1 ? 3 : 2);
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    String network = "127.%d.%d.".formatted(random.nextInt(1, 255), random.nextInt(256));
+    List<Topology.Node> temporaryNodes = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      for (Topology.Region region : regions) {
+        temporaryNodes.add(
+            new Topology.Node(
+                region.name() + "-" + shard,
+                region.name(),
+                shard,
+                network + (temporaryNodes.size() + 1),
+                realNode.peerPort(),
+                realNode.apiPort(),
+                0));
+      }
+    }
+    return new Topology(regions, temporaryNodes);
+  }
+
+  private NodeSettings createSettings(ClusterDirectory cluster, String nodeName) {
+    return new NodeSettings(
+        cluster,
+        nodeName,
+        directory.resolve(nodeName),
+        FLUSH_INTERVAL_MICROS,
+        settings.zonePolicy(),
+        false,
+        null,
+        NOPLogger.NOP_LOGGER);
+  }
+}

@@ -1,0 +1,135 @@
+package com.nightjar.skyway.cli.warmup;
+
+import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.bench.workload.GeneratedWorkload;
+import com.nightjar.skyway.cli.ClusterTls;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.security.TokenSigner;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.SocketFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Sends generated plans and reads in a closed loop, so a slow machine builds no backlog. */
+final class WarmUpTraffic {
+  private static final int CONNECTION_COUNT = 48;
+
+  /** 4,000 plans a second keep the compiler busy. More would only take its CPU. */
+  private static final long MIN_PLAN_INTERVAL_NANOS = 250_000;
+
+  private static final int PLANS_PER_COMPILER_CHECK = 4_000;
+  private static final long IDLE_COMPILATION_MILLIS = 500;
+  private static final int PLANS_PER_READ = 12;
+  private static final int PLANS_PER_STATE_READ = 256;
+
+  private final List<Topology.Node> nodes;
+  private final GeneratedWorkload workload;
+  private final SocketFactory socketFactory;
+  private final @Nullable TokenSigner signer;
+  private final Map<String, String> tokenByOperator = new ConcurrentHashMap<>();
+  private final BlockingQueue<Plan> plans = new ArrayBlockingQueue<>(CONNECTION_COUNT);
+  private final LongAdder answerCount = new LongAdder();
+  private long compilationMillis;
+
+  WarmUpTraffic(ClusterDirectory cluster, GeneratedWorkload workload) throws IOException {
+    this.nodes = cluster.getTopology().nodes();
+    this.workload = workload;
+    if (cluster.isSecure()) {
+      socketFactory = ClusterTls.createClientContext(cluster).getSocketFactory();
+      signer = new TokenSigner(cluster.getSecurityFiles().getTokenSigningKey());
+    } else {
+      socketFactory = SocketFactory.getDefault();
+      signer = null;
+    }
+  }
+
+  /**
+   * Sends until the compiler is idle or the deadline passes, and returns the number of answers with
+   * status 200.
+   */
+  long sendRequests(long deadlineNanos) throws InterruptedException {
+    List<Thread> senders = new ArrayList<>();
+    for (int index = 0; index < CONNECTION_COUNT; index++) {
+      Topology.Node node = nodes.get(index % nodes.size());
+      senders.add(Thread.ofPlatform().name("warm-up").daemon().start(() -> runSender(node)));
+    }
+    try {
+      Iterator<Plan> source = workload.streamPlans(Instant.now().getEpochSecond()).iterator();
+      long startNanos = System.nanoTime();
+      for (long planCount = 0;
+          deadlineNanos - System.nanoTime() > 0 && !isCompilerIdle(planCount);
+          planCount++) {
+        LockSupport.parkNanos(startNanos + planCount * MIN_PLAN_INTERVAL_NANOS - System.nanoTime());
+        plans.offer(source.next(), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      }
+    } finally {
+      senders.forEach(Thread::interrupt);
+    }
+    return answerCount.sum();
+  }
+
+  private boolean isCompilerIdle(long planCount) {
+    if (planCount == 0 || planCount % PLANS_PER_COMPILER_CHECK != 0) {
+      return false;
+    }
+    long previousMillis = compilationMillis;
+    compilationMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+    return compilationMillis - previousMillis < IDLE_COMPILATION_MILLIS;
+  }
+
+  private void runSender(Topology.Node node) {
+    try (WarmUpConnection connection =
+        new WarmUpConnection(socketFactory.createSocket(node.host(), node.apiPort()))) {
+      for (int planIndex = 0; ; planIndex++) {
+        sendPlan(connection, plans.take(), planIndex);
+      }
+    } catch (IOException | InterruptedException error) {
+      LoggerFactory.getLogger(WarmUpTraffic.class).debug("a warm-up connection ended", error);
+    }
+  }
+
+  private void sendPlan(WarmUpConnection connection, Plan plan, int planIndex) throws IOException {
+    String token = tokenByOperator.computeIfAbsent(plan.operator(), this::createToken);
+    countAnswer(
+        connection.sendRequest(
+            "POST /v1/plans?wait_ms=1000", token, PlanWriter.DEFAULT.formatPlan(plan)));
+    if (planIndex % PLANS_PER_READ == 0 && !plan.reservations().isEmpty()) {
+      Reservation area = plan.reservations().getFirst();
+      byte[] body = new AreaRequest(area.cells(), area.window()).formatArea();
+      countAnswer(connection.sendRequest("POST /v1/occupancy", token, body));
+    }
+    if (planIndex % PLANS_PER_STATE_READ == 0) {
+      countAnswer(connection.sendRequest("GET /v1/state", token, new byte[0]));
+    }
+  }
+
+  private void countAnswer(int status) {
+    answerCount.add(status == 200 ? 1 : 0);
+  }
+
+  private String createToken(String operator) {
+    return signer == null
+        ? ""
+        : signer.signToken(
+            operator, Set.of(Scope.values()), Instant.now().plus(Duration.ofHours(1)));
+  }
+}

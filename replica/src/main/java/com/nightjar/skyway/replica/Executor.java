@@ -167,6 +167,9 @@ public final class Executor {
 
   void receiveReport(SequencerReport report) {
     condition.updateReport(report);
+    admission.updateLimit(
+        condition.isServing() ? report.getReplicationDelayMicros() : 0,
+        () -> engine.getStatistics().undecidedCount());
     long eventCount = unacknowledgedEventCount;
     unacknowledgedEventCount = 0;
     context.environment().postToSequencer(sequencer -> sequencer.acknowledgeEvents(eventCount));

@@ -37,24 +37,27 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One voter of the baseline, on the loopback address. Ratis listens on the node's peer port. The
- * leader reaches a follower through a delay proxy on that follower's gRPC port, and each follower
- * submits to the leader through a proxy of its own.
+ * One voter of the baseline, on the loopback address. Ratis listens on the node's peer port. On a
+ * follower's gRPC port, a delay proxy leads to that port. On the leader's, followers submit
+ * batches, each through a delay proxy of its own.
  */
 public final class BaselineNode implements Closeable {
-  public static final int DEFAULT_BATCH_MICROS = 2000;
+  public static final int DEFAULT_BATCH_MICROS = 4000;
 
   private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  private static final Duration FORWARD_INTERVAL = Duration.ofMillis(1);
   private static final Duration ELECTION_TIMEOUT = Duration.ofMinutes(2);
   private static final int HTTP_THREAD_COUNT = 2;
 
-  private final EventLoopGroup proxyLoop =
+  private final EventLoopGroup peerLoop =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final EventLoopGroup httpLoops =
       new MultiThreadIoEventLoopGroup(HTTP_THREAD_COUNT, EpollIoHandler.newFactory());
   private final RaftServer server;
+  private final @Nullable RaftClient client;
   private final BatchSender sender;
 
   /** Returns once the leader is elected and the API listens. {@code topology} has one shard. */
@@ -68,22 +71,17 @@ public final class BaselineNode implements Closeable {
     int leaderIndex = chooseLeader(topology.regions());
     Topology.Node node = topology.nodes().get(nodeIndex);
     Topology.Node leader = topology.nodes().get(leaderIndex);
-    InetSocketAddress leaderAddress = createAddress(leader.peerPort());
-    if (nodeIndex != leaderIndex) {
-      int roundTripMillis =
-          LatencyFloors.getRoundTripMillis(
-              topology.regions().get(nodeIndex), topology.regions().get(leaderIndex));
-      DelayProxy.startProxy(
-          proxyLoop, node.grpcPort(), createAddress(node.peerPort()), roundTripMillis);
-      leaderAddress = DelayProxy.startProxy(proxyLoop, 0, leaderAddress, roundTripMillis);
-    }
-    List<RaftPeer> voters =
-        topology.nodes().stream()
-            .map(voter ->
-                createPeer(
-                    voter,
-                    createAddress(voter.equals(leader) ? voter.peerPort() : voter.grpcPort())))
-            .toList();
+    int roundTripMillis =
+        LatencyFloors.getRoundTripMillis(
+            topology.regions().get(nodeIndex), topology.regions().get(leaderIndex));
+    RaftGroup group =
+        RaftGroup.valueOf(
+            GROUP_ID,
+            topology.nodes().stream()
+                .map(voter ->
+                    createPeer(
+                        voter.name(), voter.equals(leader) ? voter.peerPort() : voter.grpcPort()))
+                .toList());
     RaftProperties properties =
         RatisSettings.createProperties(
             dataDirectory.resolve("log"), createAddress(node.peerPort()), nodeIndex == leaderIndex);
@@ -92,20 +90,37 @@ public final class BaselineNode implements Closeable {
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(node.name()))
-            .setGroup(RaftGroup.valueOf(GROUP_ID, voters))
+            .setGroup(group)
             .setProperties(properties)
             .setStateMachine(stateMachine)
             .setOption(RaftStorage.StartupOption.FORMAT)
             .build();
-    server.start();
-    waitForLeader();
-    RaftClient client =
-        RaftClient.newBuilder()
-            .setProperties(properties)
-            .setRaftGroup(RaftGroup.valueOf(GROUP_ID, createPeer(leader, leaderAddress)))
-            .setLeaderId(RaftPeerId.valueOf(leader.name()))
-            .build();
-    sender = new BatchSender(client, batchInterval);
+    if (nodeIndex == leaderIndex) {
+      RaftClient localClient =
+          RaftClient.newBuilder()
+              .setProperties(properties)
+              .setRaftGroup(RaftGroup.valueOf(GROUP_ID, group.getPeer(server.getId())))
+              .build();
+      client = localClient;
+      sender =
+          new BatchSender(
+              batch ->
+                  localClient
+                      .async()
+                      .send(Batch.wrapBytes(batch))
+                      .thenApply(reply -> reply.getMessage().getContent().toByteArray()),
+              batchInterval);
+      Forwarding.acceptFollowers(peerLoop, createAddress(leader.grpcPort()), sender);
+      startServer(server);
+    } else {
+      client = null;
+      DelayProxy.startProxy(
+          peerLoop, node.grpcPort(), createAddress(node.peerPort()), roundTripMillis);
+      startServer(server);
+      InetSocketAddress leaderProxy =
+          DelayProxy.startProxy(peerLoop, 0, createAddress(leader.grpcPort()), roundTripMillis);
+      sender = new BatchSender(Forwarding.connectLeader(peerLoop, leaderProxy), FORWARD_INTERVAL);
+    }
     startApi(node.apiPort(), () -> new BaselineHandler(airspace, sender, stateMachine));
   }
 
@@ -129,15 +144,17 @@ public final class BaselineNode implements Closeable {
   @Override
   public void close() throws IOException {
     httpLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
-    try (server) {
+    try (server;
+        client) {
       sender.close();
     } finally {
-      proxyLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+      peerLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
   }
 
-  /** An entry commits only once the leader accepts requests. */
-  private void waitForLeader() throws IOException, InterruptedException {
+  /** Returns at the first commit, after which the leader accepts requests. */
+  private static void startServer(RaftServer server) throws IOException, InterruptedException {
+    server.start();
     long deadlineNanos = System.nanoTime() + ELECTION_TIMEOUT.toNanos();
     while (server.getDivision(GROUP_ID).getRaftLog().getLastCommittedIndex() < 0) {
       if (System.nanoTime() - deadlineNanos > 0) {
@@ -168,10 +185,10 @@ public final class BaselineNode implements Closeable {
         .syncUninterruptibly();
   }
 
-  private static RaftPeer createPeer(Topology.Node node, InetSocketAddress address) {
+  private static RaftPeer createPeer(String name, int port) {
     return RaftPeer.newBuilder()
-        .setId(node.name())
-        .setAddress(address.getAddress().getHostAddress() + ":" + address.getPort())
+        .setId(name)
+        .setAddress(InetAddress.getLoopbackAddress().getHostAddress() + ":" + port)
         .build();
   }
 

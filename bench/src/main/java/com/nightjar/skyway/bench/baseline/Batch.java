@@ -8,7 +8,7 @@ import java.util.List;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
-/** One log entry: the plans that a region received in one batch interval. */
+/** The plans of one batch interval: a log entry, or a message from a follower to the leader. */
 record Batch(long unixMicros, List<Item> items) {
   /** A plan with the zones that its region has computed, as in a Skyway stream. */
   @SuppressWarnings("ArrayRecordComponent") // The engine takes an array; items are never compared.
@@ -24,33 +24,32 @@ record Batch(long unixMicros, List<Item> items) {
         reader.readList(input -> new Item(EncodedPlan.readFrom(input), input.readInts())));
   }
 
-  static List<Decision> decodeReply(Message reply) {
-    return new BinaryReader(reply.getContent().toByteArray())
+  static List<Decision> decodeReply(byte[] reply) {
+    return new BinaryReader(reply)
         .readList(input -> new Decision(input.readLong(), Verdict.readFrom(input)));
   }
 
-  static Message encodeReply(List<Decision> decisions) {
-    return createMessage(
-        new BinaryWriter(1024)
-            .writeList(
-                decisions,
-                (decision, output) ->
-                    decision.verdict().writeTo(output.writeLong(decision.position()))));
+  static byte[] encodeReply(List<Decision> decisions) {
+    return new BinaryWriter(1024)
+        .writeList(
+            decisions,
+            (decision, output) -> decision.verdict().writeTo(output.writeLong(decision.position())))
+        .toByteArray();
   }
 
-  Message encodeBatch() {
-    return createMessage(
-        new BinaryWriter(512 * items.size())
-            .writeLong(unixMicros)
-            .writeList(
-                items,
-                (item, output) -> {
-                  item.plan().writeTo(output);
-                  output.writeInts(item.zones());
-                }));
+  static Message wrapBytes(byte[] bytes) {
+    return Message.valueOf(UnsafeByteOperations.unsafeWrap(bytes));
   }
 
-  private static Message createMessage(BinaryWriter writer) {
-    return Message.valueOf(UnsafeByteOperations.unsafeWrap(writer.toByteArray()));
+  byte[] encodeBatch() {
+    return new BinaryWriter(512 * items.size())
+        .writeLong(unixMicros)
+        .writeList(
+            items,
+            (item, output) -> {
+              item.plan().writeTo(output);
+              output.writeInts(item.zones());
+            })
+        .toByteArray();
   }
 }

@@ -3,7 +3,6 @@ package com.nightjar.skyway.bench.baseline;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import java.io.Closeable;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,46 +11,51 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.client.RaftClient;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a region's plans, and pipelines one batch in each interval to the leader. */
+/** Collects plans, and pipelines one batch in each interval. */
 final class BatchSender implements Closeable {
   private static final int MAX_UNDECIDED_COUNT = 100_000;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private record Request(Batch.Item item, CompletableFuture<Batch.Decision> decision) {}
 
-  private final RaftClient client;
+  private final Function<byte[], CompletableFuture<byte[]>> transport;
   private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
-  private final Semaphore permits = new Semaphore(MAX_UNDECIDED_COUNT);
+  private final AtomicInteger undecidedCount = new AtomicInteger();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("batcher").factory());
 
-  BatchSender(RaftClient client, Duration interval) {
-    this.client = client;
+  /** {@code transport} takes an encoded batch and gives the encoded reply. */
+  BatchSender(Function<byte[], CompletableFuture<byte[]>> transport, Duration interval) {
+    this.transport = transport;
     var _ =
         timer.scheduleAtFixedRate(this::sendBatches, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** Refuses a client's plan while the backlog is at its bound. */
   CompletableFuture<Batch.Decision> submitPlan(Batch.Item item) {
-    if (!permits.tryAcquire()) {
+    if (undecidedCount.get() >= MAX_UNDECIDED_COUNT) {
       throw new RequestException(
           ErrorCode.OVERLOADED, MAX_UNDECIDED_COUNT + " plans are undecided");
     }
+    return addPlan(item);
+  }
+
+  /** Adds a plan that already counts against a follower's bound. */
+  CompletableFuture<Batch.Decision> addPlan(Batch.Item item) {
+    undecidedCount.incrementAndGet();
     Request request = new Request(item, new CompletableFuture<>());
     requests.add(request);
     return request.decision();
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     timer.shutdownNow();
-    client.close();
   }
 
   private void sendBatches() {
@@ -64,30 +68,27 @@ final class BatchSender implements Closeable {
         byteCount += batch.getLast().item().plan().content().length;
       }
       if (!batch.isEmpty()) {
-        Message message =
+        byte[] bytes =
             new Batch(System.currentTimeMillis() * 1000, batch.stream().map(Request::item).toList())
                 .encodeBatch();
         var _ =
-            client
-                .async()
-                .send(message)
+            transport
+                .apply(bytes)
                 .whenComplete((reply, failure) -> completeBatch(batch, reply, failure));
       }
     } while (byteCount >= MAX_BATCH_BYTES);
   }
 
   private void completeBatch(
-      List<Request> batch, @Nullable RaftClientReply reply, @Nullable Throwable failure) {
-    permits.release(batch.size());
-    if (reply == null || !reply.isSuccess()) {
+      List<Request> batch, byte @Nullable [] reply, @Nullable Throwable failure) {
+    undecidedCount.addAndGet(-batch.size());
+    if (reply == null) {
       RequestException exception =
-          new RequestException(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "Ratis failed: " + (reply == null ? failure : reply.getException()));
+          new RequestException(ErrorCode.OUTCOME_UNKNOWN, "the batch failed: " + failure);
       batch.forEach(request -> request.decision().completeExceptionally(exception));
       return;
     }
-    List<Batch.Decision> decisions = Batch.decodeReply(reply.getMessage());
+    List<Batch.Decision> decisions = Batch.decodeReply(reply);
     for (int index = 0; index < batch.size(); index++) {
       batch.get(index).decision().complete(decisions.get(index));
     }

@@ -78,7 +78,8 @@ final class EngineStateMachine extends BaseStateMachine {
           Batch batch = Batch.decodeBatch(bytes);
           applyBatch(batch);
           return needsReply
-              ? Batch.encodeReply(batch.items().stream().map(this::findDecision).toList())
+              ? Batch.wrapBytes(
+                  Batch.encodeReply(batch.items().stream().map(this::findDecision).toList()))
               : Message.EMPTY;
         },
         executor);

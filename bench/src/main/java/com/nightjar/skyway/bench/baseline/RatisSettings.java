@@ -42,6 +42,7 @@ final class RatisSettings {
 
     // Otherwise every commit appends one more entry, which holds the commit index.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+
     return properties;
   }
 

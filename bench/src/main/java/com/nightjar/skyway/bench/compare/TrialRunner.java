@@ -55,7 +55,7 @@ public record TrialRunner(
           LoadRunner.runWorkload(
               cluster,
               workload,
-              LoadConfig.createDefault(Instant.now().plus(START_DELAY), warmUp, historyFile),
+              LoadConfig.createWithoutRetries(Instant.now().plus(START_DELAY), warmUp, historyFile),
               progress);
       double nodeCores =
           cpuAtEnd.join().minus(cpuAtStart.join()).toMillis()

@@ -35,14 +35,14 @@ public record LoadConfig(
     PlanValidator.requireRange("max-connections", maxConnectionCount, threadCount, 1_000_000);
   }
 
-  /** Returns the default timeouts, threads and connections. */
-  public static LoadConfig createDefault(
-      @Nullable Instant startTime, Duration warmUp, @Nullable Path historyFile) {
+  /** Returns the settings of a run without faults, in which a retry would only add to overload. */
+  public static LoadConfig createWithoutRetries(
+      Instant startTime, Duration warmUp, Path historyFile) {
     return new LoadConfig(
         startTime,
         warmUp,
-        Duration.ofMillis(DEFAULT_ATTEMPT_TIMEOUT_MILLIS),
         Duration.ofMillis(DEFAULT_OPERATION_TIMEOUT_MILLIS),
+        Duration.ZERO,
         getDefaultThreadCount(),
         DEFAULT_MAX_CONNECTION_COUNT,
         historyFile);

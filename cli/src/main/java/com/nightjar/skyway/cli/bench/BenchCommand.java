@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       RunCommand.class,
       ReportCommand.class,
       CompareCommand.class,
+      FeaturesCommand.class,
       BaselineNodeCommand.class
     })
 public final class BenchCommand {}

@@ -99,7 +99,7 @@ final class CompareCommand implements Callable<Integer> {
       names = "--ratis-batch-us",
       defaultValue = "" + BaselineNode.DEFAULT_BATCH_MICROS,
       description =
-          "Microseconds between a region's batches to the Raft leader. Default: ${DEFAULT-VALUE}.")
+          "Microseconds between the Raft leader's log entries. Default: ${DEFAULT-VALUE}.")
   private int batchMicros;
 
   @Option(

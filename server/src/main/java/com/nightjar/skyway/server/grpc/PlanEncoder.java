@@ -15,10 +15,10 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Converts plans to messages. */
-final class PlanEncoder {
+public final class PlanEncoder {
   private PlanEncoder() {}
 
-  static SkywayProto.Plan encodePlan(Plan plan) {
+  public static SkywayProto.Plan encodePlan(Plan plan) {
     SkywayProto.Plan.Builder builder =
         SkywayProto.Plan.newBuilder()
             .setOperator(plan.operator())
@@ -50,7 +50,7 @@ final class PlanEncoder {
     return ids.stream().map(PlanId::toString).toList();
   }
 
-  static SkywayProto.Window encodeWindow(Window window) {
+  public static SkywayProto.Window encodeWindow(Window window) {
     return SkywayProto.Window.newBuilder()
         .setStart(encodeTime(Instant.EPOCH.plusNanos(window.startNanos())))
         .setEnd(encodeTime(Instant.EPOCH.plusNanos(window.endNanos())))

@@ -1,0 +1,84 @@
+package com.nightjar.skyway.bench.features;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.FeedEvent;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.client.Feed;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import java.util.List;
+import java.util.Objects;
+
+/** Calls a node through the Java client, which the caller closes. */
+public record ClientInterface(SkywayClient client) implements ServiceInterface {
+  @Override
+  public String getName() {
+    return "java";
+  }
+
+  @Override
+  public PlanStatus submitPlan(Plan plan) {
+    return client.submitPlan(plan).status();
+  }
+
+  @Override
+  public PlanStatus checkPlan(Plan plan) {
+    return client.checkPlan(plan).status();
+  }
+
+  @Override
+  public PlanStatus readPlan(PlanId id) {
+    return client.readPlan(id).status();
+  }
+
+  @Override
+  public int findPlans(String operator, String reference) {
+    return client.findPlans(operator, reference).size();
+  }
+
+  @Override
+  public int readOccupancy(AreaRequest area) {
+    return client.readOccupancy(area.cells(), area.window()).entries().size();
+  }
+
+  @Override
+  public int listActivePlans(AreaRequest area) {
+    return client.listActivePlans(area.cells(), area.window()).size();
+  }
+
+  @Override
+  public List<String> listPlans(String after, int limit, boolean includesPlans) {
+    return client.listPlans(after, limit, includesPlans).plans().stream()
+        .map(ListedPlan::position)
+        .toList();
+  }
+
+  @Override
+  public String readFeed(String after, int planCount) throws InterruptedException {
+    try (Feed feed = client.openFeed(after)) {
+      int remainingCount = planCount;
+      while (true) {
+        FeedEvent event = Objects.requireNonNull(feed.takeEvent());
+        if (event.plan() != null && --remainingCount == 0) {
+          return event.position();
+        }
+      }
+    }
+  }
+
+  @Override
+  public long readAdmittedCount() {
+    return client.readState().admitted();
+  }
+
+  @Override
+  public String explainPlan(PlanId id) {
+    return client.readJson("/v1/plans/" + id + "/explanation", JsonNode.class).path("id").asText();
+  }
+
+  @Override
+  public void close() {}
+}

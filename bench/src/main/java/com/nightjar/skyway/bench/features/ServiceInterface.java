@@ -1,0 +1,48 @@
+package com.nightjar.skyway.bench.features;
+
+import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.client.Session;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One way to call a node. A call includes encoding the request and decoding the whole answer, and
+ * returns what the benchmark needs to check it. All interfaces share one {@link Session}.
+ */
+public interface ServiceInterface extends AutoCloseable {
+  String getName();
+
+  PlanStatus submitPlan(Plan plan) throws IOException, InterruptedException;
+
+  PlanStatus checkPlan(Plan plan) throws IOException, InterruptedException;
+
+  PlanStatus readPlan(PlanId id) throws IOException, InterruptedException;
+
+  /** Returns the number of plans with these labels. */
+  int findPlans(String operator, String reference) throws IOException, InterruptedException;
+
+  /** Returns the number of entries. */
+  int readOccupancy(AreaRequest area) throws IOException, InterruptedException;
+
+  /** Returns the number of plans, which must fit in one page. */
+  int listActivePlans(AreaRequest area) throws IOException, InterruptedException;
+
+  /** Returns the positions in one page of the listing. */
+  List<String> listPlans(String after, int limit, boolean includesPlans)
+      throws IOException, InterruptedException;
+
+  /** Opens the feed, and returns the position of its {@code planCount}-th plan. */
+  String readFeed(String after, int planCount) throws IOException, InterruptedException;
+
+  long readAdmittedCount() throws IOException, InterruptedException;
+
+  /** Returns the id in the explanation, or null if the interface has no explanations. */
+  @Nullable String explainPlan(PlanId id) throws IOException, InterruptedException;
+
+  @Override
+  void close();
+}

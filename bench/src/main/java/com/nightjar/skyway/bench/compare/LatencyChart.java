@@ -37,10 +37,10 @@ public final class LatencyChart {
   /** {@code floorMillis} is the latency floor of the worst region. */
   public static String drawChart(String title, List<Trial> trials, int floorMillis) {
     LatencyChart chart = new LatencyChart(trials);
-    chart.append(
+    chart.appendElement(
         "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 820 480' font-family='sans-serif' font-size='13'>");
-    chart.append("<rect width='820' height='480' fill='white'/>");
-    chart.append("<text x='%d' y='30' font-size='16'>%s</text>", LEFT, escapeText(title));
+    chart.appendElement("<rect width='820' height='480' fill='white'/>");
+    chart.appendElement("<text x='%d' y='30' font-size='16'>%s</text>", LEFT, escapeText(title));
     chart.drawAxes(floorMillis);
     List<String> systems = trials.stream().map(Trial::system).distinct().toList();
     for (int index = 0; index < systems.size(); index++) {
@@ -48,7 +48,7 @@ public final class LatencyChart {
       chart.drawSystem(
           index, trials.stream().filter(trial -> trial.system().equals(system)).toList());
     }
-    chart.append("</svg>");
+    chart.appendElement("</svg>");
     return chart.svg.toString();
   }
 
@@ -56,23 +56,23 @@ public final class LatencyChart {
     for (int tick = 0; tick <= TICK_COUNT; tick++) {
       double millis = maxMillis * tick / TICK_COUNT;
       double rate = maxRate * tick / TICK_COUNT;
-      append("<path d='M%d %.1fH%d' stroke='#ddd'/>", LEFT, getY(millis), RIGHT);
-      append(
+      appendElement("<path d='M%d %.1fH%d' stroke='#ddd'/>", LEFT, getY(millis), RIGHT);
+      appendElement(
           "<text x='%d' y='%.1f' text-anchor='end'>%.0f</text>",
           LEFT - 8, getY(millis) + 4, millis);
-      append(
+      appendElement(
           "<text x='%.1f' y='%d' text-anchor='middle'>%,.0f</text>", getX(rate), BOTTOM + 20, rate);
     }
-    append(
+    appendElement(
         "<text x='%d' y='%d' text-anchor='middle'>offered operations per second</text>",
         (LEFT + RIGHT) / 2, BOTTOM + 45);
-    append(
+    appendElement(
         "<text transform='translate(22 %d) rotate(-90)' text-anchor='middle'>send to verdict (ms)</text>",
         (TOP + BOTTOM) / 2);
-    append(
+    appendElement(
         "<path d='M%d %.1fH%d' stroke='#555' stroke-dasharray='2 3'/>",
         LEFT, getY(floorMillis), RIGHT);
-    append(
+    appendElement(
         "<text x='%d' y='%.1f' fill='#555'>floor, worst region</text>",
         RIGHT + 10, getY(floorMillis) + 4);
   }
@@ -94,7 +94,7 @@ public final class LatencyChart {
         "stroke='%s' stroke-dasharray='6 4'".formatted(color));
     for (Trial trial : trials) {
       double millis = trial.verdictMs().p99();
-      append(
+      appendElement(
           "<path transform='translate(%.1f %.1f)' d='%s' fill='%s'><title>%s</title></path>",
           getX(trial.offeredRate()),
           getY(millis),
@@ -124,9 +124,9 @@ public final class LatencyChart {
               String.format(Locale.ROOT, "%.1f,%.1f", getX(rate), getY(values[values.length / 2])));
         });
     int legendY = TOP + 18 * legendRow;
-    append("<polyline points='%s' fill='none' stroke-width='2' %s/>", points, stroke);
-    append("<path d='M%d %dh24' stroke-width='2' %s/>", RIGHT + 14, legendY, stroke);
-    append("<text x='%d' y='%d'>%s</text>", RIGHT + 44, legendY + 4, escapeText(label));
+    appendElement("<polyline points='%s' fill='none' stroke-width='2' %s/>", points, stroke);
+    appendElement("<path d='M%d %dh24' stroke-width='2' %s/>", RIGHT + 14, legendY, stroke);
+    appendElement("<text x='%d' y='%d'>%s</text>", RIGHT + 44, legendY + 4, escapeText(label));
   }
 
   private double getX(double rate) {
@@ -137,7 +137,8 @@ public final class LatencyChart {
     return BOTTOM - (BOTTOM - TOP) * Math.min(1, millis / maxMillis);
   }
 
-  private void append(String format, Object... arguments) {
+  @SuppressWarnings("AnnotateFormatMethod") // Every format is a literal in this class.
+  private void appendElement(String format, Object... arguments) {
     svg.append(String.format(Locale.ROOT, format, arguments)).append('\n');
   }
 

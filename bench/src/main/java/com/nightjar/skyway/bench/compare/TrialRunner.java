@@ -64,7 +64,7 @@ public record TrialRunner(
       statistics.writeSummary(directory.resolve("summary.json"));
       processes.requireRunningProcesses();
       Boolean isVerified =
-          verifierLauncher == null || !contender.hasListing()
+          (verifierLauncher == null || !contender.hasListing())
               ? null
               : processes.runCommand(
                   "verify",

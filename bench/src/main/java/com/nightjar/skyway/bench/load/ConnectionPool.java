@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.Topology;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -15,6 +16,8 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -25,8 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool {
   private static final int MAX_RESPONSE_BYTES = 1 << 28;
 
-  /** Larger bursts of connections would overflow the node's accept queue. */
-  private static final int MAX_CONNECTING_COUNT = 64;
+  /**
+   * Each slow answer asks for another connection, so unlimited handshakes would feed themselves.
+   */
+  private static final int MAX_CONNECTING_COUNT = 8;
 
   /** A pool may open these even when other pools have used up the budget. */
   private static final int RESERVED_CONNECTION_COUNT = 4;
@@ -74,8 +79,7 @@ final class ConnectionPool {
                         .pipeline()
                         .addLast(
                             new HttpResponseDecoder(),
-                            new HttpObjectAggregator(MAX_RESPONSE_BYTES),
-                            new Connection(channel));
+                            new HttpObjectAggregator(MAX_RESPONSE_BYTES));
                   }
                 });
   }
@@ -103,21 +107,36 @@ final class ConnectionPool {
     }
   }
 
-  private void openConnection() {
+  void openConnection() {
     countConnections(1);
     connectingCount++;
+    ChannelFuture connection = bootstrap.connect();
     var _ =
-        bootstrap
-            .connect()
-            .addListener(future -> {
-              connectingCount--;
-              if (!future.isSuccess()) {
-                countConnections(-1);
-                List<HttpAttempt> attempts = List.copyOf(waitingAttempts);
-                waitingAttempts.clear();
-                attempts.forEach(attempt -> attempt.failAttempt(future.cause().toString()));
-              }
-            });
+        connection.addListener(result -> {
+          SslHandler tls = connection.channel().pipeline().get(SslHandler.class);
+          if (result.isSuccess() && tls != null) {
+            var _ =
+                tls.handshakeFuture()
+                    .addListener(handshake -> finishConnecting(connection.channel(), handshake));
+          } else {
+            finishConnecting(connection.channel(), result);
+          }
+        });
+  }
+
+  private void finishConnecting(Channel channel, Future<?> result) {
+    connectingCount--;
+    if (result.isSuccess()) {
+      Connection connection = new Connection(channel);
+      channel.pipeline().addLast(connection);
+      idleConnections.addLast(connection);
+      dispatchAttempts();
+    } else {
+      countConnections(-1);
+      List<HttpAttempt> attempts = List.copyOf(waitingAttempts);
+      waitingAttempts.clear();
+      attempts.forEach(attempt -> attempt.failAttempt(result.cause().toString()));
+    }
   }
 
   private void countConnections(int change) {
@@ -136,12 +155,6 @@ final class ConnectionPool {
     void startAttempt(HttpAttempt next) {
       attempt = next;
       next.writeRequest(channel);
-    }
-
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      idleConnections.addLast(this);
-      dispatchAttempts();
     }
 
     @Override

@@ -46,7 +46,9 @@ final class Worker {
     suspicionEndMicros = new long[nodes.size()];
   }
 
+  /** Connects ahead of the first operation, which also loads the classes of the transport. */
   void startTicking() {
+    scheduleTask(() -> pools.forEach(ConnectionPool::openConnection), 0);
     scheduleTask(this::runTick, 0);
   }
 

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -155,7 +156,7 @@ public final class HistoryVerifier {
   }
 
   private void checkSession(
-      TreeMap<Long, Long> coveredPositionByToken, HistoryEntry entry, long position) {
+      NavigableMap<Long, Long> coveredPositionByToken, HistoryEntry entry, long position) {
     Map.Entry<Long, Long> covered =
         coveredPositionByToken.floorEntry(entry.exchange().requestSession());
     if (covered != null) {

@@ -39,6 +39,9 @@ final class CellRuleCheck {
   private final Long2ObjectHashMap<List<TileConstraint>> ownCapsByTile = new Long2ObjectHashMap<>();
   private final List<Suspects> suspects = new ArrayList<>();
 
+  /** Whether the suspects are those of the best case, because the plan is already blocked. */
+  private boolean isBestCase;
+
   CellRuleCheck(
       EngineState state,
       LoadGuard guard,
@@ -62,21 +65,40 @@ final class CellRuleCheck {
     }
     long[] cappedTiles = addOwnCaps();
     for (Map.Entry<Long, List<Area>> entry : areasByPeriod.entrySet()) {
-      suspects.clear();
-      long extraLoad = evaluation.isCounted ? 0 : evaluation.footprint.getLoad(rule);
-      for (Area area : entry.getValue()) {
-        List<TileConstraint> constraints =
-            listConstraints(
-                area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
-        addSuspects(area, constraints, extraLoad, true);
-        evaluation.worstCaseUnits = Math.max(evaluation.worstCaseUnits, guard.getPeakUnits());
+      boolean wasBlocked = isBlocked();
+      checkPeriod(entry.getKey(), entry.getValue(), cappedTiles);
+      if (!wasBlocked && isBlocked() && !evaluation.isComplete()) {
+        checkPeriod(entry.getKey(), entry.getValue(), cappedTiles);
       }
-      addCappedSuspects(entry.getKey(), cappedTiles);
-      checkSuspects();
       if (evaluation.isComplete()) {
         return;
       }
     }
+  }
+
+  /** Once the plan must wait, all that later resources can add is that it is doomed. */
+  private boolean isBlocked() {
+    return !evaluation.blockers.isEmpty();
+  }
+
+  /** Checks the suspects of a period. It stops early if the plan becomes blocked. */
+  private void checkPeriod(long period, List<Area> areas, long[] cappedTiles) {
+    suspects.clear();
+    isBestCase = isBlocked();
+    for (Area area : areas) {
+      addSuspects(
+          area,
+          listConstraints(
+              area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot()),
+          true);
+      evaluation.worstCaseUnits = Math.max(evaluation.worstCaseUnits, guard.getPeakUnits());
+    }
+    addCappedSuspects(period, cappedTiles);
+    checkSuspects();
+  }
+
+  private boolean isPeriodDone() {
+    return evaluation.isComplete() || isBestCase != isBlocked();
   }
 
   /** Adds the occupied periods under the plan's caps, and returns the sorted tiles of the caps. */
@@ -112,15 +134,20 @@ final class CellRuleCheck {
                 rule == Rule.CAPACITY ? cap.layerMask() : 1L << Lanes.getLayer(band, 0);
             builder.addResources(cap.mask(), layerMask, cap.startSlot(), cap.endSlot());
           }
-          addSuspects(builder.buildArea(), caps, 0, false);
+          addSuspects(builder.buildArea(), caps, false);
         });
   }
 
-  private void addSuspects(
-      Area area, List<TileConstraint> constraints, long extraLoad, boolean isReserved) {
+  private void addSuspects(Area area, List<TileConstraint> constraints, boolean isReserved) {
     Tile tile = state.tileTable.getTile(area.getTile());
-    if (!guard.findSuspects(rule, area, tile, constraints, extraLoad)) {
+    long ownLoad = isReserved ? evaluation.footprint.getLoad(rule) : 0;
+    if (!guard.findSuspects(rule, area, tile, constraints, evaluation.isCounted ? 0 : ownLoad)) {
       return;
+    }
+    if (rule == Rule.CAPACITY) {
+      PlanView.Presence minPresence =
+          isBestCase ? PlanView.Presence.CERTAIN : PlanView.Presence.POSSIBLE;
+      guard.narrowSuspects(area, tile, constraints, ownLoad, evaluation.view, minPresence);
     }
     for (int index = 0; index < area.getLaneCount(); index++) {
       long mask = guard.getSuspectMask(index);
@@ -145,7 +172,7 @@ final class CellRuleCheck {
 
   private void checkSuspects() {
     suspects.sort(SUSPECT_ORDER);
-    for (int start = 0, end = 0; start < suspects.size() && !evaluation.isComplete(); start = end) {
+    for (int start = 0, end = 0; start < suspects.size() && !isPeriodDone(); start = end) {
       Suspects first = suspects.get(start);
       long cellMask = 0;
       while (end < suspects.size()
@@ -168,7 +195,7 @@ final class CellRuleCheck {
   private void checkCell(List<Suspects> tileSuspects, long bit, List<TileConstraint> constraints) {
     int checkedLayer = -1;
     for (Suspects entry : tileSuspects) {
-      if ((entry.mask() & bit) != 0 && entry.layer() != checkedLayer && !evaluation.isComplete()) {
+      if ((entry.mask() & bit) != 0 && entry.layer() != checkedLayer && !isPeriodDone()) {
         checkedLayer = entry.layer();
         long ownLoad = entry.isReserved() ? evaluation.footprint.getLoad(rule) : 0;
         resourceCheck.checkResource(

@@ -8,6 +8,7 @@ import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.engine.index.UnitCounter;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,11 +17,14 @@ import java.util.List;
 /**
  * The guard of the class certificates. It finds the <em>suspect</em> resources of an area: those at
  * which a rule fails if everything in the index counts. That is a superset of the plans that can be
- * active, so the rule holds at every other resource. It reads no plan's row.
+ * active, so the rule holds at every other resource.
  */
 final class LoadGuard {
   private static final Rule[] RULES = Rule.values();
 
+  private static final int MIN_NARROWED_COUNT = 3;
+
+  private final UnitCounter unitCounter = new UnitCounter();
   private final EngineState state;
   private final RuleCertificates certificates;
 
@@ -81,7 +85,8 @@ final class LoadGuard {
         addSuspects(index, area.getMask(index));
       }
     } else if (rule == Rule.CAPACITY) {
-      findCapacitySuspects(area, tile, constraints, extraLoad);
+      findCapacitySuspects(
+          state.reservations.readCounters(area), area, tile, constraints, extraLoad);
     } else {
       // Counters say nothing about a freeze or a corridor clause, so every overlap is a suspect.
       addOverlaps(rule, area, constraints);
@@ -103,9 +108,49 @@ final class LoadGuard {
     return peakUnits;
   }
 
+  /**
+   * Narrows the capacity suspects of the last area by counting only the lower plans that are at
+   * least as present as {@code minPresence}. One scan then replaces a scan for each resource. It
+   * does nothing if the suspects are few, or the plans so many that those scans stop sooner.
+   *
+   * @param ownUnits the evaluated plan's load on the area
+   */
+  void narrowSuspects(
+      Area area,
+      Tile tile,
+      List<TileConstraint> constraints,
+      long ownUnits,
+      PlanView view,
+      PlanView.Presence minPresence) {
+    int suspectCount = 0;
+    for (int index = 0; index < area.getLaneCount(); index++) {
+      suspectCount += Long.bitCount(suspectMasks[index]);
+    }
+    if (suspectCount < MIN_NARROWED_COUNT
+        || certificates.getPolicy(Rule.CAPACITY) == RuleCertificates.Policy.ORDER) {
+      return;
+    }
+    unitCounter.startArea(area);
+    EntryCursor entry = state.reservations.openCursor(area);
+    for (int count = 0; entry.advanceEntry() && !view.isAbove(entry.getHandle()); count++) {
+      if (count == UnitCounter.MAX_ENTRY_COUNT) {
+        return;
+      }
+      if (certificates.getPresence(Rule.CAPACITY, view, entry.getHandle()).compareTo(minPresence)
+          >= 0) {
+        unitCounter.addEntry(entry);
+      }
+    }
+    clearSuspects();
+    findCapacitySuspects(unitCounter.getCounters(), area, tile, constraints, ownUnits);
+  }
+
   private void findCapacitySuspects(
-      Area area, Tile tile, List<TileConstraint> constraints, long extraUnits) {
-    SlicedCounters counters = state.reservations.readCounters(area);
+      SlicedCounters counters,
+      Area area,
+      Tile tile,
+      List<TileConstraint> constraints,
+      long extraUnits) {
     peakUnits = counters.findMaximum(area) + extraUnits;
     if (peakUnits > tile.getDefaultCapacity()) {
       addOverloads(counters, area, ~tile.getClassMask(), tile.getDefaultCapacity() - extraUnits);

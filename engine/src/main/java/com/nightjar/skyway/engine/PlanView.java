@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells which indexed plans are active just below one position, as far as that is known now. */
 final class PlanView {
-  /** Whether a plan is active in the view. */
+  /** Whether a plan is active in the view, in rising order. */
   enum Presence {
     ABSENT,
     /** It depends on the undecided attempt that {@link #getBlocker} returns. */

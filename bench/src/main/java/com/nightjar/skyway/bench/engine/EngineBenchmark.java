@@ -13,7 +13,6 @@ import com.nightjar.skyway.model.Window;
 import com.sun.management.ThreadMXBean;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -110,7 +109,6 @@ public final class EngineBenchmark {
           statistics.indexBytes() / statistics.livePlanCount(),
           heapBytesPerPlan,
           loadCost.cpuNanos() / 1e9);
-      Reference.reachabilityFence(driver);
     }
   }
 

@@ -69,7 +69,7 @@ final class BucketTable {
 
   private int getHomeIndex(long key) {
     int indexMask = words.length - 2;
-    return (int) (key * HASH_MULTIPLIER >>> Long.numberOfLeadingZeros(indexMask)) & indexMask;
+    return (int) ((key * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(indexMask)) & indexMask;
   }
 
   private int findIndex(long key) {

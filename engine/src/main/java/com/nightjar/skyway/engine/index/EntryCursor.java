@@ -73,21 +73,26 @@ public final class EntryCursor {
     nextBlock = block;
   }
 
-  /** The hot loop of the engine. Its only unpredictable branch is the match. */
+  /** The hot loop of the engine. It looks for a header only behind a match or a block's end. */
   private boolean advanceInBlock() {
-    long lastHeader = header;
-    for (int index = offset; index < endOffset; index++) {
-      long next = words[index];
-      lastHeader ^= (lastHeader ^ next) & (next >> (Long.SIZE - 1));
+    long[] blockWords = words;
+    int index = offset;
+    for (int end = endOffset; index < end; index++) {
+      long next = blockWords[index];
       if ((next & filterMasks[Lanes.getWordLane(next)]) != 0) {
-        header = lastHeader;
-        word = next;
-        offset = index + 1;
-        return true;
+        break;
       }
     }
-    header = lastHeader;
-    offset = endOffset;
-    return false;
+    boolean isMatch = index < endOffset;
+    if (isMatch || nextBlock != WordArena.NULL) {
+      int headerIndex = index - 1;
+      while (headerIndex >= offset && !Entries.isHeader(blockWords[headerIndex])) {
+        headerIndex--;
+      }
+      header = headerIndex >= offset ? blockWords[headerIndex] : header;
+    }
+    word = isMatch ? blockWords[index] : 0;
+    offset = isMatch ? index + 1 : index;
+    return isMatch;
   }
 }

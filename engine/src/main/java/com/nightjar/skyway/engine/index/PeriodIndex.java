@@ -15,6 +15,9 @@ import java.util.function.IntPredicate;
  * object's index.
  */
 final class PeriodIndex {
+  /** The buffers with which all periods read their buckets, one at a time. */
+  record Buffers(EntryCursor cursor, UnitCounter unitCounter, SlicedCounters counters) {}
+
   private static final int MAX_SMALL_SIZE = WordArena.MAX_RUN_SIZE;
   private static final int SIZE_SHIFT = 32;
   private static final int CAPACITY_SHIFT = 48;
@@ -28,12 +31,12 @@ final class PeriodIndex {
   private final WordArena arena;
   private final List<LargeBucket> largeBuckets = new ArrayList<>();
   private final IntPredicate isRemoved;
-  private final BucketScanner scanner;
+  private final Buffers buffers;
 
-  PeriodIndex(WordArena arena, IntPredicate isRemoved, BucketScanner scanner) {
+  PeriodIndex(WordArena arena, IntPredicate isRemoved, Buffers buffers) {
     this.arena = arena;
     this.isRemoved = isRemoved;
-    this.scanner = scanner;
+    this.buffers = buffers;
   }
 
   BucketTable getTable() {
@@ -91,7 +94,7 @@ final class PeriodIndex {
       bucket = newSize > MAX_SMALL_SIZE ? convertToLarge(bucket) : moveRun(bucket, newSize);
     }
     if (isLarge(bucket)) {
-      getLarge(bucket).addEntry(header, laneWords, 0, laneWords.length, scanner.counters);
+      getLarge(bucket).addEntry(header, laneWords, 0, laneWords.length, buffers.counters());
     } else {
       long[] words = arena.getChunk(getAddress(bucket));
       int offset = WordArena.getOffset(getAddress(bucket)) + getSize(bucket);
@@ -106,7 +109,7 @@ final class PeriodIndex {
   void removeEntry(long header, Area area) {
     long bucket = findBucket(area.getTile(), area.getBand());
     if (isLarge(bucket)) {
-      getLarge(bucket).removeEntry(header, area, scanner.counters, isRemoved);
+      getLarge(bucket).removeEntry(header, area, buffers.counters(), isRemoved);
       return;
     }
     long[] words = arena.getChunk(getAddress(bucket));
@@ -127,10 +130,14 @@ final class PeriodIndex {
   SlicedCounters readCounters(Area area) {
     long bucket = findBucket(area.getTile(), area.getBand());
     if (isLarge(bucket)) {
-      return getLarge(bucket).wrapCounters(scanner.counters);
+      return getLarge(bucket).wrapCounters(buffers.counters());
     }
-    openCursor(bucket, area);
-    return scanner.countUnits(area);
+    UnitCounter counter = buffers.unitCounter();
+    counter.startArea(area);
+    for (EntryCursor entry = openCursor(bucket, area); entry.advanceEntry(); ) {
+      counter.addEntry(entry);
+    }
+    return counter.getCounters();
   }
 
   /** Returns the sum of the noise energies of all entries of a bucket, saturated. */
@@ -149,8 +156,8 @@ final class PeriodIndex {
 
   EntryCursor openCursor(long bucket, Area filter) {
     return isLarge(bucket)
-        ? scanner.cursor.openWords(filter, NULL, 0, getLarge(bucket).getFirstBlock())
-        : scanner.cursor.openWords(filter, getAddress(bucket), getSize(bucket), NULL);
+        ? buffers.cursor().openWords(filter, NULL, 0, getLarge(bucket).getFirstBlock())
+        : buffers.cursor().openWords(filter, getAddress(bucket), getSize(bucket), NULL);
   }
 
   void addDebt(long bucket, int skippedCount) {
@@ -195,7 +202,7 @@ final class PeriodIndex {
     int endOffset = headerOffset + getSize(bucket);
     for (int offset = headerOffset + 1; offset <= endOffset; offset++) {
       if (offset == endOffset || Entries.isHeader(words[offset])) {
-        large.addEntry(words[headerOffset], words, headerOffset + 1, offset, scanner.counters);
+        large.addEntry(words[headerOffset], words, headerOffset + 1, offset, buffers.counters());
         headerOffset = offset;
       }
     }

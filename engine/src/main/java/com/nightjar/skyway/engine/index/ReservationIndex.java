@@ -36,9 +36,10 @@ public final class ReservationIndex {
    */
   public ReservationIndex(int layerCount, IntPredicate isRemoved) {
     bandCount = Lanes.getBandCount(layerCount);
-    BucketScanner scanner = new BucketScanner(arena);
-    periods = new SortedLongMap<>(() -> new PeriodIndex(arena, isRemoved, scanner));
-    emptyPeriod = new PeriodIndex(arena, isRemoved, scanner);
+    PeriodIndex.Buffers buffers =
+        new PeriodIndex.Buffers(new EntryCursor(arena), new UnitCounter(), new SlicedCounters());
+    periods = new SortedLongMap<>(() -> new PeriodIndex(arena, isRemoved, buffers));
+    emptyPeriod = new PeriodIndex(arena, isRemoved, buffers);
   }
 
   /**

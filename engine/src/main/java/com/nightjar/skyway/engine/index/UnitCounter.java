@@ -1,0 +1,53 @@
+package com.nightjar.skyway.engine.index;
+
+import com.nightjar.skyway.model.PlanValidator;
+
+/** Sums the units of some entries over one area after another, in a reused buffer. */
+public final class UnitCounter {
+  /** The most entries that one area takes. A small bucket has no more. */
+  public static final int MAX_ENTRY_COUNT = WordArena.MAX_RUN_SIZE;
+
+  private static final int MAX_PLANE_COUNT =
+      SlicedCounters.getPlaneCount((long) MAX_ENTRY_COUNT * PlanValidator.MAX_UNITS);
+
+  /** Enough planes for usual loads. Starting with a fixed number keeps the loops predictable. */
+  private static final int MIN_PLANE_COUNT = 4;
+
+  private final SlicedCounters counters = new SlicedCounters();
+  private final long[] words = new long[Lanes.LANE_COUNT * MAX_PLANE_COUNT];
+  private long[] laneWords = {};
+  private int planeCount;
+  private long totalUnits;
+
+  /** Sets the counters of {@code area} to 0. */
+  public void startArea(Area area) {
+    laneWords = area.getWords();
+    planeCount = 0;
+    totalUnits = 0;
+    addPlanes(MIN_PLANE_COUNT);
+  }
+
+  /** Adds the current entry of a cursor that is open on the area. */
+  public void addEntry(EntryCursor entry) {
+    totalUnits += entry.getUnits();
+    if (totalUnits >>> planeCount != 0) {
+      addPlanes(SlicedCounters.getPlaneCount(totalUnits));
+    }
+    counters.addValue(entry.getLane(), entry.getMask(), entry.getUnits());
+  }
+
+  public SlicedCounters getCounters() {
+    return counters;
+  }
+
+  private void addPlanes(int newPlaneCount) {
+    for (long laneWord : laneWords) {
+      int offset = Lanes.getWordLane(laneWord) * MAX_PLANE_COUNT;
+      for (int plane = planeCount; plane < newPlaneCount; plane++) {
+        words[offset + plane] = 0;
+      }
+    }
+    planeCount = newPlaneCount;
+    counters.wrapWords(words, 0, MAX_PLANE_COUNT, planeCount);
+  }
+}

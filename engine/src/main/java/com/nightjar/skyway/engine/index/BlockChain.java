@@ -5,10 +5,14 @@ import static com.nightjar.skyway.engine.index.WordArena.NULL;
 import java.util.function.LongConsumer;
 
 /**
- * A sequence of words in linked blocks of an arena, so that an append moves nothing. A block starts
- * with a link word: the next block's address, its own capacity, and the number of words it holds.
+ * A bucket's words in linked blocks of an arena, so that an append moves nothing. A block starts
+ * with a link word (the next block's address, its own capacity, and the number of words it holds)
+ * and a superset of the lanes of its words, which lets a scan skip it.
  */
 final class BlockChain {
+  static final int LANES = 1;
+  static final int HEADER_SIZE = 2;
+
   private static final int CAPACITY_SHIFT = 16;
   private static final int SIZE_MASK = 0xffff;
 
@@ -34,26 +38,30 @@ final class BlockChain {
     }
     block = block == NULL ? arena.allocateRun(capacity) : block;
     arena.setWord(block, (long) capacity << CAPACITY_SHIFT);
+    arena.setWord(block + LANES, 0);
     return block;
   }
 
   /** Appends {@code word} after {@code lastBlock}'s words, and returns the new last block. */
   static int appendWord(WordArena arena, int lastBlock, long word) {
     long link = arena.getWord(lastBlock);
-    if (getSize(link) + 1 == getCapacity(link)) {
+    if (HEADER_SIZE + getSize(link) == getCapacity(link)) {
       int block = createBlock(arena);
       arena.setWord(lastBlock, link | (long) block << Integer.SIZE);
       return appendWord(arena, block, word);
     }
     arena.setWord(lastBlock, link + 1);
-    arena.setWord(lastBlock + 1 + getSize(link), word);
+    long lane = Entries.isHeader(word) ? 0 : 1L << Lanes.getWordLane(word);
+    arena.setWord(lastBlock + LANES, arena.getWord(lastBlock + LANES) | lane);
+    arena.setWord(lastBlock + HEADER_SIZE + getSize(link), word);
     return lastBlock;
   }
 
   /** Removes the last {@code size} words of a block if they start with {@code header}. */
   static boolean removeSuffix(WordArena arena, int lastBlock, long header, int size) {
     long link = arena.getWord(lastBlock);
-    if (getSize(link) < size || arena.getWord(lastBlock + 1 + getSize(link) - size) != header) {
+    if (getSize(link) < size
+        || arena.getWord(lastBlock + HEADER_SIZE + getSize(link) - size) != header) {
       return false;
     }
     arena.setWord(lastBlock, link - size);
@@ -63,8 +71,8 @@ final class BlockChain {
   static void visitWords(WordArena arena, int firstBlock, LongConsumer consumer) {
     for (int block = firstBlock; block != NULL; ) {
       long link = arena.getWord(block);
-      for (int index = 1; index <= getSize(link); index++) {
-        consumer.accept(arena.getWord(block + index));
+      for (int index = 0; index < getSize(link); index++) {
+        consumer.accept(arena.getWord(block + HEADER_SIZE + index));
       }
 
       block = getNextBlock(link);

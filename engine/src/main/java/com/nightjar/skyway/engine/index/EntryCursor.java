@@ -8,7 +8,12 @@ public final class EntryCursor {
   private final WordArena arena;
   private long[] filterWords = {};
 
+  private long filterLanes;
   private long[] words = {};
+
+  /** Whether the current block has none of the filter's lanes. */
+  private boolean isSkipped;
+
   private int offset;
   private int endOffset;
   private int nextBlock;
@@ -25,7 +30,10 @@ public final class EntryCursor {
       filterMasks[Lanes.getWordLane(filterWord)] = 0;
     }
     filterWords = filter.getWords();
+    filterLanes = 0;
+    isSkipped = false;
     for (long filterWord : filterWords) {
+      filterLanes |= 1L << Lanes.getWordLane(filterWord);
       filterMasks[Lanes.getWordLane(filterWord)] = Lanes.getWordMask(filterWord);
     }
 
@@ -40,7 +48,11 @@ public final class EntryCursor {
         return false;
       }
       long link = arena.getWord(nextBlock);
-      moveToWords(nextBlock + 1, BlockChain.getSize(link), BlockChain.getNextBlock(link));
+      isSkipped = (arena.getWord(nextBlock + BlockChain.LANES) & filterLanes) == 0;
+      moveToWords(
+          nextBlock + BlockChain.HEADER_SIZE,
+          BlockChain.getSize(link),
+          BlockChain.getNextBlock(link));
     }
     return true;
   }
@@ -76,7 +88,7 @@ public final class EntryCursor {
   /** The hot loop of the engine. It looks for a header only behind a match or a block's end. */
   private boolean advanceInBlock() {
     long[] blockWords = words;
-    int index = offset;
+    int index = isSkipped ? endOffset : offset;
     for (int end = endOffset; index < end; index++) {
       long next = blockWords[index];
       if ((next & filterMasks[Lanes.getWordLane(next)]) != 0) {

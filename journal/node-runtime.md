@@ -1,0 +1,53 @@
+# Threads and the JVM of a node
+
+## Problem
+
+A node has about one core for 40,000 plans a second. With a flush every 2 ms, its 11 peers send 5,500
+frames a second, and the busiest region's clients 10,000 requests. An ordinary event loop wakes for
+each, and again for each completed fsync. Yet nothing that arrives can leave before the next flush.
+
+## Threads
+
+The delays below are calculated for a 2 ms interval, not measured. They add the mean waits from a
+submission to its frame, from a follower's receipt to its vote, and from a commit to the executor.
+
+| Option | Wake-ups a second (protocol + executor) | Mean added delay |
+|---|---|---|
+| Wake on every frame, request and fsync | about 6,500 + up to 15,000 | 1 + 1.5 + 0 ms |
+| One poll for each flush | 500 + 500 | 3 + 3 + 1 ms |
+| **Two polls for each flush** | 1,000 + 1,000 | 2 + 2 + 0.5 ms |
+
+One poll is slow because a submission crosses two queues (API to executor to sequencer), and a record
+waits once for its write to start and once for the next frame. The second poll, in the middle of the
+interval, does the first half of both. Only this option was built. Netty's `ManualIoEventLoop` lets the
+protocol thread sleep in `parkNanos` and poll its sockets without blocking. The executor does sleep in
+epoll, because a chain across shards pays for every hop of a vote.
+
+Netty logs an exception from a handler and carries on, which would leave a half-updated replica voting.
+Every call into the replica is therefore guarded, and the first exception or failed write stops both
+core threads. The shutdown hook then writes nothing. Checked by filling a 100 MB tmpfs under load: the
+node exited with code 1 and "No space left on device".
+
+## Corrupt data and forced recovery
+
+Corrupt data is moved aside and treated as an empty disk. With one region that would silently start an
+empty service, so there it needs `--force-recovery`. That option is off by default because it can lose
+acknowledged plans; it is for a cluster that has lost too many disks to recover otherwise.
+
+## Collector
+
+One node of one region, `skyway bench run --rate 20000 --seconds 30`, one run each. The machine (32
+cores) was shared, with a load average of 34 to 72, and the node was saturated. The latencies were
+meaningless, and these figures are rough.
+
+| Collector | Peak RSS | GC CPU | Longest safepoint |
+|---|---|---|---|
+| **ZGC, soft limit 2 GB** | 2,282 MB | 3.3 s | 3.9 ms |
+| The same with a young collection every second | 1,691 MB | 7.3 s | 2.7 ms |
+| Generational Shenandoah, same soft limit | 3,625 MB | 4.3 s | 2.4 ms |
+| G1, pause goal 5 ms | 4,582 MB | 5.2 s | 300 ms |
+
+I expected Shenandoah's compressed pointers and huge pages to speed up the executor. It used 26.9 s,
+against 26.3 s under ZGC. ZGC fills its soft limit even with little live data, so many nodes on one
+machine need a lower `-XX:SoftMaxHeapSize`. A maximum heap of 60% of 128 GB made ZGC warn about
+`vm.max_map_count`, hence `-XX:ErgoHeapSizeLimit`.

@@ -6,6 +6,7 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
@@ -55,6 +56,11 @@ public final class TokenVerifier {
       }
       return new Caller(
           claims.getSubject(), readScopes(claims), claims.getExpirationTime().toInstant());
+    } catch (RateLimitReachedException _) {
+      // The key may be new, so this is not a 401. Anyone can cause it, so it is not logged.
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the token's key is unknown, and its issuer was asked for keys too recently");
     } catch (KeySourceException exception) {
       LOGGER.warn("Cannot fetch the keys of a token issuer: {}", exception.toString());
       throw new RequestException(

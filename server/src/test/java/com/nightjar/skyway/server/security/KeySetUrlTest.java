@@ -1,0 +1,143 @@
+package com.nightjar.skyway.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.cluster.CertificateAuthority;
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An outside issuer whose keys come from an HTTPS server on loopback. */
+class KeySetUrlTest {
+  private final SSLSocketFactory originalSocketFactory =
+      HttpsURLConnection.getDefaultSSLSocketFactory();
+  private final AtomicReference<ECKey> publishedKey = new AtomicReference<>();
+  private HttpsServer issuer;
+  private TokenVerifier verifier;
+
+  @BeforeEach
+  void startIssuer(@TempDir Path directory) throws Exception {
+    SecurityFiles files = new SecurityFiles(directory);
+    CertificateAuthority.create(files, UUID.randomUUID())
+        .issueNodeCertificate("issuer", "127.0.0.1");
+    SSLContext context =
+        ((JdkSslContext)
+                SslContextBuilder.forServer(
+                        files.getNodeCertificate("issuer").toFile(),
+                        files.getNodeKey("issuer").toFile())
+                    .trustManager(files.getCaCertificate().toFile())
+                    .sslProvider(SslProvider.JDK)
+                    .build())
+            .context();
+    HttpsURLConnection.setDefaultSSLSocketFactory(context.getSocketFactory());
+    issuer = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    issuer.setHttpsConfigurator(new HttpsConfigurator(context));
+    issuer.createContext(
+        "/keys",
+        exchange -> {
+          try (exchange) {
+            byte[] body =
+                new JWKSet(publishedKey.get()).toString().getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    issuer.start();
+    Path path =
+        Files.writeString(
+            directory.resolve(ApiSecurity.ISSUERS_FILE_NAME),
+            "[{\"issuer\": \"login\", \"audience\": \"skyway\", \"jwks_url\": \"https://127.0.0.1:%d/keys\"}]"
+                .formatted(issuer.getAddress().getPort()));
+    verifier = new TokenVerifier(TrustedIssuer.readFile(path));
+  }
+
+  @AfterEach
+  void stopIssuer() {
+    HttpsURLConnection.setDefaultSSLSocketFactory(originalSocketFactory);
+    issuer.stop(0);
+  }
+
+  @Test
+  void followsKeyRotationAndRefusesUnknownKeys() throws Exception {
+    for (String keyId : List.of("first", "second")) {
+      publishedKey.set(generateKey(keyId));
+
+      Caller caller = verifier.verifyToken(signToken(publishedKey.get()));
+
+      assertThat(caller.operator()).isEqualTo("acme");
+      assertThat(caller.scopes()).containsExactly(Scope.PLANS);
+    }
+    assertThat(getFailureCode(signToken(generateKey("second"))))
+        .isEqualTo(ErrorCode.UNAUTHENTICATED);
+    // Which of the two depends on whether the rate limit allows another fetch.
+    assertThat(getFailureCode(signToken(generateKey("third"))))
+        .isIn(ErrorCode.UNAUTHENTICATED, ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void reportsUnavailableWhileIssuerHasNeverAnswered() throws Exception {
+    issuer.removeContext("/keys");
+    String token = signToken(generateKey("first"));
+
+    for (int attempt = 0; attempt < 4; attempt++) {
+      assertThat(getFailureCode(token)).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  private ErrorCode getFailureCode(String token) {
+    return catchThrowableOfType(RequestException.class, () -> verifier.verifyToken(token))
+        .getCode();
+  }
+
+  private static ECKey generateKey(String keyId) throws Exception {
+    return new ECKeyGenerator(Curve.P_256).keyID(keyId).generate();
+  }
+
+  private static String signToken(ECKey key) throws Exception {
+    JWTClaimsSet claims =
+        new JWTClaimsSet.Builder()
+            .issuer("login")
+            .audience("skyway")
+            .subject("acme")
+            .claim("scope", "openid plans")
+            .expirationTime(Date.from(Instant.now().plusSeconds(600)))
+            .build();
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(), claims);
+    token.sign(new ECDSASigner(key));
+    return token.serialize();
+  }
+}

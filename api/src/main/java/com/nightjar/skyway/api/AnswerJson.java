@@ -73,19 +73,18 @@ public final class AnswerJson {
         PlanWriter.DEFAULT::writePlan,
         new PlanReader(widestGrid, TimeFormat.RFC_3339)::readPlan);
     addType(
-        module, PlanId.class, AnswerJson::writeText, input -> PlanId.parseId(input.readString()));
+        module,
+        PlanId.class,
+        (generator, id) -> generator.writeString(id.toString()),
+        input -> PlanId.parseId(input.readString()));
     addType(
         module,
         Instant.class,
-        AnswerJson::writeText,
+        (generator, time) -> generator.writeString(Rfc3339.formatTime(time)),
         input -> Instant.EPOCH.plusNanos(input.readTimeNanos()));
     addType(module, Topology.class, TopologyJson::writeTopology, TopologyJson::readTopology);
     addType(module, ShardMap.class, ShardMapJson::writeShardMap, ShardMapJson::readShardMap);
     return module;
-  }
-
-  private static void writeText(JsonGenerator generator, Object value) throws IOException {
-    generator.writeString(value.toString());
   }
 
   private static <T> void addType(

@@ -2,13 +2,14 @@ package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
+import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 
 /**
- * Parses RFC 3339 times from a character array. A plan has tens of times, and {@code
- * DateTimeFormatter} would take longer for them than the rest of the request.
+ * Parses and formats RFC 3339 times. A plan has tens of times, and {@code DateTimeFormatter} would
+ * take longer for them than the rest of the request.
  */
 public final class Rfc3339 {
   static final long INVALID = -1;
@@ -37,7 +38,28 @@ public final class Rfc3339 {
   }
 
   public static String formatTime(long unixNanos) {
-    return Instant.EPOCH.plusNanos(unixNanos).toString();
+    return formatTime(Instant.EPOCH.plusNanos(unixNanos));
+  }
+
+  /**
+   * Equals {@link Instant#toString}, with a fast path for the whole seconds of occupancy entries.
+   */
+  static String formatTime(Instant time) {
+    long unixSeconds = time.getEpochSecond();
+    if (time.getNano() != 0 || unixSeconds < 0 || unixSeconds > MAX_UNIX_SECONDS) {
+      return time.toString();
+    }
+    LocalDate date = LocalDate.ofEpochDay(unixSeconds / 86_400);
+    int secondOfDay = (int) (unixSeconds % 86_400);
+    byte[] text = "0000-00-00T00:00:00Z".getBytes(StandardCharsets.ISO_8859_1);
+    writeTwoDigits(text, 0, date.getYear() / 100);
+    writeTwoDigits(text, 2, date.getYear() % 100);
+    writeTwoDigits(text, 5, date.getMonthValue());
+    writeTwoDigits(text, 8, date.getDayOfMonth());
+    writeTwoDigits(text, 11, secondOfDay / 3600);
+    writeTwoDigits(text, 14, secondOfDay / 60 % 60);
+    writeTwoDigits(text, 17, secondOfDay % 60);
+    return new String(text, StandardCharsets.ISO_8859_1);
   }
 
   /** Returns Unix nanoseconds, {@link #INVALID} or {@link #OUT_OF_RANGE}. */
@@ -102,6 +124,11 @@ public final class Rfc3339 {
   private static int parseTwoDigits(char[] text, int index, int maximum) {
     int value = (text[index] - '0') * 10 + text[index + 1] - '0';
     return isDigit(text[index]) && isDigit(text[index + 1]) && value <= maximum ? value : -1;
+  }
+
+  private static void writeTwoDigits(byte[] text, int index, int value) {
+    text[index] = (byte) ('0' + value / 10);
+    text[index + 1] = (byte) ('0' + value % 10);
   }
 
   private static boolean isDigit(char character) {

@@ -95,7 +95,7 @@ class PlanFuzzTest {
   }
 
   @Test
-  void timeParserAgreesWithJdk() {
+  void timeConversionsAgreeWithJdk() {
     for (int index = 0; index < CASE_COUNT; index++) {
       Instant time =
           Instant.ofEpochSecond(
@@ -106,6 +106,8 @@ class PlanFuzzTest {
       char[] text =
           DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(offset)).toCharArray();
       assertThat(Instant.EPOCH.plusNanos(Rfc3339.parseNanos(text, 0, text.length))).isEqualTo(time);
+
+      assertThat(Rfc3339.formatTime(time)).isEqualTo(time.toString());
 
       // The JDK's offsets end at 18 hours, so only the date and the time are mutated.
       text[random.nextInt(19)] = "0123456789:-T ".charAt(random.nextInt(14));

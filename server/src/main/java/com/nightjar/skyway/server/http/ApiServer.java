@@ -28,6 +28,15 @@ public final class ApiServer implements AutoCloseable {
 
   private final ApiServices services;
   private final EventLoopGroup eventLoops;
+
+  /**
+   * A busy event loop accepts too slowly: the kernel's queue overflows, and clients back off for
+   * seconds.
+   */
+  private final EventLoopGroup acceptor =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("skyway-accept"), EpollIoHandler.newFactory());
+
   private @Nullable GrpcServer grpcServer;
 
   private ApiServer(ApiConfig config, ReplicaService replica, PrometheusMeterRegistry registry) {
@@ -59,6 +68,7 @@ public final class ApiServer implements AutoCloseable {
     if (grpcServer != null) {
       grpcServer.close();
     }
+    acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     services.close();
   }
@@ -67,7 +77,7 @@ public final class ApiServer implements AutoCloseable {
     Topology.Node node = services.config().getNode();
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(eventLoops)
+            .group(acceptor, eventLoops)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)

@@ -325,6 +325,15 @@ class HttpApiTest {
   }
 
   @Test
+  void servesConsoleFileWithSecurityPolicy() throws Exception {
+    TestClient.Reply reply = client.sendGet("/console/test-fixture.css");
+
+    assertThat(reply.response().body()).isEqualTo("p { margin: 0; }\n");
+    assertThat(reply.getHeader("content-type")).startsWith("text/css");
+    assertThat(reply.getHeader("content-security-policy")).startsWith("default-src 'none'");
+  }
+
+  @Test
   void openApiFileDeclaresExactlyTheRoutesAndTheirParameters() {
     assertThat(OpenApiDocument.ROOT.findValues("operationId")).hasSameSizeAs(Route.ALL);
     for (Route route : Route.ALL) {

@@ -1,0 +1,20 @@
+# What an operator may see
+
+## Problem
+
+An operator must not read another's plans, but the listing, the feed and the area query all run over everyone's plans.
+
+## Decisions
+
+Nothing here was measured; these are judgements.
+
+| question | options | choice |
+|---|---|---|
+| An operator's listing | others' entries by id; own entries only; an index by operator | Own entries, by filtering the listing. Entries by id would make an operator page through 2 million plans a day. An index is the right answer if such listings become common: a filter costs the node a scan. |
+| An empty filtered page | return it with `next_after`; scan on | Scan on, because a client that pages by the last position stops at an empty page. Only the `status` filter returns empty pages. |
+| Area query | own plans; others by id | Others by id, which a conflict's core reveals anyway. So an operator cannot read the authority's constraints either. |
+| Another's plan by id | 404; 403 | 403. Cores already show that the id exists. |
+| Whose flights did a plan withdraw | store the owner with the replacement; look it up | Look up the targets once for each feed page, and only if an operator subscribes. The disk format stays as it is. |
+| Verified tokens | cache until expiry; cache briefly | At most 10 minutes, so that an outside issuer can withdraw a key. |
+| An unknown key id while the key fetch is rate limited | 401; 503 | 503: the key may be new. The first test expected 401, which would tell a client with a good token to give up. |
+| `/metrics` | open; any token | Any token, as `/v1/state`, which shows the same totals. |

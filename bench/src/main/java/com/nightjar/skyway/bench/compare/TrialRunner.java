@@ -31,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  * @param verifierLauncher the {@code bin/skyway} that verifies, or null to skip verification
  */
 public record TrialRunner(
-    Topology topology, Path outputDirectory, Duration warmUp, @Nullable Path verifierLauncher) {
+    Topology topology,
+    Path outputDirectory,
+    int primingSeconds,
+    Duration warmUp,
+    @Nullable Path verifierLauncher) {
   private static final Duration START_DELAY = Duration.ofSeconds(2);
 
   public Trial runTrial(
@@ -48,6 +52,14 @@ public record TrialRunner(
       TargetCluster cluster =
           new TargetCluster(topology, ShardMap.createHashed(1, airspace), airspace, null);
       Path historyFile = scratch.resolve("history");
+      if (primingSeconds > 0) {
+        LoadRunner.runWorkload(
+            cluster,
+            new PrimingWorkload(config, airspace.getConfig(), primingSeconds),
+            LoadConfig.createWithoutRetries(
+                Instant.now().plus(START_DELAY), Duration.ZERO, scratch.resolve("priming")),
+            line -> progress.accept(" priming" + line));
+      }
       CompletableFuture<Duration> cpuAtStart = sampleCpuTime(processes, START_DELAY.plus(warmUp));
       CompletableFuture<Duration> cpuAtEnd =
           sampleCpuTime(processes, START_DELAY.plusSeconds(config.durationSeconds()));

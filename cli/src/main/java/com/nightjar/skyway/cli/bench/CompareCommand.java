@@ -77,6 +77,13 @@ final class CompareCommand implements Callable<Integer> {
   private int warmUpSeconds;
 
   @Option(
+      names = "--priming-seconds",
+      defaultValue = "20",
+      description =
+          "Light traffic before each trial, which warms the JIT of every system. Default: ${DEFAULT-VALUE}.")
+  private int primingSeconds;
+
+  @Option(
       names = "--systems",
       split = ",",
       defaultValue = SKYWAY + "," + RATIS,
@@ -117,6 +124,7 @@ final class CompareCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PlanValidator.requireRange("--regions", regionCount, 1, ReferenceNetwork.REGIONS.size());
+    PlanValidator.requireRange("--priming-seconds", primingSeconds, 0, 600);
     PlanValidator.requireRange("--repetitions", repetitionCount, 1, 100);
     PlanValidator.requireRange("--ratis-batch-us", batchMicros, 100, 1_000_000);
     List<Topology.Region> regions = ReferenceNetwork.REGIONS.subList(0, regionCount);
@@ -137,6 +145,7 @@ final class CompareCommand implements Callable<Integer> {
         new TrialRunner(
             LocalCluster.createTopology(regions, 1, firstPort),
             outputDirectory,
+            primingSeconds,
             Duration.ofSeconds(warmUpSeconds),
             skipsVerification ? null : launcher);
     List<Trial> trials = new ArrayList<>();

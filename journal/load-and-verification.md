@@ -1,0 +1,33 @@
+# Load generation and verification
+
+## Problem
+
+A benchmark must not flatter: it has to keep sending while the cluster stalls, count every missing answer, and prove afterwards that
+the answers were right. It also has to run on many small machines.
+
+## Decisions
+
+- **A 429 is final.** Retrying it would multiply the offered load exactly when the run measures overload. 503, 504 and silence
+  fail over, and their whole delay counts. `bench compare` retries nothing: with retries, each timeout put the same plan into
+  the baseline's log again, and a slow start never recovered.
+- **A history holds ids, not plans.** An id is a hash of the content, so the verifier takes content from the listing and recomputes
+  the id. It therefore needs no workload file, which generated parts do not have.
+- **Only possible targets are remembered.** Generated references of replaceable plans have a prefix, and a file is scanned for
+  `replaces_references` first. That keeps about a seventh of the entries that a map of all plans would.
+- **The replay is split into components** that share no area, network or target, and these run in parallel. The splitter has its own
+  areas instead of the engine's zones, so that a bug in zones cannot hide in both. The largest metro has about 15% of the rush,
+  which bounds the gain. A workload that is one component, such as `long-routes`, is replayed on one thread.
+
+## What failed
+
+The first pool opened a connection for every request that found none idle, up to 64 at a time for each node, and counted it as open
+before its TLS handshake. On a cold JVM each slow answer thus asked for more handshakes, on the threads that also send. Now a
+connection counts only after its handshake, and at most 8 are opening. The machine was too busy to measure this change by itself,
+and a TLS run there still needed about 10 s to settle.
+
+## Checks of the checker
+
+`HistoryVerifierTest` plants each kind of violation in a correct history and expects exactly that kind, and also passes the legal
+neighbours of several: an unknown outcome, a refusal that another history saved, an inversion on disjoint cells or within the clock
+skew. Against real nodes it passed on three regions of two shards with TLS, two merged parts and one node killed, and on twelve
+overloaded nodes that refused 1,496 plans.

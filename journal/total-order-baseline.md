@@ -1,0 +1,40 @@
+# The total-order baseline
+
+## Problem
+
+"Faster than a single log" needs a single log that does the same job and is tuned in good faith.
+
+## What is equal
+
+Both systems parse, validate and hash a plan once, in its region. Both run the same engine and plan store on all twelve replicas, with
+the same JVM options, link delays and load generator, and acknowledge after fsync on a majority. The serial rule took 60 to 80
+microseconds a plan in the generator's checks, so as the state machine it would have capped the baseline near 15,000 a second; hence
+the engine, with one stream.
+
+The leader is Minneapolis: 66 ms to its majority, and 147 ms for its farthest client. Denver, the first guess, gives 148 ms.
+
+In the baseline's favor, it has no failover, restart, authentication or check of `replaces`. Against it, its delays come from TCP
+proxies inside the followers, whose CPU time counts as its own.
+
+## What was tried
+
+All of this ran on a machine with a load average of 30 to 120, so the figures show what collapsed, not what is fastest.
+
+| configuration | result |
+|---|---|
+| Ratis 3.2.2, one Ratis client in each region, 2 ms batches, 12 regions at 2,000/s | Collapsed: up to 2,000 entries a second of about one plan each, each sent to 11 followers. |
+| 3.2.2, followers forward to the leader, which appends one entry every 4 ms | Collapsed. |
+| The same without composed appends on followers | Collapsed, with thousands of `INCONSISTENCY` replies to pipelined appends. |
+| 3.3.0 | Collapsed, at the highest machine load of all. |
+| 3.1.2 (chosen) | Kept up with 2,000/s, at 3 s of latency from a cold start. |
+| 3.1.2 after 20 s of priming, 5 regions at 5,000/s on 8 shared cores | p50 139 ms, p99 320 ms. |
+
+The cause of the collapses on 3.2.2 and 3.3.0 was not isolated, and machine load may explain them. The versions and
+`--ratis-batch-us` deserve another comparison on an idle machine.
+
+Skyway nodes warm their JIT before they serve and Ratis does not, so every system gets the same priming traffic before its trial.
+
+## Settings
+
+Ratis's defaults suit a data center. The flow-control window, outstanding appends and outstanding client requests are raised to cover
+a round trip of data. Commit-index log entries are off. Followers never start an election. None of these was measured by itself.

@@ -25,6 +25,22 @@ before its TLS handshake. On a cold JVM each slow answer thus asked for more han
 connection counts only after its handshake, and at most 8 are opening. The machine was too busy to measure this change by itself,
 and a TLS run there still needed about 10 s to settle.
 
+Three simultaneous runs at 1,000/s, each against two shards of one region on starved cores, answered few or no plans from about their
+sixth second on, although the nodes saved nearly all of them and `verify` passed. `hot-pair`, repeated alone, was answered in full.
+The suspected cause is in the generator: an attempt's timeout includes its wait for a connection, so behind a long queue a request
+is written just before its deadline, and its connection is then closed. This was not confirmed.
+
+## Cost
+
+One run of 600,000 rush operations at 15,000/s against one node, on 8 shared cores of a busy machine, startup included:
+
+| program | wall time | CPU time |
+|---|---|---|
+| `bench run`, generating as it sends | 45 s | 73 s, or about 120 microseconds an operation |
+| `verify` | 33 s | 85 s |
+
+The history took 62 bytes an operation.
+
 ## Checks of the checker
 
 `HistoryVerifierTest` plants each kind of violation in a correct history and expects exactly that kind, and also passes the legal

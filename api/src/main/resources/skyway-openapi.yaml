@@ -116,6 +116,10 @@ paths:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Limit"
+        - name: kind
+          in: query
+          description: Only the plans that constrain the area or a corridor through it.
+          schema: {type: string, enum: [constraints]}
       requestBody: {$ref: "#/components/requestBodies/Area"}
       responses:
         "200": {$ref: "#/components/responses/Listing"}
@@ -171,6 +175,36 @@ paths:
         "200":
           description: The cluster.
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/cluster/status:
+    get:
+      operationId: getClusterStatus
+      summary: Collects every node's status report. Callers within one second share the answer.
+      responses:
+        "200":
+          description: The reports, in the order of the topology.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatusAnswer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/grid:
+    get:
+      operationId: getGrid
+      summary: Returns the boundaries of a cell and of the cells around it.
+      parameters:
+        - name: center
+          in: query
+          required: true
+          description: A cell, or LATITUDE,LONGITUDE in degrees.
+          schema: {type: string}
+        - name: rings
+          in: query
+          description: The greatest distance from the center, in cells.
+          schema: {type: integer, minimum: 0, maximum: 57, default: 0}
+      responses:
+        "200":
+          description: The cells.
+          content: {application/json: {schema: {$ref: "#/components/schemas/GridAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -514,10 +548,42 @@ components:
         serving: {type: boolean}
         detail: {type: string, description: "Why the node does not serve, or empty."}
         through: {type: string}
+        lag_micros: {type: integer, format: int64, description: "How far through is behind the node's clock."}
+        verdict_latency: {type: object, description: Diagnostics whose fields may change.}
         waiting_request_count: {type: integer}
         replication: {type: object, description: Diagnostics whose fields may change.}
         engine: {type: object, description: Diagnostics whose fields may change.}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}
+    ClusterStatusAnswer:
+      type: object
+      required: [time, nodes]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [name]
+            properties:
+              name: {type: string}
+              status: {$ref: "#/components/schemas/StatusAnswer"}
+              error: {type: string, description: Why the node gave no report.}
+    GridCell:
+      type: object
+      required: [cell, capacity, boundary]
+      properties:
+        cell: {type: string}
+        capacity: {type: integer, format: int64, description: The capacity before caps.}
+        boundary:
+          description: The vertices, each as longitude and latitude in degrees.
+          type: array
+          items: {type: array, minItems: 2, maxItems: 2, items: {type: number}}
+    GridAnswer:
+      type: object
+      required: [center, cells]
+      properties:
+        center: {$ref: "#/components/schemas/GridCell"}
+        cells: {type: array, items: {$ref: "#/components/schemas/GridCell"}}
     HealthAnswer: {type: object, required: [status], properties: {status: {const: serving}}}
     ErrorAnswer:
       type: object

@@ -1,9 +1,7 @@
 package com.nightjar.skyway.cli;
 
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import com.nightjar.skyway.server.security.ApiSecurity;
 import java.io.IOException;
 import javax.net.ssl.SSLContext;
 
@@ -13,10 +11,6 @@ public final class ClusterTls {
 
   /** Returns a context that trusts only the CA of the secure {@code cluster}. */
   public static SSLContext createClientContext(ClusterDirectory cluster) throws IOException {
-    SslContextBuilder builder =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(cluster.getSecurityFiles().getCaCertificate().toFile());
-    return ((JdkSslContext) builder.build()).context();
+    return ApiSecurity.createClientContext(cluster.getSecurityFiles().getCaCertificate());
   }
 }

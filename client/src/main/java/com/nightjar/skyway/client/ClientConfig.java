@@ -52,8 +52,7 @@ public record ClientConfig(
 
   /** Returns the API address of {@code node}. */
   public static URI createEndpoint(Topology.Node node, boolean isSecure) {
-    String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
-    return URI.create((isSecure ? "https://" : "http://") + host + ":" + node.apiPort());
+    return URI.create(node.formatApiUrl(isSecure));
   }
 
   public ClientConfig withCaCertificate(@Nullable Path path) {

@@ -107,9 +107,17 @@ public interface Engine {
    * Lists, in position order, the first {@code limit} plans above {@code after} that are active at
    * {@code position} and reserve or constrain this shard's part of the area. Requires {@code
    * position <= getThrough()}.
+   *
+   * @param requiresConstraint whether to omit the plans that only reserve the area, and to add
+   *     those that constrain a corridor through it
    */
   List<DecidedPlan> listActivePlans(
-      CellSet cells, Window window, long position, long after, int limit);
+      CellSet cells,
+      Window window,
+      long position,
+      long after,
+      int limit,
+      boolean requiresConstraint);
 
   /**
    * Returns this shard's vote on {@code plan} as if it directly followed {@code position}, without

@@ -216,8 +216,13 @@ final class ShardEngine implements Engine {
 
   @Override
   public List<DecidedPlan> listActivePlans(
-      CellSet cells, Window window, long position, long after, int limit) {
-    return reader.listActivePlans(cells, window, position, after, limit);
+      CellSet cells,
+      Window window,
+      long position,
+      long after,
+      int limit,
+      boolean requiresConstraint) {
+    return reader.listActivePlans(cells, window, position, after, limit, requiresConstraint);
   }
 
   @Override

@@ -6,6 +6,8 @@ import com.nightjar.skyway.engine.index.Lanes;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -101,7 +103,12 @@ final class SnapshotReader {
   }
 
   List<DecidedPlan> listActivePlans(
-      CellSet cells, Window window, long position, long after, int limit) {
+      CellSet cells,
+      Window window,
+      long position,
+      long after,
+      int limit,
+      boolean requiresConstraint) {
     PlanView view = createAppliedView(position);
     TreeMap<Long, Integer> handleByPosition = new TreeMap<>();
     IntConsumer addPlan =
@@ -114,7 +121,7 @@ final class SnapshotReader {
             }
           }
         };
-    for (Area area : listOccupiedAreas(cells, window)) {
+    for (Area area : requiresConstraint ? List.<Area>of() : listOccupiedAreas(cells, window)) {
       EntryCursor entry = state.reservations.openCursor(area);
       while (entry.advanceEntry()) {
         addPlan.accept(entry.getHandle());
@@ -122,14 +129,15 @@ final class SnapshotReader {
     }
     long startSlot = state.airspace.getStartSlot(window);
     long endSlot = state.airspace.getEndSlot(window);
-    state
-        .tiles
-        .groupCells(cells)
-        .forEachLong((tile, mask) ->
-            state
-                .tileTable
-                .listConstraints(tile, mask, startSlot, endSlot)
-                .forEach(constraint -> addPlan.accept(constraint.handle())));
+    Long2LongHashMap maskByTile = state.tiles.groupCells(cells);
+    if (requiresConstraint) {
+      addCorridorTiles(cells, maskByTile);
+    }
+    maskByTile.forEachLong((tile, mask) ->
+        state
+            .tileTable
+            .listConstraints(tile, mask, startSlot, endSlot)
+            .forEach(constraint -> addPlan.accept(constraint.handle())));
     return handleByPosition.values().stream().map(state::getDecidedPlan).toList();
   }
 
@@ -139,6 +147,16 @@ final class SnapshotReader {
         new Evaluation(createAppliedView(position), footprint, PlanTable.NO_HANDLE, false);
     evaluator.evaluateRules(evaluation, Evaluator.ALL_RULES);
     return Objects.requireNonNull(evaluation.findVote());
+  }
+
+  /** Adds the corridors that contain one of {@code cells}. */
+  private void addCorridorTiles(CellSet cells, Long2LongHashMap maskByTile) {
+    for (int index = 0; index < cells.size(); index++) {
+      for (Airspace.CorridorIndex corridor : state.airspace.listCorridors(cells.getCell(index))) {
+        long tile = Tiles.getCorridorTile(corridor.networkIndex(), corridor.corridorIndex());
+        maskByTile.put(tile, maskByTile.get(tile) | Tiles.getCorridorBit(corridor.corridorIndex()));
+      }
+    }
   }
 
   private boolean isSwept(int zone, long position) {

@@ -138,8 +138,12 @@ final class RandomReader {
     long after =
         random.nextBoolean() ? 0 : savedEntries.get(random.nextInt(savedEntries.size())).position();
     int limit = 1 + random.nextInt(10);
+    boolean requiresConstraint = limit % 3 == 0;
     List<PlanId> answer =
-        shard.engine.listActivePlans(cells, window, position, after, limit).stream()
+        shard
+            .engine
+            .listActivePlans(cells, window, position, after, limit, requiresConstraint)
+            .stream()
             .map(DecidedPlan::getId)
             .toList();
     CellSet ownCells = selectOwnCells(shard, cells);
@@ -152,23 +156,51 @@ final class RandomReader {
                         savedEntries.stream()
                             .filter(entry ->
                                 entry.position() > after && rule.isActive(entry.plan().id()))
-                            .filter(
-                                entry -> touchesArea(entry.plan().decodePlan(), ownCells, window))
+                            .filter(entry ->
+                                touchesArea(
+                                        entry.plan().decodePlan(),
+                                        ownCells,
+                                        window,
+                                        requiresConstraint)
+                                    || (requiresConstraint
+                                        && constrainsOwnCorridor(
+                                            shard, entry.plan().decodePlan(), cells, window)))
                             .map(entry -> entry.plan().id())
                             .limit(limit)
                             .toList())));
   }
 
-  private boolean touchesArea(Plan plan, CellSet cells, Window window) {
+  private boolean touchesArea(Plan plan, CellSet cells, Window window, boolean requiresConstraint) {
     Footprint footprint = new Footprint(plan, history.airspace);
     var slots =
         new Footprint.Interval<>(
             history.airspace.getStartSlot(window), history.airspace.getEndSlot(window), cells);
-    return footprint.getLayerMasks().keySet().stream()
-            .anyMatch(key -> slots.containsSlot(key.slot()) && cells.contains(key.cell()))
+    return (!requiresConstraint
+            && footprint.getLayerMasks().keySet().stream()
+                .anyMatch(key -> slots.containsSlot(key.slot()) && cells.contains(key.cell())))
         || footprint.getCellConstraints().stream()
             .filter(slots::overlapsInterval)
             .anyMatch(constraint -> constraint.value().cells().stream().anyMatch(cells::contains));
+  }
+
+  private boolean constrainsOwnCorridor(TestShard shard, Plan plan, CellSet cells, Window window) {
+    var slots =
+        new Footprint.Interval<>(
+            history.airspace.getStartSlot(window), history.airspace.getEndSlot(window), cells);
+    return new Footprint(plan, history.airspace)
+        .getClauses().stream()
+            .filter(slots::overlapsInterval)
+            .map(Footprint.Interval::value)
+            .filter(clause ->
+                region.shardMap.getShard(Zones.getNetworkZone(clause.networkIndex()))
+                    == shard.config.shard())
+            .anyMatch(clause ->
+                cells.stream()
+                    .boxed()
+                    .flatMap(cell -> history.airspace.listCorridors(cell).stream())
+                    .anyMatch(corridor ->
+                        corridor.networkIndex() == clause.networkIndex()
+                            && clause.corridors().get(corridor.corridorIndex())));
   }
 
   private void checkPlan(long position) {

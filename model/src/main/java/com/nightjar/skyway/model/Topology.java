@@ -29,13 +29,15 @@ public record Topology(List<Region> regions, List<Node> nodes) {
 
   /** A node's addresses. {@code grpcPort} is 0 if the node serves no gRPC. */
   public record Node(
-      String name,
-      String region,
-      int shard,
-      String host,
-      int peerPort,
-      int apiPort,
-      int grpcPort) {}
+      String name, String region, int shard, String host, int peerPort, int apiPort, int grpcPort) {
+    /** Returns the scheme, host and port of the HTTP API. */
+    public String formatApiUrl(boolean isSecure) {
+      return (isSecure ? "https://" : "http://")
+          + (host.contains(":") ? "[" + host + "]" : host)
+          + ":"
+          + apiPort;
+    }
+  }
 
   /**
    * Sorts the nodes, and raises {@link RequestException} unless each shard has one in each region.

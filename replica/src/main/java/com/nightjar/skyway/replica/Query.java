@@ -19,8 +19,12 @@ public sealed interface Query<T> {
   /** The triples with load in an area. */
   record Occupancy(CellSet cells, Window window) implements Query<List<OccupancyEntry>> {}
 
-  /** The first active plans above {@code after} that reserve or constrain an area. */
-  record ActivePlans(CellSet cells, Window window, long after, int limit)
+  /**
+   * The first active plans above {@code after} that constrain an area or, unless {@code
+   * requiresConstraint}, reserve it.
+   */
+  record ActivePlans(
+      CellSet cells, Window window, long after, int limit, boolean requiresConstraint)
       implements Query<List<DecidedPlan>> {}
 
   /** The first {@code limit} plans above {@code after}, in position order. */

@@ -77,7 +77,10 @@ final class QueryCodec {
           writeArea(area.cells(), area.window(), writer.writeVarint(OCCUPANCY));
       case Query.ActivePlans area -> {
         writeArea(area.cells(), area.window(), writer.writeVarint(ACTIVE_PLANS));
-        writer.writeLong(area.after()).writeVarint(area.limit());
+        writer
+            .writeLong(area.after())
+            .writeVarint(area.limit())
+            .writeVarint(area.requiresConstraint() ? 1 : 0);
       }
       case Query.Listing listing ->
           writer.writeVarint(LISTING).writeLong(listing.after()).writeVarint(listing.limit());
@@ -97,7 +100,11 @@ final class QueryCodec {
       case OCCUPANCY -> new Query.Occupancy(readCells(reader), readWindow(reader));
       case ACTIVE_PLANS ->
           new Query.ActivePlans(
-              readCells(reader), readWindow(reader), reader.readLong(), reader.readInt());
+              readCells(reader),
+              readWindow(reader),
+              reader.readLong(),
+              reader.readInt(),
+              reader.readInt(1) == 1);
       case LISTING -> new Query.Listing(reader.readLong(), reader.readInt());
       case PLANS_BY_REFERENCE ->
           new Query.PlansByReference(reader.readString(), reader.readString());

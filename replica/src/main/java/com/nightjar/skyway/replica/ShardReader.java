@@ -112,7 +112,12 @@ final class ShardReader {
           case Query<T> _ when !isApplied -> null;
           case Query.ActivePlans area ->
               engine.listActivePlans(
-                  area.cells(), area.window(), position, area.after(), area.limit());
+                  area.cells(),
+                  area.window(),
+                  position,
+                  area.after(),
+                  area.limit(),
+                  area.requiresConstraint());
           case Query.Listing listing -> listPlans(listing, position);
           case Query.PlansByReference labels ->
               store.findPlansByReference(labels.operator(), labels.reference()).stream()

@@ -207,6 +207,9 @@ final class GroupReplicator implements Replicator {
               stream.getCommitIndex(),
               Math.max(0, clockMicros - Positions.getMicros(stream.getWatermark())),
               getRoundTripMicros(stream.stream),
+              stream.stream == member.memberIndex
+                  ? 0
+                  : peers.getLink(stream.stream).delay.getMinRoundTripMicros(),
               isPeerTimely(stream.stream)));
     }
     return new ReplicationStatus(

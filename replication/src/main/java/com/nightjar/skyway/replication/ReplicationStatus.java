@@ -21,5 +21,6 @@ public record ReplicationStatus(
       long committedIndex,
       long watermarkLagMicros,
       long roundTripMicros,
+      long minRoundTripMicros,
       boolean isOwnerTimely) {}
 }

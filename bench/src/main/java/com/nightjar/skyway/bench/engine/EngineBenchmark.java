@@ -168,7 +168,7 @@ public final class EngineBenchmark {
         List<PlanId> targets =
             engine
                 .listActivePlans(
-                    cells, window, engine.getThrough(), 0, PlanValidator.MAX_REPLACES_COUNT)
+                    cells, window, engine.getThrough(), 0, PlanValidator.MAX_REPLACES_COUNT, false)
                 .stream()
                 .map(DecidedPlan::getId)
                 .toList();

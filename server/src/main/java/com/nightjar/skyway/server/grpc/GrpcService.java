@@ -130,7 +130,8 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                 .listActivePlans(
                     context,
                     RequestDecoder.decodeArea(request.getArea()),
-                    PageRequest.parsePage(request.getAfter(), limit)));
+                    PageRequest.parsePage(request.getAfter(), limit),
+                    false));
   }
 
   @Override

@@ -18,11 +18,11 @@ import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.server.service.ApiConfig;
 import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.GridAnswer;
 import com.nightjar.skyway.server.service.PlanLookup;
 import com.nightjar.skyway.server.service.PlanService;
 import com.nightjar.skyway.server.service.ReadService;
 import com.nightjar.skyway.server.service.RequestContext;
-import com.nightjar.skyway.server.service.StatusAnswer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -90,16 +91,23 @@ final class Endpoints {
       case LIST_ACTIVE_PLANS ->
           services
               .listings()
-              .listActivePlans(context, AreaRequest.parseArea(request.body()), request.getPage())
+              .listActivePlans(
+                  context,
+                  AreaRequest.parseArea(request.body()),
+                  request.getPage(),
+                  request.getChoiceParameter("kind", List.of("constraints")) != null)
               .thenApply(this::createListingResponse);
       case GET_FEED -> openFeed(request, context);
       case GET_STATE -> services.reads().getState(context).thenApply(Endpoints::createSuccess);
       case GET_AIRSPACE -> returnJson(airspaceJson);
       case GET_CLUSTER -> returnJson(clusterJson);
-      case GET_STATUS ->
-          returnJson(
-              AnswerJson.formatAnswer(
-                  StatusAnswer.of(config.getNode(), services.replica().getStatus())));
+      case GET_CLUSTER_STATUS ->
+          services
+              .statuses()
+              .collectStatuses(request.headers().get(HttpHeaderNames.AUTHORIZATION))
+              .thenApplyAsync(Endpoints::createSuccess, services.workers());
+      case GET_GRID -> getGrid(request);
+      case GET_STATUS -> returnJson(AnswerJson.formatAnswer(services.statuses().getStatus()));
       case GET_HEALTH -> getHealth();
       case GET_METRICS ->
           CompletableFuture.supplyAsync(
@@ -126,6 +134,17 @@ final class Endpoints {
         .plans()
         .submitPlan(context, planReader.parsePlan(request.body()), waitMillis)
         .thenApply(answer -> Response.createJson(getHttpStatus(answer.status()), answer));
+  }
+
+  private CompletableFuture<Response> getGrid(Request request) {
+    String center = Objects.requireNonNullElse(request.getParameter("center"), "");
+    long ringCount = request.getLongParameter("rings", 0);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          GridAnswer grid = GridAnswer.create(center, ringCount, config.airspace());
+          return streamArray("cells", grid.cells(), () -> {}, Map.of("center", grid.center()));
+        },
+        services.workers());
   }
 
   private CompletableFuture<ListingAnswer> listPlans(Request request, RequestContext context) {

@@ -3,18 +3,21 @@ package com.nightjar.skyway.server.security;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import io.netty.handler.codec.http2.Http2SecurityUtil;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /** The TLS identity of a node's API, and the verifier of its callers' tokens. */
-public record ApiSecurity(Path certificate, Path key, TokenVerifier verifier) {
+public record ApiSecurity(Path certificate, Path key, Path caCertificate, TokenVerifier verifier) {
   /** The optional file in the cluster directory that lists outside token issuers. */
   public static final String ISSUERS_FILE_NAME = "token-issuers.json";
 
@@ -26,7 +29,20 @@ public record ApiSecurity(Path certificate, Path key, TokenVerifier verifier) {
       issuers.addAll(TrustedIssuer.readFile(issuersPath));
     }
     return new ApiSecurity(
-        files.getNodeCertificate(nodeName), files.getNodeKey(nodeName), new TokenVerifier(issuers));
+        files.getNodeCertificate(nodeName),
+        files.getNodeKey(nodeName),
+        files.getCaCertificate(),
+        new TokenVerifier(issuers));
+  }
+
+  /** Returns a client context that trusts only the cluster's certificate authority. */
+  public static SSLContext createClientContext(Path caCertificate) throws SSLException {
+    SslContext context =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(caCertificate.toFile())
+            .build();
+    return ((JdkSslContext) context).context();
   }
 
   /** Returns a server context that offers {@code applicationProtocols} by ALPN. */

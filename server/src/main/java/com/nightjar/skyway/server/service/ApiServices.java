@@ -15,6 +15,7 @@ public record ApiServices(
     ReadService reads,
     ListingService listings,
     FeedService feed,
+    StatusService statuses,
     MemoryBudget requestBudget,
     AnswerBudget answerBudget,
     WorkerPool workers,
@@ -33,14 +34,16 @@ public record ApiServices(
     ReplicaCalls calls = new ReplicaCalls(replica);
     WorkerPool workers = new WorkerPool("skyway-api-worker");
     WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
+    PlanService plans = new PlanService(airspace, calls, registry);
     return new ApiServices(
         config,
         replica,
         new Authenticator(security == null ? null : security.verifier(), securityWorkers),
-        new PlanService(airspace, calls, registry),
+        plans,
         new ReadService(airspace, calls, workers),
         new ListingService(airspace, calls, workers),
         new FeedService(airspace, calls, workers),
+        new StatusService(config, replica, plans, workers),
         new MemoryBudget("request bodies", MAX_BUFFERED_REQUEST_BYTES),
         new AnswerBudget(),
         workers,
@@ -49,6 +52,7 @@ public record ApiServices(
 
   @Override
   public void close() {
+    statuses.close();
     workers.close();
     securityWorkers.close();
   }

@@ -73,12 +73,13 @@ public final class ListingService {
 
   /** Lists the active plans that reserve or constrain {@code area}; those of others by id only. */
   public CompletableFuture<ListingAnswer> listActivePlans(
-      RequestContext context, AreaRequest area, PageRequest page) {
+      RequestContext context, AreaRequest area, PageRequest page, boolean requiresConstraint) {
     context.caller().authorizeReading();
     PlanValidator.validateArea(area.cells(), area.window(), airspace);
     return readPage(
         context,
-        new Query.ActivePlans(area.cells(), area.window(), page.after(), page.limit()),
+        new Query.ActivePlans(
+            area.cells(), area.window(), page.after(), page.limit(), requiresConstraint),
         page.limit(),
         true);
   }

@@ -23,10 +23,12 @@ import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.server.security.Caller;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Files and checks plans. An invalid or forbidden plan raises {@link RequestException} at once. */
 public final class PlanService {
@@ -88,6 +90,18 @@ public final class PlanService {
                 PlanStatus.of(result.value().status()),
                 ConflictAnswer.of(result.value(), airspace),
                 AppliedSet.of(result.through())));
+  }
+
+  StatusAnswer.Latency getVerdictLatency() {
+    HistogramSnapshot snapshot = verdictLatency.takeSnapshot();
+    return new StatusAnswer.Latency(
+        snapshot.count(),
+        snapshot.total(TimeUnit.MILLISECONDS),
+        Stream.of(snapshot.histogramCounts())
+            .map(bucket ->
+                new StatusAnswer.Bucket(
+                    bucket.bucket(TimeUnit.MILLISECONDS), (long) bucket.count()))
+            .toList());
   }
 
   private EncodedPlan encodePermittedPlan(Caller caller, Plan plan) {

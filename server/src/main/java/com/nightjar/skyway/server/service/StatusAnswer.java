@@ -5,9 +5,17 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replication.ReplicationStatus;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link NodeStatus} as the API shows it. */
+/**
+ * A {@link NodeStatus} as the API shows it.
+ *
+ * @param lagMicros how far {@code through} is behind this node's clock, or null at the origin
+ */
 public record StatusAnswer(
     String node,
     String region,
@@ -15,12 +23,23 @@ public record StatusAnswer(
     boolean serving,
     String detail,
     String through,
+    @Nullable Long lagMicros,
     int waitingRequestCount,
     ReplicationStatus replication,
     EngineStatistics engine,
-    Map<String, Long> counters) {
+    Map<String, Long> counters,
+    Latency verdictLatency) {
 
-  public static StatusAnswer of(Topology.Node node, NodeStatus status) {
+  /** The times from the receipt of a plan to the answer with its verdict, since the start. */
+  public record Latency(long count, double totalMillis, List<Bucket> buckets) {}
+
+  /** The number of times that are at most {@code maxMillis}. */
+  public record Bucket(double maxMillis, long count) {}
+
+  static StatusAnswer of(Topology.Node node, NodeStatus status, Latency verdictLatency) {
+    long lagMicros =
+        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())
+            - Positions.getMicros(status.through());
     return new StatusAnswer(
         node.name(),
         node.region(),
@@ -28,9 +47,11 @@ public record StatusAnswer(
         status.isServing(),
         status.detail(),
         Positions.formatPosition(status.through()),
+        status.through() == Positions.ORIGIN ? null : Long.valueOf(Math.max(0, lagMicros)),
         status.waitingRequestCount(),
         status.replication(),
         status.engine(),
-        status.counters());
+        status.counters(),
+        verdictLatency);
   }
 }

@@ -4,6 +4,7 @@ import static com.nightjar.skyway.server.http.TestServer.createCancellation;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AirspaceJson;
@@ -20,6 +21,7 @@ import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -28,6 +30,8 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.service.GridAnswer;
+import com.uber.h3core.util.LatLng;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
@@ -254,6 +258,10 @@ class HttpApiTest {
         "/v1/plans?status=pending | 400 | status is \"pending\"",
         "/v1/plans?operator=acme | 400 | operator and reference together",
         "/v1/plans/unknown | 404 | no plan has id \"unknown\"",
+        "/v1/grid | 400 | center is \"\"",
+        "/v1/grid?center=91,0 | 400 | center is \"91,0\"",
+        "/v1/grid?center=8826cb9129fffff | 400 | resolution 9",
+        "/v1/grid?center=0,0&rings=58 | 400 | rings is 58",
         "/v2/plans | 404 | no endpoint",
         "/v1/occupancy | 405 | expected POST",
         "/console/../skyway-openapi.yaml | 404 | no file",
@@ -331,6 +339,21 @@ class HttpApiTest {
     assertThat(reply.response().body()).isEqualTo("p { margin: 0; }\n");
     assertThat(reply.getHeader("content-type")).startsWith("text/css");
     assertThat(reply.getHeader("content-security-policy")).startsWith("default-src 'none'");
+  }
+
+  @Test
+  void describesTheCellsAroundCoordinates() throws Exception {
+    LatLng center = Cells.H3.cellToLatLng(TestServer.CELL);
+    GridAnswer grid =
+        client
+            .sendGet("/v1/grid?rings=57&center=" + center.lat + "," + center.lng)
+            .parseSuccess(GridAnswer.class);
+
+    assertThat(grid.center().cell()).isEqualTo(Cells.formatCell(TestServer.CELL));
+    assertThat(grid.center().boundary())
+        .hasSize(6)
+        .allSatisfy(vertex -> assertThat(vertex.getFirst()).isCloseTo(center.lng, within(0.003)));
+    assertThat(grid.cells()).hasSize(9919).contains(grid.center());
   }
 
   @Test

@@ -174,6 +174,8 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
       case Query.ActivePlans area ->
           streamPlans(area.after())
               .filter(plan -> rule.isActive(plan.getId()) && reservesAnyCell(plan, area.cells()))
+              .filter(plan ->
+                  !area.requiresConstraint() || !plan.plan().decodePlan().constraints().isEmpty())
               .limit(area.limit())
               .toList();
       case Query.PlansByReference labels ->

@@ -38,8 +38,11 @@ final class SecureCluster {
   private final Path directory;
 
   SecureCluster(Path directory, int shardCount) throws Exception {
+    this(directory, shardCount, new Airspace(AirspaceConfig.DEFAULT));
+  }
+
+  SecureCluster(Path directory, int shardCount, Airspace airspace) throws Exception {
     this.directory = directory;
-    Airspace airspace = new Airspace(AirspaceConfig.DEFAULT);
     Topology topology =
         LocalCluster.createTopology(
             ReferenceNetwork.REGIONS.subList(0, 3),

@@ -1,0 +1,46 @@
+const MISSING = "–";
+
+export function formatCount(value) {
+  return Number.isFinite(value) ? Math.round(value).toLocaleString("en-US") : MISSING;
+}
+
+export function formatMillis(value) {
+  return Number.isFinite(value) ? `${formatCount(value)} ms` : MISSING;
+}
+
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Formats Unix milliseconds or an RFC 3339 time in UTC, to the second. */
+export function formatTime(time) {
+  return new Date(time).toISOString().slice(0, 19).replace("T", " ");
+}
+
+/** Keeps the end of an id, because plans with one operator and reference share its start. */
+export function shortenId(id) {
+  return `…${id.slice(-8)}`;
+}
+
+export function formatWindow({ start, end }) {
+  return `${formatTime(start)} to ${formatTime(end)} UTC`;
+}
+
+/** A choice constraint does not say which of its corridors are closed or open. */
+export function isChoice({ corridors, at_least }) {
+  return at_least !== undefined && at_least < corridors.length;
+}
+
+export function describeConstraint(constraint) {
+  const { type, cells, layers, limit, corridors } = constraint;
+  const target = corridors
+    ? (isChoice(constraint) ? `${constraint.at_least} of ` : "") + corridors.join(", ")
+    : formatQuantity(cells.length, "cell") + (layers ? `, layers ${layers.join(", ")}` : "");
+  return {
+    capacity_cap: `Cap of ${formatQuantity(limit, "unit")} on ${target}`,
+    noise_cap: `Noise cap of ${constraint.limit_db} dB on ${target}`,
+    freeze: `Freeze of ${target}`,
+    corridor_closure: `Close ${target}`,
+    corridor_access: `Keep open ${target}`,
+  }[type];
+}

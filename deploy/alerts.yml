@@ -1,0 +1,102 @@
+# Prometheus alert rules for one cluster, scraped as in prometheus.yml.
+groups:
+  - name: skyway
+    rules:
+      - alert: SkywayNodeDown
+        expr: up{job="skyway"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          description: "Start the node or restore its network. If all nodes are down at once, check the scrape token's expiry."
+
+      - alert: SkywayNodeNotServing
+        expr: skyway_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not serve."
+          description: "Its /v1/health says what it waits for, or that its state has diverged."
+
+      - alert: SkywayMajorityAtRisk
+        expr: >-
+          sum by (shard) (skyway_voting) <= floor(count by (shard) (up{job="skyway"}) / 2) + 1
+          and sum by (shard) (skyway_voting) < count by (shard) (up{job="skyway"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has {{ $value }} voting nodes, and cannot lose another."
+          description: "Stop any rolling restart, and bring the missing nodes back."
+
+      - alert: SkywayNoMajority
+        expr: skyway_majority_reachable == 0 and skyway_voting == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no majority and refuses new plans."
+          description: "Restore its links to the other regions."
+
+      - alert: SkywayDecisionsStalled
+        expr: >-
+          timestamp(skyway_through_timestamp_seconds) - skyway_through_timestamp_seconds > 10
+          and skyway_serving == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The decisions of {{ $labels.instance }} are {{ $value | humanizeDuration }} behind."
+          description: "Check its CPU, its clock, and the streams' watermark lag."
+
+      - alert: SkywayStreamTakenOver
+        expr: min by (shard, stream) (skyway_stream_taken_over) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A surrogate leads the stream of {{ $labels.stream }} in shard {{ $labels.shard }}."
+          description: "That node is down, slow or cut off. Its clients wait for an extra hop."
+
+      - alert: SkywayPlansRefused
+        expr: rate(skyway_refused_plans_total[5m]) > 0.01 * rate(skyway_submitted_plans_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses over 1% of its plans."
+          description: "It is overloaded, has no majority, or gets invalid plans. Check its HTTP responses by status."
+
+      - alert: SkywayOutcomesUnknown
+        expr: increase(skyway_unknown_outcomes_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps answering 504."
+          description: "Check its links and disk. Clients must send those plans again."
+
+      - alert: SkywayVerdictsSlow
+        expr: histogram_quantile(0.99, rate(skyway_api_verdict_latency_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 time to a verdict at {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+          description: "Compare it with the floor in the console. Raise the threshold if the floor is over 120 ms."
+
+      - alert: SkywayDiskSlow
+        expr: rate(skyway_log_sync_seconds_total[5m]) / rate(skyway_log_syncs_total[5m]) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A log sync at {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+          description: "Move the data directory to a faster or less busy disk."
+
+      - alert: SkywayNodeRestarting
+        expr: changes(skyway_incarnation[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} restarts repeatedly."
+          description: "The last log line before each exit has the reason."
+
+      - alert: SkywayPeerRejected
+        expr: increase(skyway_peer_rejected_connections_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rejects peer connections."
+          description: "Its log has the reason: another cluster's configuration, or a wrong or expired certificate."

@@ -27,12 +27,16 @@ public interface Engine {
    * Adds an entry that may commit, above {@link #getThrough}. Two attempts have one position only
    * if one of them will be void.
    *
-   * @param zones the result of {@link Zones#listPlanZones}
+   * @param zones of the result of {@link Zones#listPlanZones}, at least one in each coarse zone of
+   *     this shard
    * @param isShared whether other shards vote too, so that only {@link #resolveAttempt} decides it
    */
   Attempt addAttempt(long position, EncodedPlan plan, int[] zones, boolean isShared);
 
   void commitAttempt(Attempt attempt);
+
+  /** Reports that every part of a shared attempt is committed, so that its plan is saved. */
+  void confirmAttempt(Attempt attempt);
 
   void voidAttempt(Attempt attempt);
 

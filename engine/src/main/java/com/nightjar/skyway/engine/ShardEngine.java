@@ -78,6 +78,13 @@ final class ShardEngine implements Engine {
   }
 
   @Override
+  public void confirmAttempt(Attempt attempt) {
+    if (attempt instanceof TrackedAttempt tracked) {
+      tracked.isConfirmed = true;
+    }
+  }
+
+  @Override
   public void voidAttempt(Attempt attempt) {
     if (attempt instanceof TrackedAttempt tracked && tracked.isUndecided()) {
       scheduler.dropAttempt(tracked);

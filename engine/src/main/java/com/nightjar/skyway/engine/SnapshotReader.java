@@ -77,7 +77,7 @@ final class SnapshotReader {
     List<TrackedAttempt> attempts = state.listUndecidedAttempts(id);
     return attempts.stream().anyMatch(attempt -> attempt.position <= position)
         ? null
-        : new PlanState(null, attempts.stream().anyMatch(attempt -> attempt.isCommitted), null);
+        : new PlanState(null, attempts.stream().anyMatch(TrackedAttempt::isSaved), null);
   }
 
   @Nullable List<OccupancyEntry> readOccupancy(CellSet cells, Window window, long position) {

@@ -52,6 +52,9 @@ final class TrackedAttempt implements Attempt {
   boolean isQueued;
   boolean hasVoted;
 
+  /** Whether the parts of a shared attempt are committed in all shards. */
+  boolean isConfirmed;
+
   /** Whether the plan has had another attempt in memory at the same time. */
   boolean hasSibling;
 
@@ -94,6 +97,11 @@ final class TrackedAttempt implements Attempt {
 
   boolean isUndecided() {
     return decidedPlan == null && !isDropped;
+  }
+
+  /** Returns whether the attempt can no longer turn out to be void. */
+  boolean isSaved() {
+    return isShared ? isConfirmed : isCommitted;
   }
 
   boolean isZoneOpen(int coarseZone) {

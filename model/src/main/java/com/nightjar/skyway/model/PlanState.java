@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * What a read knows of one plan.
  *
  * @param decided the plan if it is decided, even above the read's position
- * @param isPending whether the plan is undecided and has a committed attempt
+ * @param isPending whether the plan is undecided and has an attempt that is committed in all its
+ *     shards
  * @param replacedBy its replacement, if that is at or below the read's position
  */
 public record PlanState(

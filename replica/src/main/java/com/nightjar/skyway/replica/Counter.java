@@ -12,6 +12,8 @@ enum Counter {
   DROPPED_ATTEMPTS,
   SNAPSHOT_PLANS,
   MATCHED_DIGESTS,
+  IGNORED_VOTES,
+  MALFORMED_MESSAGES,
   /** The plans filed here whose waits the next three counters add up. */
   TIMED_PLANS,
   DURABILITY_WAIT_MICROS,

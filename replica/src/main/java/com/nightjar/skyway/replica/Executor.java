@@ -8,6 +8,7 @@ import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
@@ -71,7 +72,7 @@ public final class Executor {
         new ExecutorContext(
             config, environment, engine, store, condition, directory, batcher, new Counters());
     waiters = new PlanWaiters(context, admission);
-    votes = new VoteExchange(context, waiters::handleCommit);
+    votes = new VoteExchange(context, this::confirmAttempt);
     reader = new ShardReader(context);
     calls = new ShardCalls(context, new ShardRequest.ShardService(waiters, reader));
     planRouter = new PlanRouter(context, calls);
@@ -105,13 +106,20 @@ public final class Executor {
     queryRouter.runQuery(query, session, handler);
   }
 
-  /** Handles a message of a lane that is not for the sequencer. */
+  /** Handles a message of a lane that is not for the sequencer, up to its first malformed field. */
   public void receiveMessage(int senderNode, Lane lane, byte[] message) {
-    BinaryReader batch = new BinaryReader(message);
-    if (lane == Lane.SNAPSHOT) {
-      snapshots.receiveMessage(senderNode, batch);
-      return;
+    try {
+      if (lane == Lane.SNAPSHOT) {
+        snapshots.receiveMessage(senderNode, new BinaryReader(message));
+      } else {
+        receiveBatch(senderNode, new BinaryReader(message));
+      }
+    } catch (MalformedDataException _) {
+      context.counters().incrementCounter(Counter.MALFORMED_MESSAGES);
     }
+  }
+
+  private void receiveBatch(int senderNode, BinaryReader batch) {
     context.directory().recordMessage(senderNode, batch.readBoolean());
     while (batch.hasRemaining()) {
       switch (batch.readElement(MESSAGE_TYPES)) {
@@ -121,7 +129,7 @@ public final class Executor {
             votes.receiveVote(
                 senderNode, VoteMessage.readFrom(batch, context.config().getRegionCount()));
         case REQUEST -> calls.receiveRequest(senderNode, batch);
-        case RESPONSE -> calls.receiveResponse(batch);
+        case RESPONSE -> calls.receiveResponse(senderNode, batch);
         case DIGEST -> digests.receiveDigest(senderNode, batch);
       }
     }
@@ -134,6 +142,7 @@ public final class Executor {
     } while (votes.resolveVotedAttempts());
     long nowMicros = condition.getMonotonicMicros();
     store.advanceThrough(engine.getThrough());
+    condition.getBacklog().removeThrough(engine.getThrough());
     context.directory().runTimers(nowMicros);
     votes.flushVotes(nowMicros);
     waiters.flushAnswers(nowMicros);
@@ -172,7 +181,10 @@ public final class Executor {
         () -> engine.getStatistics().undecidedCount());
     long eventCount = unacknowledgedEventCount;
     unacknowledgedEventCount = 0;
-    context.environment().postToSequencer(sequencer -> sequencer.acknowledgeEvents(eventCount));
+    boolean isBacklogFull = condition.getBacklog().isFull();
+    context
+        .environment()
+        .postToSequencer(sequencer -> sequencer.acknowledgeEvents(eventCount, isBacklogFull));
   }
 
   void receiveEvents(List<StreamEvent> events, long postedMicros) {
@@ -206,6 +218,7 @@ public final class Executor {
     }
     EntryPayload payload = EntryPayload.readFrom(new BinaryReader(entry.payload));
     entry.isShared = payload.isShared();
+    condition.getBacklog().addEntry(entry.position, entry.payload.length);
     Attempt attempt =
         engine.addAttempt(entry.position, payload.plan(), payload.zones(), entry.isShared);
     entry.attempt = attempt;
@@ -227,6 +240,11 @@ public final class Executor {
     } else {
       waiters.handleCommit(attempt);
     }
+  }
+
+  private void confirmAttempt(Attempt attempt) {
+    engine.confirmAttempt(attempt);
+    waiters.handleCommit(attempt);
   }
 
   private final class OutcomeDispatcher implements EngineListener {

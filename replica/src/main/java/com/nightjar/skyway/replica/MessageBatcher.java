@@ -10,6 +10,9 @@ import java.util.function.Consumer;
 final class MessageBatcher {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
+  /** The largest message that still fits in a batch that is almost full. */
+  static final int MAX_MESSAGE_BYTES = Lane.MAX_MESSAGE_BYTES - 2 * MAX_BATCH_BYTES;
+
   private final NodeEnvironment environment;
   private final Lane lane;
   private final Consumer<BinaryWriter> writeHeader;

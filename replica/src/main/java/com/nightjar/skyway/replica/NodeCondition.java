@@ -14,6 +14,7 @@ final class NodeCondition {
 
   private final NodeEnvironment environment;
   private final long[] watermarks;
+  private final UnappliedBacklog backlog = new UnappliedBacklog();
   private SequencerReport report;
   private boolean hasCaughtUp;
   private String failure = "";
@@ -35,6 +36,10 @@ final class NodeCondition {
   /** Returns the steered wall clock in Unix microseconds. */
   long getClockMicros() {
     return environment.getMonotonicMicros() + report.clockOffsetMicros();
+  }
+
+  UnappliedBacklog getBacklog() {
+    return backlog;
   }
 
   SequencerReport getReport() {
@@ -74,7 +79,7 @@ final class NodeCondition {
 
   /** Returns whether the node can decide plans promptly, so that other shards should use it. */
   boolean isHealthy() {
-    return isServing() && hasMajority() && isCurrent();
+    return isServing() && hasMajority() && isCurrent() && !backlog.isFull();
   }
 
   /** Returns why the node does not serve, or an empty string. */

@@ -86,11 +86,21 @@ final class PlanRouter {
       after = Math.max(after, target.position());
       targetPlans.add(target.plan());
     }
+    int[] zones =
+        EntryPayload.selectZones(
+            Zones.listPlanZones(plan.id(), submission.plan(), targetPlans, config.airspace()),
+            config.shardMap());
+    try {
+      EntryPayload.validateSize(plan, zones);
+    } catch (RequestException error) {
+      handler.onError(error);
+      return;
+    }
     calls.callShard(
         config.shardMap().getHomeShard(plan.id()),
         new ShardRequest.FilePlan(
             plan,
-            Zones.listPlanZones(plan.id(), submission.plan(), targetPlans, config.airspace()),
+            zones,
             after,
             window == null
                 ? ShardRequest.FilePlan.NO_EXPIRY

@@ -181,6 +181,11 @@ final class PlanWaiters {
       Window window = Objects.requireNonNull(filing.plan().decodePlan().findEnclosingWindow());
       PlanValidator.validateWindowStart(window, filing.expiryMicros() + 1);
     }
+    if (condition.getBacklog().isFull()) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "too many plans wait to be applied behind an undecided one; the plan is not saved");
+    }
     if (isExpired || !condition.isHealthy()) {
       throw createUnavailableError();
     }

@@ -50,6 +50,7 @@ final class Proposer {
 
   private final TreeMap<Long, SentAttempt> sentAttemptsByPosition = new TreeMap<>();
   private final BinaryWriter payloadWriter = new BinaryWriter(1024);
+  private boolean isBacklogFull;
   private long extraPartLeadMicros;
   private ReplicationStatus status;
 
@@ -71,7 +72,7 @@ final class Proposer {
   boolean proposePlan(Proposal proposal) {
     int[] coarseZones = listOwnCoarseZones(proposal.payload().zones());
     long nowMicros = replicator.getClockMicros();
-    if (!replicator.canAppend()) {
+    if (!canAppend()) {
       return status.hasMajority()
           && proposal.remainingForwardCount() > 0
           && (forwardProposal(proposal, coarseZones, nowMicros)
@@ -100,6 +101,11 @@ final class Proposer {
 
   void flushMessages() {
     batcher.flushBatches();
+  }
+
+  /** Stops or resumes appending. See {@link UnappliedBacklog}. */
+  void setBacklogFull(boolean isFull) {
+    isBacklogFull = isFull;
   }
 
   void countEntry() {
@@ -137,6 +143,10 @@ final class Proposer {
         .headMap(Positions.createPosition(nowMicros - PART_RETENTION_MICROS, 0))
         .clear();
     extraPartLeadMicros -= extraPartLeadMicros / 64;
+  }
+
+  private boolean canAppend() {
+    return !isBacklogFull && replicator.canAppend();
   }
 
   /** Lets the promises for {@code coarseZones} lapse, and returns the bound for an entry there. */
@@ -211,7 +221,7 @@ final class Proposer {
    * the stream's watermark passing its position.
    */
   private void receivePart(int senderNode, long position, byte[] payloadBytes) {
-    if (!replicator.canAppend()) {
+    if (!canAppend()) {
       return;
     }
     int[] zones = EntryPayload.readFrom(new BinaryReader(payloadBytes)).zones();
@@ -229,7 +239,7 @@ final class Proposer {
 
   private void receiveRejection(long position, long partBound) {
     SentAttempt attempt = sentAttemptsByPosition.remove(position);
-    if (attempt == null || attempt.restampCount() == MAX_RESTAMP_COUNT || !replicator.canAppend()) {
+    if (attempt == null || attempt.restampCount() == MAX_RESTAMP_COUNT || !canAppend()) {
       return;
     }
     long nowMicros = replicator.getClockMicros();

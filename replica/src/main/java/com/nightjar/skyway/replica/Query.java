@@ -10,9 +10,20 @@ import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A validated read whose answer has type {@code T}. The replica checks the age of its window. */
 public sealed interface Query<T> {
+  /** Returns the time that the query concerns, or null if it needs no live slot. */
+  default @Nullable Window findWindow() {
+    return switch (this) {
+      case Occupancy area -> area.window();
+      case ActivePlans area -> area.window();
+      case DryRun dryRun -> dryRun.plan().decodePlan().findEnclosingWindow();
+      default -> null;
+    };
+  }
+
   /** One plan. */
   record PlanById(PlanId id) implements Query<PlanState> {}
 

@@ -87,13 +87,7 @@ final class QueryRouter {
   }
 
   private void validateAge(Query<?> query) {
-    Window window =
-        switch (query) {
-          case Query.Occupancy area -> area.window();
-          case Query.ActivePlans area -> area.window();
-          case Query.DryRun dryRun -> dryRun.plan().decodePlan().findEnclosingWindow();
-          default -> null;
-        };
+    Window window = query.findWindow();
     if (window != null) {
       PlanValidator.validateWindowStart(window, condition.getClockMicros());
       if (query instanceof Query.DryRun) {

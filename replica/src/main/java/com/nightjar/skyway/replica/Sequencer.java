@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.replication.ReplicationConfig;
 import com.nightjar.skyway.replication.ReplicationEnvironment;
 import com.nightjar.skyway.replication.ReplicationListener;
@@ -61,13 +62,18 @@ public final class Sequencer {
 
   /** Handles a message of a lane for the sequencer. The buffer is valid during the call only. */
   public void receiveMessage(int senderNode, Lane lane, ByteBuffer message) {
-    if (lane == Lane.PROPOSAL) {
-      byte[] bytes = new byte[message.remaining()];
-      message.get(bytes);
-      proposer.receiveBatch(senderNode, new BinaryReader(bytes));
-      proposer.flushMessages();
-    } else if (unprocessedEventCount < MAX_UNPROCESSED_EVENT_COUNT) {
-      replicator.receiveFrame(config.topology().getRegion(senderNode), message);
+    try {
+      if (lane == Lane.PROPOSAL) {
+        byte[] bytes = new byte[message.remaining()];
+        message.get(bytes);
+        proposer.receiveBatch(senderNode, new BinaryReader(bytes));
+        proposer.flushMessages();
+      } else if (unprocessedEventCount < MAX_UNPROCESSED_EVENT_COUNT) {
+        replicator.receiveFrame(config.topology().getRegion(senderNode), message);
+      }
+    } catch (MalformedDataException | com.nightjar.skyway.replication.MalformedDataException _) {
+      // Any message may be lost, whereas stopping would let one faulty sender stop its whole group.
+      counters.incrementCounter(Counter.MALFORMED_MESSAGES);
     }
   }
 
@@ -126,7 +132,8 @@ public final class Sequencer {
     replicator.releaseThrough(storedPosition);
   }
 
-  void acknowledgeEvents(long eventCount) {
+  void acknowledgeEvents(long eventCount, boolean isBacklogFull) {
+    proposer.setBacklogFull(isBacklogFull);
     unprocessedEventCount -= eventCount;
   }
 

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 
 /** Carries each {@link ShardRequest} to a node of its shard, and to another if that one fails. */
 final class ShardCalls {
@@ -30,7 +29,9 @@ final class ShardCalls {
     final long deadlineMicros;
     int node;
     long sendMicros;
-    int sendCount;
+
+    /** The copies sent, less those that are known never to save a plan. */
+    int openCopyCount;
 
     Call(int shard, ShardRequest<T> request, ResponseHandler<T> handler, long deadlineMicros) {
       this.shard = shard;
@@ -81,11 +82,17 @@ final class ShardCalls {
     serveRequest(senderNode, callId, ShardRequest.readFrom(reader));
   }
 
-  void receiveResponse(BinaryReader reader) {
-    Call<?> call = callsById.remove(reader.readLong());
+  void receiveResponse(int senderNode, BinaryReader reader) {
+    long callId = reader.readLong();
     BinaryReader body = new BinaryReader(reader.readBytes());
-    if (call != null) {
-      completeCall(call, body);
+    Call<?> call = callsById.get(callId);
+    if (call == null) {
+      return;
+    }
+    if (body.readBoolean()) {
+      completeCall(callId, call, body);
+    } else {
+      handleError(senderNode, callId, call, body.readElement(ERROR_CODES), body.readString());
     }
   }
 
@@ -125,44 +132,73 @@ final class ShardCalls {
   private void sendCall(long callId, Call<?> call, int node, long nowMicros) {
     call.node = node;
     call.sendMicros = nowMicros;
-    call.sendCount++;
+    call.openCopyCount++;
     call.request.writeTo(batcher.startMessage(node, ExecutorMessageType.REQUEST).writeLong(callId));
   }
 
-  private <T> void completeCall(Call<T> call, BinaryReader body) {
-    if (body.readBoolean()) {
-      call.handler.onResult(call.request.readResult(body));
-      return;
+  private <T> void completeCall(long callId, Call<T> call, BinaryReader body) {
+    T result = call.request.readResult(body);
+    callsById.remove(callId);
+    call.handler.onResult(result);
+  }
+
+  /** Fails the call, unless the sender has become unhealthy and another node can take it. */
+  private void handleError(
+      int senderNode, long callId, Call<?> call, ErrorCode code, String message) {
+    if (code != ErrorCode.OUTCOME_UNKNOWN) {
+      call.openCopyCount--;
     }
-    ErrorCode code = body.readElement(ERROR_CODES);
+    if ((code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN)
+        && !directory.isUsable(senderNode)) {
+      int node = directory.chooseNode(call.shard);
+      if (directory.isUsable(node)) {
+        if (node != call.node) {
+          sendCall(callId, call, node, condition.getMonotonicMicros());
+        }
+        return;
+      }
+    }
+    callsById.remove(callId);
     // One copy's refusal says nothing of the others.
-    boolean mayBeSaved = call.sendCount > 1 && call.request instanceof ShardRequest.FilePlan;
+    boolean mayBeSaved = call.openCopyCount > 0 && call.request instanceof ShardRequest.FilePlan;
     call.handler.onError(
-        new RequestException(mayBeSaved ? ErrorCode.OUTCOME_UNKNOWN : code, body.readString()));
+        new RequestException(mayBeSaved ? ErrorCode.OUTCOME_UNKNOWN : code, message));
   }
 
   private <T> void serveRequest(int senderNode, long callId, ShardRequest<T> request) {
     request.startOn(
         localService,
         ResponseHandlers.createHandler(
-            result ->
-                sendResponse(
-                    senderNode,
-                    callId,
-                    body -> request.writeResult(result, body.writeBoolean(true))),
-            error ->
-                sendResponse(
-                    senderNode,
-                    callId,
-                    body ->
-                        body.writeBoolean(false)
-                            .writeVarint(ERROR_CODES.indexOf(error.getCode()))
-                            .writeString(error.getMessage()))));
+            result -> sendResult(senderNode, callId, request, result),
+            error -> sendError(senderNode, callId, error)));
   }
 
-  private void sendResponse(int node, long callId, Consumer<BinaryWriter> writeBody) {
-    BinaryWriter body = new BinaryWriter(128);
-    writeBody.accept(body);
+  private <T> void sendResult(int node, long callId, ShardRequest<T> request, T result) {
+    BinaryWriter body = new BinaryWriter(128).writeBoolean(true);
+    request.writeResult(result, body);
+    if (body.getByteCount() <= MessageBatcher.MAX_MESSAGE_BYTES) {
+      sendResponse(node, callId, body);
+    } else {
+      sendError(
+          node,
+          callId,
+          RequestException.createLimitExceeded(
+              "the answer of shard %d has %d bytes, more than the limit of %d; ask for fewer plans",
+              config.getShard(), body.getByteCount(), MessageBatcher.MAX_MESSAGE_BYTES));
+    }
+  }
+
+  private void sendError(int node, long callId, RequestException error) {
+    sendResponse(
+        node,
+        callId,
+        new BinaryWriter(128)
+            .writeBoolean(false)
+            .writeVarint(ERROR_CODES.indexOf(error.getCode()))
+            .writeString(error.getMessage()));
+  }
+
+  private void sendResponse(int node, long callId, BinaryWriter body) {
     batcher
         .startMessage(node, ExecutorMessageType.RESPONSE)
         .writeLong(callId)

@@ -4,9 +4,11 @@ import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +105,11 @@ final class ShardReader {
     if (Positions.getMicros(through - position) >= Engine.READ_RETENTION_MICROS) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE, "the region's shards are too far apart for one snapshot");
+    }
+    // The router has checked the age, but by its own clock and perhaps long ago.
+    Window window = read.query().findWindow();
+    if (window != null) {
+      PlanValidator.validateWindowStart(window, Positions.getMicros(through));
     }
     boolean isApplied = position <= through;
     Object value =

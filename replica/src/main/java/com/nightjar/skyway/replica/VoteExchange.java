@@ -5,6 +5,7 @@ import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanHistory;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
@@ -29,6 +30,9 @@ final class VoteExchange {
   private static final long FIRST_REQUEST_DELAY_MICROS = 150_000;
 
   private static final long REQUEST_INTERVAL_MICROS = 150_000;
+
+  /** A vote on an unseen part this far above its stream's watermark is requested later instead. */
+  private static final long MAX_VOTE_LEAD_MICROS = 2_000_000;
 
   /** It lives from the first sight of the part or of a vote until {@code through} passes it. */
   private static final class SharedAttempt {
@@ -67,6 +71,7 @@ final class VoteExchange {
   private final NodeCondition condition;
   private final ShardDirectory directory;
   private final MessageBatcher batcher;
+  private final Counters counters;
   private final Consumer<Attempt> onAllCommitted;
   private final TreeMap<AttemptKey, SharedAttempt> attempts = new TreeMap<>();
   private final List<SharedAttempt> attemptsWithoutPart = new ArrayList<>();
@@ -85,6 +90,7 @@ final class VoteExchange {
     condition = context.condition();
     directory = context.directory();
     batcher = context.batcher();
+    counters = context.counters();
     this.onAllCommitted = onAllCommitted;
   }
 
@@ -158,6 +164,12 @@ final class VoteExchange {
     }
     SharedAttempt shared = attempts.get(key);
     if (shared == null) {
+      // The other shards keep pushing votes to a node that recovers or has lost its shard group.
+      long watermark = condition.getWatermark(message.receiverStream());
+      if (Positions.getMicros(key.position() - watermark) > MAX_VOTE_LEAD_MICROS) {
+        counters.incrementCounter(Counter.IGNORED_VOTES);
+        return;
+      }
       shared = new SharedAttempt(key, message.receiverStream());
       attempts.put(key, shared);
       attemptsWithoutPart.add(shared);

@@ -94,7 +94,10 @@ final class ListenerQueue {
     } else if (event.kind() == EventKind.SEEN) {
       deliverSeen(stream, entry);
     } else if (entry.kind == EntryKind.HORIZON) {
-      listener.onHorizonCommitted(stream, entry.position, entry.getAnnotation());
+      // Its annotation may close zones, which like a watermark needs every earlier entry.
+      if (isStoreComplete()) {
+        listener.onHorizonCommitted(stream, entry.position, entry.getAnnotation());
+      }
     } else if (entry.handle != null) {
       Object handle = entry.handle;
       entry.handle = null;

@@ -66,6 +66,12 @@ final class MemberClock {
             : Math.clamp(offsetMicros, offsets[count - majority], offsets[majority - 1]);
   }
 
+  /** Advances the steered clock to {@code micros}, if it is below that. */
+  void raiseClock(long micros) {
+    anchorSteeredMicros = Math.max(getSteeredMicros(), micros);
+    anchorNowMicros = nowMicros;
+  }
+
   private static long sortAndGetMedian(long[] offsets, int count) {
     Arrays.sort(offsets, 0, count);
     return offsets[(count - 1) / 2];

@@ -24,6 +24,9 @@ final class MemberState {
   /** The local plan store durably covers every entry at or below this position. */
   long releasedPosition;
 
+  /** Recovery has enough answers. The member votes as soon as its plan store is complete. */
+  boolean hasRecoveryQuorum;
+
   boolean isVoting;
   boolean isLeaving;
 
@@ -46,6 +49,7 @@ final class MemberState {
   void startIncarnation() {
     ownIncarnation = (((incarnations[memberIndex] >>> NONCE_BITS) + 1) << NONCE_BITS) | nonce;
     incarnations[memberIndex] = ownIncarnation;
+    hasRecoveryQuorum = false;
     isVoting = false;
     changeCount++;
   }

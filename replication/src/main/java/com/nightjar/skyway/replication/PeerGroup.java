@@ -133,17 +133,21 @@ final class PeerGroup {
   }
 
   private void steerClock(long now) {
-    if (!member.isVoting && copyVoterClocks(now)) {
+    boolean isRecovering = !member.hasRecoveryQuorum;
+    if (isRecovering && copyVoterClocks()) {
       return;
     }
     int count = 0;
     sortBuffer[count++] = clock.getWallMicros() - now;
     for (PeerLink link : links) {
-      if (link.getLatenessMicros(now) < CLOCK_SAMPLE_LIFETIME_MICROS) {
+      // An answer counts however old it is, and so must its sample.
+      if (isRecovering
+          ? link.delay.hasSample()
+          : link.getLatenessMicros(now) < CLOCK_SAMPLE_LIFETIME_MICROS) {
         sortBuffer[count++] = link.getWallOffsetMicros();
       }
     }
-    if (!member.isVoting) {
+    if (isRecovering) {
       clock.setClock(sortBuffer, count);
     } else if (count >= member.majority) {
       clock.steerClock(sortBuffer, count, member.majority);
@@ -151,11 +155,10 @@ final class PeerGroup {
   }
 
   /** Starts from the steered clocks of the voters, as the first peers heard may all be wrong. */
-  private boolean copyVoterClocks(long now) {
+  private boolean copyVoterClocks() {
     int count = 0;
     for (PeerLink link : links) {
-      if (link.getReport().isVoting()
-          && link.getLatenessMicros(now) < CLOCK_SAMPLE_LIFETIME_MICROS) {
+      if (link.getReport().isVoting() && link.delay.hasSample()) {
         sortBuffer[count++] = link.getSteeredOffsetMicros();
       }
     }

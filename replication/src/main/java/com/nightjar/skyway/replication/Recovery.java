@@ -31,7 +31,6 @@ final class Recovery {
   private final boolean isForced;
   private final @Nullable Answer[] answers;
   private long startedAtMicros;
-  private boolean hasQuorum;
 
   Recovery(
       MemberState member,
@@ -53,13 +52,16 @@ final class Recovery {
   void startIncarnation() {
     member.startIncarnation();
     Arrays.fill(answers, null);
-    hasQuorum = false;
+
     startedAtMicros = clock.getNowMicros();
   }
 
   void recordAnswer(PeerLink link) {
     PeerReport report = link.getReport();
-    if (hasQuorum || report.storedIncarnation() != member.ownIncarnation) {
+    // The members that answer also set the clock, so each must have given a clock sample.
+    if (member.hasRecoveryQuorum
+        || report.storedIncarnation() != member.ownIncarnation
+        || !link.delay.hasSample()) {
       return;
     }
     List<StreamReport> lowest = new ArrayList<>(report.streams());
@@ -80,8 +82,14 @@ final class Recovery {
         || member.durableIncarnations[member.memberIndex] != member.ownIncarnation) {
       return;
     }
-    hasQuorum = hasQuorum || completeQuorum(countAnswers());
-    if (hasQuorum && events.isStoreComplete()) {
+    if (!member.hasRecoveryQuorum && completeQuorum(countAnswers())) {
+      member.hasRecoveryQuorum = true;
+      // Watermarks follow the clock, so one below the decided plans would decide nothing more.
+      long closedPosition =
+          streams.stream().mapToLong(StreamReplica::getWatermark).min().orElseThrow();
+      clock.raiseClock(Positions.getMicros(Math.max(closedPosition, findHighestStoredPosition())));
+    }
+    if (member.hasRecoveryQuorum && events.isStoreComplete()) {
       member.isVoting = true;
       member.changeCount++;
     }
@@ -92,7 +100,7 @@ final class Recovery {
     if (member.isVoting) {
       return "";
     }
-    if (hasQuorum) {
+    if (member.hasRecoveryQuorum) {
       return "waiting for a snapshot of the plan store through position "
           + HexFormat.of().toHexDigits(events.getRequiredPosition());
     }
@@ -136,11 +144,15 @@ final class Recovery {
 
   /** Makes the highest plan store the start of the group's history, as the logs may lack it. */
   private void adoptHighestStore() {
+    member.originPosition = findHighestStoredPosition();
+  }
+
+  private long findHighestStoredPosition() {
     long position = Math.max(member.originPosition, member.releasedPosition);
     for (PeerLink link : peers.getLinks()) {
       position = Math.max(position, link.getReport().releasedPosition());
     }
-    member.originPosition = position;
+    return position;
   }
 
   /** Returns how many voting peers share a member, other than this one, with every majority. */

@@ -25,7 +25,8 @@ public interface ReplicationListener<H> {
 
   /**
    * Reports a committed horizon, after all earlier entries of its stream. Later entries at or below
-   * {@code position} are appended by the same ballot, which produced {@code annotation}.
+   * {@code position} are appended by the same ballot, which produced {@code annotation}. Horizons
+   * are omitted while the plan store lacks entries that the log does not hold.
    */
   void onHorizonCommitted(int stream, long position, byte[] annotation);
 

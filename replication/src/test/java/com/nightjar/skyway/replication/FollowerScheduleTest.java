@@ -165,6 +165,18 @@ class FollowerScheduleTest {
         .hasMessageContaining("different committed entries at index 2");
   }
 
+  /** A quiet promise closes a zone as a watermark does, so it needs every earlier entry too. */
+  @Test
+  void reportsNoHorizonWhileStoreLacksEarlierEntries() {
+    member.peerOriginPosition = getPosition(0);
+    member.receiveLog(1, 1, 0, HORIZON);
+    assertThat(member.horizonPositions).isEmpty();
+
+    member.replicator.releaseThrough(getPosition(0));
+    member.receiveLog(1, 2, 0, HORIZON, createHorizon(BALLOT_B, 900));
+    assertThat(member.horizonPositions).containsExactly(getPosition(900));
+  }
+
   private Segment fetchSegment() {
     Frame frame = member.createFrame(true, StreamReport.EMPTY, List.of());
     List<FetchRequest> requests = List.of(new FetchRequest(1, 0, List.of()));

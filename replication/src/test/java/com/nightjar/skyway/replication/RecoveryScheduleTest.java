@@ -4,12 +4,15 @@ import static com.nightjar.skyway.replication.ScriptedMember.createBallot;
 import static com.nightjar.skyway.replication.ScriptedMember.createHorizon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Rare interleavings as a member with an empty disk sees them, in a group of 12. */
 class RecoveryScheduleTest {
   private static final long BALLOT = createBallot(1, 1);
+
+  private static final long DAY_MICROS = 86_400_000_000L;
 
   private final ScriptedMember member = new ScriptedMember(12, 1);
 
@@ -55,6 +58,55 @@ class RecoveryScheduleTest {
     }
     member.syncAndFlush();
     assertThat(member.replicator.isVoting()).isFalse();
+  }
+
+  /** A voter's clock never decreases, so it must not start from a wrong wall clock. */
+  @Test
+  void keepsClockOfPeersThroughPauseBeforeVoting() {
+    member.clockErrorMicros = DAY_MICROS;
+    receivePromises(1, 6);
+    member.flushAfter(3_000_000);
+    member.syncAndFlush();
+    assertThat(member.replicator.isVoting()).isTrue();
+    assertThat(member.replicator.getClockMicros()).isLessThan(member.getTrueMicros() + 100_000);
+  }
+
+  @Test
+  void keepsClockOfPeersThatRestartWhileSnapshotIsRequired() {
+    member.clockErrorMicros = DAY_MICROS;
+    member.peerOriginPosition = ScriptedMember.getPosition(0);
+    receivePromises(1, 6);
+    member.syncAndFlush();
+    Arrays.fill(member.incarnations, 1, 12, 1);
+    member.receiveFrame(1, createFrameWithoutEcho(false));
+    member.replicator.releaseThrough(member.peerOriginPosition);
+    member.syncAndFlush();
+    assertThat(member.replicator.isVoting()).isTrue();
+    assertThat(member.replicator.getClockMicros()).isLessThan(member.getTrueMicros() + 100_000);
+  }
+
+  /** Peers can learn the incarnation from a third member, but only an echo gives a clock sample. */
+  @Test
+  void countsNoAnswerWithoutClockSample() {
+    for (int peer = 1; peer <= 6; peer++) {
+      member.receiveFrame(peer, createFrameWithoutEcho(true));
+    }
+    member.syncAndFlush();
+    assertThat(member.replicator.isVoting()).isFalse();
+  }
+
+  private Frame createFrameWithoutEcho(boolean isVoting) {
+    Frame frame =
+        member.createFrame(isVoting, new StreamReport(BALLOT, LogTail.EMPTY, 0), List.of());
+    return new Frame(
+        frame.sequence(),
+        false,
+        frame.incarnations(),
+        new ClockSample(1, member.getTrueMicros(), member.getTrueMicros(), 0, 0),
+        frame.report(),
+        List.of(),
+        List.of(),
+        List.of());
   }
 
   private void receivePromises(int firstPeer, int lastPeer) {

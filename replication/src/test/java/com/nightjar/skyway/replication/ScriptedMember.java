@@ -16,9 +16,12 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   final List<Long> seenPositions = new ArrayList<>();
   final List<Long> committedPositions = new ArrayList<>();
   final List<Long> discardedPositions = new ArrayList<>();
+  final List<Long> horizonPositions = new ArrayList<>();
   final long[] incarnations;
   Replicator replicator;
   long watermark;
+  long clockErrorMicros;
+  long peerOriginPosition;
   Frame lastFrame;
 
   private final int memberCount;
@@ -123,8 +126,9 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
         frameSequence++,
         false,
         incarnations.clone(),
-        new ClockSample(nowMicros, getWallClockMicros(), getWallClockMicros(), echoedMicros, 0),
-        new PeerReport(isVoting, false, false, incarnations[0], 0, 0, 0, -1, 0, 0, reports),
+        new ClockSample(nowMicros, getTrueMicros(), getTrueMicros(), echoedMicros, 0),
+        new PeerReport(
+            isVoting, false, false, incarnations[0], peerOriginPosition, 0, 0, -1, 0, 0, reports),
         segments,
         List.of(),
         List.of());
@@ -134,9 +138,13 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
     replicator.receiveFrame(peer, codec.encodeFrame(frame));
   }
 
+  long getTrueMicros() {
+    return START_MICROS + nowMicros;
+  }
+
   @Override
   public long getWallClockMicros() {
-    return START_MICROS + nowMicros;
+    return getTrueMicros() + clockErrorMicros;
   }
 
   @Override
@@ -189,7 +197,9 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   }
 
   @Override
-  public void onHorizonCommitted(int horizonStream, long position, byte[] annotation) {}
+  public void onHorizonCommitted(int horizonStream, long position, byte[] annotation) {
+    horizonPositions.add(position);
+  }
 
   @Override
   public byte[] createHorizonAnnotation(long position) {

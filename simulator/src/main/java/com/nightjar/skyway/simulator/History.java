@@ -24,19 +24,21 @@ final class History {
     final R request;
     final long session;
     final long sendMicros;
-    private final EventLoop loop;
+    private final SimulatedCluster cluster;
     private final Runnable onAnswer;
     private boolean isAbandoned;
     long receiveMicros;
+    long receiveUnixMicros;
     @Nullable T result;
     @Nullable RequestException error;
 
-    private Exchange(R request, long session, EventLoop loop, Consumer<Exchange<R, T>> onAnswer) {
+    private Exchange(
+        R request, long session, SimulatedCluster cluster, Consumer<Exchange<R, T>> onAnswer) {
       this.request = request;
       this.session = session;
-      this.loop = loop;
+      this.cluster = cluster;
       this.onAnswer = () -> onAnswer.accept(this);
-      sendMicros = loop.getNowMicros();
+      sendMicros = cluster.getLoop().getNowMicros();
     }
 
     @Override
@@ -58,8 +60,9 @@ final class History {
       if (isAnswered()) {
         throw new IllegalStateException("a request was answered twice: " + request);
       }
-      receiveMicros = loop.getNowMicros();
-      loop.scheduleTask(0, onAnswer);
+      receiveMicros = cluster.getLoop().getNowMicros();
+      receiveUnixMicros = cluster.getUnixMicros();
+      cluster.getLoop().scheduleTask(0, onAnswer);
       return !isAbandoned;
     }
   }
@@ -84,15 +87,14 @@ final class History {
     Submission submission =
         new Submission(plan, PlanCodec.encodePlan(plan, airspace), session, waitMillis, true);
     Exchange<Submission, Acknowledgement> exchange =
-        new Exchange<>(submission, session, cluster.getLoop(), onAnswer);
+        new Exchange<>(submission, session, cluster, onAnswer);
     submissions.add(exchange);
     sendRequest(node, exchange, executor -> executor.submitPlan(submission, exchange));
     return exchange;
   }
 
   <T> Exchange<Query<T>, ReadResult<T>> runQuery(SimulatedNode node, Query<T> query, long session) {
-    Exchange<Query<T>, ReadResult<T>> exchange =
-        new Exchange<>(query, session, cluster.getLoop(), _ -> {});
+    Exchange<Query<T>, ReadResult<T>> exchange = new Exchange<>(query, session, cluster, _ -> {});
     reads.add(exchange);
     sendRequest(node, exchange, executor -> executor.runQuery(query, session, exchange));
     return exchange;

@@ -9,12 +9,15 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
@@ -33,7 +36,11 @@ import java.util.stream.Stream;
 
 /** Checks a history against the final listing, and the listing against the serial rule. */
 final class PromiseChecker {
+  /** How far the clocks and session tokens of a simulation can put a position ahead of the time. */
+  private static final long MAX_POSITION_LEAD_MICROS = 10_000_000;
+
   private final History history;
+  private final Airspace airspace;
   private final List<DecidedPlan> listing;
   private final SerialRule rule;
   private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
@@ -42,6 +49,7 @@ final class PromiseChecker {
 
   PromiseChecker(History history, Airspace airspace, List<DecidedPlan> listing) {
     this.history = history;
+    this.airspace = airspace;
     this.listing = listing;
     rule = new SerialRule(airspace);
   }
@@ -66,6 +74,15 @@ final class PromiseChecker {
       RequestException error = exchange.error;
       if (error == null || error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         possiblySavedIds.add(id);
+      } else if (error.getCode() == ErrorCode.INVALID_REQUEST) {
+        long expiryMicros = getExpiryMicros(exchange.request.plan());
+        requirePromise(
+            expiryMicros < exchange.receiveUnixMicros + MAX_POSITION_LEAD_MICROS
+                && !planById.containsKey(id),
+            Kind.WRONG_VALIDATION,
+            "%s is saved or has not expired, but was refused: %s",
+            id,
+            error.getMessage());
       } else {
         requirePromise(
             error.getCode().getHttpStatus() >= 429,
@@ -130,6 +147,11 @@ final class PromiseChecker {
 
   private void applyPlan(DecidedPlan decided) {
     Plan plan = decided.plan().decodePlan();
+    requirePromise(
+        Positions.getMicros(decided.position()) <= getExpiryMicros(plan),
+        Kind.WRONG_VALIDATION,
+        "%s has a position after its expiry",
+        decided);
     boolean isAdmitted = decided.verdict().status() == Status.ADMITTED;
     String certificateDefect =
         isAdmitted
@@ -164,24 +186,73 @@ final class PromiseChecker {
           case Query.Listing page ->
               result.value() instanceof List<?> plans
                   && listOutcomes(plans)
-                      .equals(listOutcomes(applied.stream().limit(page.limit()).toList()));
+                      .equals(
+                          listOutcomes(
+                              applied.stream()
+                                  .filter(plan -> plan.position() > page.after())
+                                  .limit(page.limit())
+                                  .toList()));
           case Query.PlanById read ->
               isPlanStateCorrect(read.id(), (PlanState) result.value(), result.through());
           case Query.DryRun dryRun ->
               rule.checkPlan(dryRun.plan().decodePlan()).equals(result.value());
-          default -> throw new IllegalArgumentException("no check for " + query);
+          case Query.PlansByReference labels ->
+              result.value() instanceof List<?> plans
+                  && listOutcomes(plans)
+                      .equals(
+                          listOutcomes(
+                              applied.stream().filter(plan -> hasLabels(plan, labels)).toList()));
+          case Query.ActivePlans area ->
+              result.value() instanceof List<?> plans
+                  && areActivePlansCorrect(area, listOutcomes(plans), applied);
         };
     requirePromise(isCorrect, Kind.WRONG_READ, "%s gave %s", query, result);
   }
 
   private boolean isPlanStateCorrect(PlanId id, PlanState state, long through) {
-    DecidedPlan expected = Objects.requireNonNull(planById.get(id));
+    DecidedPlan expected = planById.get(id);
+    if (expected == null) {
+      return state.decided() == null && !state.isPending();
+    }
     DecidedPlan replacement = replacementByTarget.get(id);
     if (state.decided() == null) {
       return expected.position() > through;
     }
     return listOutcomes(List.of(state.decided())).equals(listOutcomes(List.of(expected)))
         && Objects.equals(state.replacedBy(), replacement == null ? null : replacement.getId());
+  }
+
+  /** Requires only active plans, in order, and among them all that reserve the area. */
+  private boolean areActivePlansCorrect(
+      Query.ActivePlans area, List<List<Object>> outcomes, List<DecidedPlan> applied) {
+    List<DecidedPlan> active =
+        applied.stream()
+            .filter(plan ->
+                plan.verdict().status() == Status.ADMITTED
+                    && !replacementByTarget.containsKey(plan.getId()))
+            .toList();
+    return listOutcomes(active).stream().filter(outcomes::contains).toList().equals(outcomes)
+        && outcomes.containsAll(
+            listOutcomes(active.stream().filter(plan -> reservesArea(plan, area)).toList()));
+  }
+
+  private boolean reservesArea(DecidedPlan plan, Query.ActivePlans area) {
+    return plan.plan().decodePlan().reservations().stream()
+        .anyMatch(reservation ->
+            reservation.cells().stream().anyMatch(area.cells()::contains)
+                && airspace.getStartSlot(reservation.window()) < airspace.getEndSlot(area.window())
+                && airspace.getStartSlot(area.window())
+                    < airspace.getEndSlot(reservation.window()));
+  }
+
+  private static boolean hasLabels(DecidedPlan decided, Query.PlansByReference labels) {
+    Plan plan = decided.plan().decodePlan();
+    return plan.operator().equals(labels.operator()) && plan.reference().equals(labels.reference());
+  }
+
+  private static long getExpiryMicros(Plan plan) {
+    Window window = plan.findEnclosingWindow();
+    return window == null ? Long.MAX_VALUE : PlanValidator.getExpiryMicros(window);
   }
 
   /** A plan first sent after a verdict on a common cell must have a higher position. */

@@ -24,13 +24,15 @@ final class RandomClients {
   private final List<PlanId> acknowledgedIds = new ArrayList<>();
   private final Map<PlanId, Long> sessionById = new HashMap<>();
   private final List<Plan> sentPlans = new ArrayList<>();
+  private final boolean hasFutureSessions;
   private boolean isStopped;
 
   RandomClients(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
     this.history = history;
     random = cluster.getRandom();
-    plans = new RandomPlans(cluster.getAirspace(), random);
+    plans = new RandomPlans(cluster);
+    hasFutureSessions = random.nextInt(6) == 0;
     sessionByClient = new long[cluster.getConfig().regionCount()];
   }
 
@@ -46,6 +48,11 @@ final class RandomClients {
         sendRead(client);
       } else if (kind < 25 && !sentPlans.isEmpty()) {
         sendPlan(client, sentPlans.get(random.nextInt(sentPlans.size())), cluster.pickNode(), 1);
+      } else if (kind < 27 && hasFutureSessions) {
+        long session =
+            Positions.createPosition(cluster.getUnixMicros() + random.nextLong(7_000_000), 0);
+        history.submitPlan(
+            pickLocalNode(client), plans.createPlan(client, List.of()), session, 2000, _ -> {});
       } else {
         Plan plan = plans.createPlan(client, acknowledgedIds);
         sentPlans.add(plan);
@@ -87,9 +94,14 @@ final class RandomClients {
 
   private void sendRead(int client) {
     Query<?> query =
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(10)) {
           case 0 -> new Query.State();
-          case 1 -> new Query.Listing(Positions.ORIGIN, random.nextInt(1, 200));
+          case 1 ->
+              new Query.Listing(
+                  random.nextBoolean()
+                      ? Positions.ORIGIN
+                      : sessionByClient[random.nextInt(sessionByClient.length)],
+                  random.nextInt(1, 200));
           case 2 ->
               new Query.DryRun(
                   PlanCodec.encodePlan(
@@ -101,12 +113,33 @@ final class RandomClients {
                   : new Query.PlanById(
                       acknowledgedIds.get(
                           Math.max(0, acknowledgedIds.size() - random.nextInt(1, 10))));
+          case 4, 5 ->
+              sentPlans.isEmpty()
+                  ? new Query.State()
+                  : new Query.PlanById(
+                      PlanCodec.encodePlan(pickRecentPlan(), cluster.getAirspace().getAirspace())
+                          .id());
+          case 6 ->
+              sentPlans.isEmpty()
+                  ? new Query.State()
+                  : new Query.PlansByReference("operator", pickRecentPlan().reference());
+          case 7 ->
+              new Query.ActivePlans(
+                  plans.createCells(client),
+                  plans.createWindow(8),
+                  Positions.ORIGIN,
+                  Integer.MAX_VALUE);
           default -> new Query.Occupancy(plans.createCells(client), plans.createWindow(8));
         };
     history.runQuery(
         cluster.pickNode(),
         query,
         random.nextBoolean() ? sessionByClient[client] : Positions.ORIGIN);
+  }
+
+  /** Picks a plan that is often still in flight, and may never be saved. */
+  private Plan pickRecentPlan() {
+    return sentPlans.get(Math.max(0, sentPlans.size() - random.nextInt(1, 10)));
   }
 
   private SimulatedNode pickLocalNode(int region) {

@@ -2,6 +2,7 @@ package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.Sequencer;
+import com.nightjar.skyway.replica.ZonePolicy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,13 +11,17 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Injects faults, each of which ends by itself. Any number of nodes may crash, stall or be cut off;
- * the only limit is that a majority of each shard group always has intact disks.
+ * the only limits are that a majority of each shard group always has intact disks, and that a
+ * majority has clocks within seconds of the true time.
  */
 final class RandomFaults {
   static final long MAX_FAULT_MICROS = 12_000_000;
+
+  private static final long HOUR_MICROS = 3_600_000_000L;
 
   private enum Fault {
     CRASH,
@@ -24,6 +29,9 @@ final class RandomFaults {
     CRASH_ALL,
     EMPTY_DISK,
     OLD_DISK,
+    OLD_STORE,
+    OLD_LOG,
+    POLICY_CHANGE,
     HANDOVER,
     PAUSE,
     STALL_THREAD,
@@ -31,7 +39,9 @@ final class RandomFaults {
     ONE_WAY_PARTITION,
     CUT_LINKS,
     LOSSY_NETWORK,
-    CLOCK_JUMP
+    CLOCK_JUMP,
+    LARGE_CLOCK_ERROR,
+    TIME_SKIP
   }
 
   private final SimulatedCluster cluster;
@@ -90,7 +100,12 @@ final class RandomFaults {
         }
       }
       case EMPTY_DISK -> replaceDisk(node, node.createEmptyDisk());
-      case OLD_DISK -> rollBackDisk(node);
+      case OLD_DISK, OLD_STORE, OLD_LOG -> rollBackDisk(node, fault);
+      case POLICY_CHANGE -> {
+        node.setZonePolicy(
+            random.nextBoolean() ? ZonePolicy.ALWAYS_QUIET : ZonePolicy.ALWAYS_ACTIVE);
+        crashNode(node);
+      }
       case HANDOVER -> handOverStream(node);
       case PAUSE, STALL_THREAD -> stallThreads(node, fault == Fault.PAUSE);
       case PARTITION, ONE_WAY_PARTITION -> partitionNodes(fault == Fault.ONE_WAY_PARTITION);
@@ -104,6 +119,15 @@ final class RandomFaults {
         node.setClockError(random.nextLong(-boundMicros, boundMicros));
         scheduleRepair(() -> node.setClockError(0));
       }
+      case LARGE_CLOCK_ERROR -> {
+        if (isMinorityWith(node, SimulatedNode::hasLargeClockError)) {
+          long boundMicros = 512 * HOUR_MICROS >> random.nextInt(16);
+          node.setLargeClockError(random.nextLong(-boundMicros, boundMicros));
+          // Peers remember a clock for seconds, so the error lasts and the minority stays the same.
+          pendingRepairs.add(() -> node.setLargeClockError(0));
+        }
+      }
+      case TIME_SKIP -> cluster.skipTime(random.nextLong(4 * HOUR_MICROS >> random.nextInt(4)));
     }
   }
 
@@ -112,10 +136,12 @@ final class RandomFaults {
     scheduleRepair(node::startNode);
   }
 
-  private void rollBackDisk(SimulatedNode node) {
+  private void rollBackDisk(SimulatedNode node, Fault fault) {
     SimulatedDisk oldDisk = oldDiskByNode.get(node.getIndex());
     if (oldDisk != null) {
-      replaceDisk(node, oldDisk.copyDurableState(random));
+      SimulatedDisk logSource = fault == Fault.OLD_STORE ? node.getDisk() : oldDisk;
+      SimulatedDisk storeSource = fault == Fault.OLD_LOG ? node.getDisk() : oldDisk;
+      replaceDisk(node, logSource.copyWithStoreOf(storeSource, random));
     }
     for (SimulatedNode other : cluster.getNodes()) {
       if (!oldDiskByNode.containsKey(other.getIndex()) || random.nextInt(3) == 0) {
@@ -125,17 +151,22 @@ final class RandomFaults {
   }
 
   private void replaceDisk(SimulatedNode node, SimulatedDisk disk) {
-    Topology topology = cluster.getTopology();
-    long damagedCount =
-        cluster.getNodes().stream()
-            .filter(
-                other -> topology.getShard(other.getIndex()) == topology.getShard(node.getIndex()))
-            .filter(other -> other.getIndex() == node.getIndex() || other.hasDamagedDisk())
-            .count();
-    if (damagedCount <= (topology.regions().size() - 1) / 2) {
+    if (isMinorityWith(node, SimulatedNode::hasDamagedDisk)) {
       node.replaceDisk(disk);
       scheduleRepair(node::startNode);
     }
+  }
+
+  /** Returns whether {@code node} and the faulty nodes of its shard group are a minority. */
+  private boolean isMinorityWith(SimulatedNode node, Predicate<SimulatedNode> isFaulty) {
+    Topology topology = cluster.getTopology();
+    long faultyCount =
+        cluster.getNodes().stream()
+            .filter(
+                other -> topology.getShard(other.getIndex()) == topology.getShard(node.getIndex()))
+            .filter(other -> other.getIndex() == node.getIndex() || isFaulty.test(other))
+            .count();
+    return faultyCount <= (topology.regions().size() - 1) / 2;
   }
 
   private void handOverStream(SimulatedNode node) {

@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
@@ -14,20 +15,23 @@ import java.util.stream.LongStream;
 
 /** Draws plans of every kind in a {@link SmallAirspace}. */
 final class RandomPlans {
-  private static final long FIRST_SLOT_SECONDS =
-      SimulatedCluster.START_UNIX_MICROS / 1_000_000 + 600;
+  private static final long SLOT_SECONDS = 60;
 
+  private final SimulatedCluster cluster;
   private final SmallAirspace airspace;
   private final SplittableRandom random;
   private final int slotCount;
   private final double remoteShare;
+  private long firstSlotSeconds;
   private int planCount;
 
-  RandomPlans(SmallAirspace airspace, SplittableRandom random) {
-    this.airspace = airspace;
-    this.random = random;
+  RandomPlans(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    airspace = cluster.getAirspace();
+    random = cluster.getRandom();
     slotCount = random.nextInt(2, 16);
     remoteShare = random.nextBoolean() ? 0.02 : 0.5;
+    chooseFirstSlot();
   }
 
   /**
@@ -72,9 +76,27 @@ final class RandomPlans {
             .toArray());
   }
 
+  /**
+   * Draws a window. The slots stay the same until most have expired, so some windows are too old.
+   */
   Window createWindow(int maxSlotCount) {
-    long startSeconds = FIRST_SLOT_SECONDS + random.nextInt(slotCount) * 60L;
+    long oldestSeconds = cluster.getUnixMicros() / 1_000_000 - PlanValidator.MAX_PAST_SECONDS;
+    if (firstSlotSeconds + slotCount * SLOT_SECONDS / 2 < oldestSeconds && random.nextInt(4) == 0) {
+      chooseFirstSlot();
+    }
+    long startSeconds = firstSlotSeconds + random.nextInt(slotCount) * SLOT_SECONDS;
     return Window.ofSeconds(startSeconds, startSeconds + random.nextInt(1, 60 * maxSlotCount + 1));
+  }
+
+  /** Starts the slots minutes or hours ahead, or so that the first one expires within seconds. */
+  private void chooseFirstSlot() {
+    long nowSeconds = cluster.getUnixMicros() / 1_000_000;
+    firstSlotSeconds =
+        switch (random.nextInt(4)) {
+          case 0 -> nowSeconds - PlanValidator.MAX_PAST_SECONDS + random.nextInt(6);
+          case 1 -> (nowSeconds / SLOT_SECONDS + 120) * SLOT_SECONDS;
+          default -> (nowSeconds / SLOT_SECONDS + 10) * SLOT_SECONDS;
+        };
   }
 
   private int pickMetro(int region) {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.simulator;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.Lane;
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.ZonePolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,6 +20,7 @@ final class SimulatedCluster {
   private final Topology topology;
   private final SimulatedNetwork network;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private long skippedMicros;
 
   SimulatedCluster(SimulationConfig config) {
     this.config = config;
@@ -37,6 +39,16 @@ final class SimulatedCluster {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  /** Returns the true time, which a correct wall clock shows. */
+  long getUnixMicros() {
+    return START_UNIX_MICROS + loop.getNowMicros() + skippedMicros;
+  }
+
+  /** Advances every wall clock at once, which lets hours pass without their events. */
+  void skipTime(long durationMicros) {
+    skippedMicros += durationMicros;
   }
 
   SplittableRandom getRandom() {
@@ -63,7 +75,8 @@ final class SimulatedCluster {
     return nodes.get(random.nextInt(nodes.size()));
   }
 
-  ReplicaConfig createReplicaConfig(int nodeIndex) {
+  ReplicaConfig createReplicaConfig(
+      int nodeIndex, ZonePolicy zonePolicy, boolean isRecoveryForced) {
     return new ReplicaConfig(
         topology,
         airspace.getAirspace(),
@@ -71,8 +84,8 @@ final class SimulatedCluster {
         nodeIndex,
         random.nextLong(),
         config.flushIntervalMicros(),
-        config.zonePolicy(),
-        false);
+        zonePolicy,
+        isRecoveryForced);
   }
 
   /** Starts every stopped node, and requires all to serve within {@code timeoutMicros}. */

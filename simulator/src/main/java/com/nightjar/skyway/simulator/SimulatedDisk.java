@@ -79,4 +79,11 @@ final class SimulatedDisk {
     copy.dropUnsyncedWrites(random);
     return copy;
   }
+
+  /** Returns the durable log of this disk with the durable plan store of {@code other}. */
+  SimulatedDisk copyWithStoreOf(SimulatedDisk other, SplittableRandom random) {
+    SimulatedDisk copy = copyDurableState(random);
+    copy.store = other.store.copyDurableState();
+    return copy;
+  }
 }

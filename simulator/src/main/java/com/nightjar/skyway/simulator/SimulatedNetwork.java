@@ -50,6 +50,11 @@ final class SimulatedNetwork {
   }
 
   void sendMessage(int sender, int target, Lane lane, ByteBuffer message) {
+    if (message.remaining() > Lane.MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "a message has %d bytes, limit is %d"
+              .formatted(message.remaining(), Lane.MAX_MESSAGE_BYTES));
+    }
     byte[] bytes = new byte[message.remaining()];
     message.duplicate().get(bytes);
     if (isBlocked(sender, target)

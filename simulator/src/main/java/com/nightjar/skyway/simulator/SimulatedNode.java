@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.replica.ZonePolicy;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: its disk, its clock, and its process while one runs. */
@@ -8,12 +9,15 @@ final class SimulatedNode {
   private final int index;
   private SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
+  private ZonePolicy zonePolicy;
   private long clockErrorMicros;
+  private long largeClockErrorMicros;
   private boolean hasDamagedDisk;
 
   SimulatedNode(SimulatedCluster cluster, int index) {
     this.cluster = cluster;
     this.index = index;
+    zonePolicy = cluster.getConfig().zonePolicy();
     disk = createEmptyDisk();
   }
 
@@ -26,7 +30,7 @@ final class SimulatedNode {
   }
 
   SimulatedDisk createEmptyDisk() {
-    return new SimulatedDisk(cluster.createReplicaConfig(index));
+    return new SimulatedDisk(cluster.createReplicaConfig(index, zonePolicy, false));
   }
 
   @Nullable SimulatedProcess getProcess() {
@@ -34,11 +38,25 @@ final class SimulatedNode {
   }
 
   long getWallClockMicros() {
-    return SimulatedCluster.START_UNIX_MICROS + cluster.getLoop().getNowMicros() + clockErrorMicros;
+    return cluster.getUnixMicros() + clockErrorMicros + largeClockErrorMicros;
   }
 
   void setClockError(long errorMicros) {
     clockErrorMicros = errorMicros;
+  }
+
+  /** Sets an error of minutes or days, which adds to that of {@link #setClockError}. */
+  void setLargeClockError(long errorMicros) {
+    largeClockErrorMicros = errorMicros;
+  }
+
+  boolean hasLargeClockError() {
+    return largeClockErrorMicros != 0;
+  }
+
+  /** Sets the policy of the next start. */
+  void setZonePolicy(ZonePolicy policy) {
+    zonePolicy = policy;
   }
 
   boolean isServing() {
@@ -52,8 +70,14 @@ final class SimulatedNode {
   }
 
   void startNode() {
+    startNode(false);
+  }
+
+  void startNode(boolean isRecoveryForced) {
     if (process == null) {
-      process = new SimulatedProcess(this, cluster, cluster.createReplicaConfig(index));
+      process =
+          new SimulatedProcess(
+              this, cluster, cluster.createReplicaConfig(index, zonePolicy, isRecoveryForced));
       process.startProcess();
     }
   }

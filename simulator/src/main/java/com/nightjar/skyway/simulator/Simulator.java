@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
@@ -70,9 +71,11 @@ public final class Simulator {
    */
   Result finishSimulation() {
     startCluster();
-    RandomPlans plans = new RandomPlans(cluster.getAirspace(), cluster.getRandom());
+    RandomPlans plans = new RandomPlans(cluster);
+    long nowSeconds = cluster.getUnixMicros() / 1_000_000;
+    Window window = Window.ofSeconds(nowSeconds + 600, nowSeconds + 601);
     requireOnEachNode(
-        "a verdict", node -> fileProbe(node, plans), answer -> answer.verdict() != null);
+        "a verdict", node -> fileProbe(node, plans, window), answer -> answer.verdict() != null);
     history.abandonOpenRequests();
     long session =
         history.getSubmissions().stream()
@@ -99,9 +102,8 @@ public final class Simulator {
   }
 
   private History.Exchange<Submission, Acknowledgement> fileProbe(
-      SimulatedNode node, RandomPlans plans) {
-    Reservation reservation =
-        new Reservation(plans.createCells(node.getIndex()), 1, plans.createWindow(1));
+      SimulatedNode node, RandomPlans plans, Window window) {
+    Reservation reservation = new Reservation(plans.createCells(node.getIndex()), 1, window);
     Plan probe =
         new Plan(
             "probe",

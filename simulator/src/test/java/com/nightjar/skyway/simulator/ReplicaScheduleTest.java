@@ -3,12 +3,14 @@ package com.nightjar.skyway.simulator;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Lane;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.ZonePolicy;
@@ -146,6 +148,71 @@ final class ReplicaScheduleTest {
     assertThat(diverging.cluster.getNodes())
         .map(SimulatedNode::isServing)
         .containsExactly(false, true, true, true, true);
+  }
+
+  @Test
+  void continuesFromSurvivingDisksAfterForcedRecovery() {
+    script.filePlan(script.getNode(0, 0), script.createFlight(3, cell));
+    script.loop.runFor(20 * SECOND_MICROS);
+    script.cluster.getNodes().forEach(SimulatedNode::crashNode);
+    for (int region = 0; region < 4; region++) {
+      script.getNode(0, region).replaceDisk(script.getNode(0, region).createEmptyDisk());
+    }
+    for (int region = 2; region < 5; region++) {
+      script.getNode(0, region).startNode(true);
+    }
+    script.loop.runFor(10 * SECOND_MICROS);
+
+    assertThat(
+            script.awaitStatus(script.sendPlan(script.getNode(0, 2), script.createFlight(1, cell))))
+        .isEqualTo(Status.EXCLUDED);
+    script.checkPromises();
+  }
+
+  /**
+   * Each round is long enough for the streams to go quiet, and its misses make them active again.
+   */
+  @Test
+  void keepsPromisesWhileAdaptivePolicySwitches() {
+    ScriptedCluster adaptive = new ScriptedCluster(3, 1, ZonePolicy.ADAPTIVE);
+    List<Long> deferredCounts = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      for (int index = 0; index < 8000; index++) {
+        adaptive.sendPlan(adaptive.getNode(0, index % 3), adaptive.createFlight(4, cell));
+        adaptive.loop.runFor(250);
+      }
+      for (int index = 0; index < 60; index++) {
+        long newCell = Cells.H3.latLngToCell(10 * round, 5 * (index % 5), 9);
+        adaptive.sendPlan(adaptive.getNode(0, index % 3), adaptive.createFlight(1, newCell));
+        adaptive.loop.runFor(30_000);
+      }
+      long unusedCell = Cells.H3.latLngToCell(10 * round, 90, 9);
+      History.Exchange<Submission, Acknowledgement> exchange =
+          adaptive.sendPlan(adaptive.getNode(0, 0), adaptive.createFlight(1, unusedCell));
+      adaptive.awaitResult(exchange);
+      assertThat(exchange.receiveMicros - exchange.sendMicros)
+          .as("no promise is in the way")
+          .isLessThan(135_000);
+      deferredCounts.add(
+          adaptive.getNode(0, 0).getProcess().getStatus().counters().get("deferred_stamps"));
+    }
+
+    assertThat(deferredCounts)
+        .as("promises are in the way in each round")
+        .doesNotContain(0L)
+        .doesNotHaveDuplicates();
+    adaptive.checkPromises();
+  }
+
+  @Test
+  void dropsMalformedMessagesOfEveryLane() {
+    SimulatedProcess process = script.getNode(0, 0).getProcess();
+    for (Lane lane : Lane.values()) {
+      process.deliverMessage(1, lane, new byte[] {1, 2, 3});
+    }
+    script.loop.runFor(SECOND_MICROS);
+
+    assertThat(script.checkPromises().get("malformed_messages")).isEqualTo(Lane.values().length);
   }
 
   private StateSummary readState(int region, long session) {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -12,6 +13,8 @@ import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.ZonePolicy;
 import java.util.List;
@@ -67,6 +70,15 @@ final class ScriptedCluster {
     return createPlan(1, List.of(), List.of(target));
   }
 
+  <T> History.Exchange<Query<T>, ReadResult<T>> sendQuery(SimulatedNode node, Query<T> query) {
+    return simulator.getHistory().runQuery(node, query, Positions.ORIGIN);
+  }
+
+  ErrorCode awaitError(History.Exchange<?, ?> exchange) {
+    loop.runUntil(exchange::isAnswered, 15 * SECOND_MICROS);
+    return Objects.requireNonNull(exchange.error, "no error").getCode();
+  }
+
   History.Exchange<Submission, Acknowledgement> sendPlan(SimulatedNode node, Plan plan) {
     return simulator.getHistory().submitPlan(node, plan, Positions.ORIGIN, 10_000, _ -> {});
   }
@@ -94,7 +106,7 @@ final class ScriptedCluster {
     return simulator.finishSimulation().counters();
   }
 
-  private Plan createPlan(int units, List<Reservation> reservations, List<PlanId> replaces) {
+  Plan createPlan(int units, List<Reservation> reservations, List<PlanId> replaces) {
     return new Plan(
         "operator",
         "plan-" + planCount++,

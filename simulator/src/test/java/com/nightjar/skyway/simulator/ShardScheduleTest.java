@@ -130,4 +130,51 @@ final class ShardScheduleTest {
         .isEqualTo(Status.ADMITTED);
     assertThat(quiet.checkPromises().get("rejected_parts")).isPositive();
   }
+
+  @Test
+  void doesNotReportVoidAttemptAsPending() {
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((_, _, lane) -> lane == Lane.PROPOSAL || lane == Lane.EXECUTOR);
+    Plan plan = script.createFlight(1, firstCell, secondCell);
+    SimulatedNode node = script.getNode(firstCell < secondCell ? 0 : 1, 0);
+    PlanId id = script.sendPlan(node, plan).request.encodedPlan().id();
+    script.loop.runFor(SECOND_MICROS);
+
+    assertThat(script.awaitResult(script.sendQuery(node, new Query.PlanById(id))).value())
+        .isEqualTo(new PlanState(null, false, null));
+  }
+
+  @Test
+  void usesAnotherRegionWhenLocalShardRefusesForLackOfMajority() {
+    isolateFromGroup(script.getNode(1, 0));
+    script.loop.runFor(2 * SECOND_MICROS);
+
+    assertThat(
+            script.awaitStatus(
+                script.sendPlan(script.getNode(0, 0), script.createFlight(1, secondCell))))
+        .isEqualTo(Status.ADMITTED);
+    script.checkPromises();
+  }
+
+  @Test
+  void keepsNoVotesForPartsFarAboveStalledWatermarks() {
+    SimulatedNode isolated = script.getNode(1, 4);
+    isolateFromGroup(isolated);
+    script.loop.runFor(4 * SECOND_MICROS);
+    script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell));
+
+    assertThat(isolated.getProcess().getStatus().counters().getOrDefault("ignored_votes", 0L))
+        .isPositive();
+    script.checkPromises();
+  }
+
+  private void isolateFromGroup(SimulatedNode node) {
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, lane) ->
+            lane.isForSequencer() && (sender == node.getIndex() || receiver == node.getIndex()));
+  }
 }

@@ -1,0 +1,124 @@
+package com.nightjar.skyway.simulator;
+
+import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Lane;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.ZonePolicy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Valid requests whose size or number would stop a node that did not bound them. */
+final class LimitScheduleTest {
+  private final ScriptedCluster script = new ScriptedCluster(1, 2, ZonePolicy.ALWAYS_ACTIVE);
+  private final SimulatedNode node = script.getNode(0, 0);
+
+  @Test
+  void decidesCancellationWhoseTargetsCoverMillionZones() {
+    ScriptedCluster single = new ScriptedCluster(1, 1, ZonePolicy.ALWAYS_ACTIVE);
+    SimulatedNode singleNode = single.getNode(0, 0);
+    long[] cells =
+        Cells.H3.getRes0Cells().stream()
+            .sorted()
+            .skip(20)
+            .limit(10)
+            .flatMap(baseCell -> Cells.H3.cellToChildren(baseCell, 6).stream())
+            .mapToLong(zoneCell -> Cells.H3.cellToCenterChild(zoneCell, 9))
+            .toArray();
+    List<PlanId> targets = new ArrayList<>();
+    for (int end = PlanValidator.MAX_TRIPLE_COUNT;
+        end <= cells.length;
+        end += PlanValidator.MAX_TRIPLE_COUNT) {
+      Plan flight =
+          single.createFlight(
+              1, Arrays.copyOfRange(cells, end - PlanValidator.MAX_TRIPLE_COUNT, end));
+      targets.add(single.awaitResult(single.sendPlan(singleNode, flight)).id());
+    }
+
+    assertThat(
+            single.awaitStatus(
+                single.sendPlan(singleNode, single.createPlan(1, List.of(), targets))))
+        .isEqualTo(Status.ADMITTED);
+  }
+
+  @Test
+  void refusesPlanThatExceedsLogEntry() {
+    Plan plan = script.createPlan(1, createReservations(script.getCell(0), 600_000), List.of());
+
+    assertThat(script.awaitError(script.sendPlan(node, plan))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void refusesReadWhoseAnswerExceedsMessageBetweenShards() {
+    List<Reservation> reservations = createReservations(script.getCell(1), 10_000);
+    long byteCount = 0;
+    for (int units = 1; byteCount <= Lane.MAX_MESSAGE_BYTES; units++) {
+      Plan plan =
+          new Plan(
+              "operator", "same", units, Noise.SILENT, false, reservations, List.of(), List.of());
+      History.Exchange<Submission, Acknowledgement> exchange =
+          script.sendPlan(script.getNode(1, 0), plan);
+      script.awaitResult(exchange);
+      byteCount += exchange.request.encodedPlan().content().length;
+    }
+    script.loop.runFor(SECOND_MICROS);
+
+    assertThat(
+            script.awaitError(
+                script.sendQuery(node, new Query.PlansByReference("operator", "same"))))
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  /** Plans above an undecided one are decided, but stay in memory until it is. */
+  @Test
+  void refusesPlansOnceUnappliedPlansFillMemoryLimit() {
+    script.cluster.getNetwork().setFilter((_, _, lane) -> lane == Lane.EXECUTOR);
+    script.sendPlan(node, script.createFlight(1, script.getCell(0), script.getCell(1)));
+    script.sendPlan(
+        script.getNode(1, 0), script.createFlight(1, script.getCell(0), script.getCell(1)));
+    script.loop.runFor(SECOND_MICROS);
+    List<Reservation> reservations = createReservations(script.getCell(0), 10_000);
+    History.Exchange<Submission, Acknowledgement> exchange;
+    long byteCount = 0;
+    do {
+      exchange = script.sendPlan(node, script.createPlan(4, reservations, List.of()));
+      script.loop.runUntil(exchange::isAnswered, 15 * SECOND_MICROS);
+      byteCount += exchange.request.encodedPlan().content().length;
+    } while (exchange.error == null && byteCount < 160 << 20);
+
+    assertThat(byteCount).isGreaterThan(100 << 20);
+    assertThat(script.awaitError(exchange)).isEqualTo(ErrorCode.OVERLOADED);
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+    script.loop.runFor(SECOND_MICROS);
+    assertThat(script.filePlan(node, script.createFlight(1, script.getCell(0))).verdict())
+        .isNotNull();
+  }
+
+  /** Returns overlapping reservations of one triple, which are large only in their encoding. */
+  private static List<Reservation> createReservations(long cell, int count) {
+    long startNanos = ScriptedCluster.WINDOW.endNanos();
+    return IntStream.range(0, count)
+        .mapToObj(index ->
+            new Reservation(
+                CellSet.of(cell),
+                1,
+                new Window(startNanos + 50_001L * index, startNanos + 59_999_999_999L)))
+        .toList();
+  }
+}

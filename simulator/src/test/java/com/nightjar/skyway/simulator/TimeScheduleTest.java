@@ -1,0 +1,100 @@
+package com.nightjar.skyway.simulator;
+
+import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Lane;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ZonePolicy;
+import org.junit.jupiter.api.Test;
+
+/** Schedules in which hours pass, or in which clocks are far from the true time. */
+final class TimeScheduleTest {
+  private static final long HOUR_MICROS = 3600 * SECOND_MICROS;
+
+  private final ScriptedCluster script = new ScriptedCluster(3, 2, ZonePolicy.ALWAYS_ACTIVE);
+  private final SimulatedNode node = script.getNode(0, 0);
+  private final long cell = script.getCell(1);
+
+  @Test
+  void answersDuplicatesWithSameVerdictAfterEvictionAndRestart() {
+    Plan flight = script.createFlight(1, script.getCell(0), cell);
+    Acknowledgement flightAnswer = script.filePlan(node, flight);
+    Plan cancellation = script.createCancellation(flightAnswer.id());
+    Acknowledgement cancellationAnswer = script.filePlan(node, cancellation);
+    script.cluster.skipTime(3 * HOUR_MICROS);
+    script.loop.runFor(8 * SECOND_MICROS);
+    script.getNode(1, 2).crashNode();
+    script.simulator.startCluster();
+
+    for (SimulatedNode other : script.cluster.getNodes()) {
+      assertThat(script.filePlan(other, flight)).isEqualTo(flightAnswer);
+      assertThat(script.filePlan(other, cancellation)).isEqualTo(cancellationAnswer);
+    }
+    assertThat(script.awaitError(script.sendPlan(node, script.createFlight(1, cell))))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    script.checkPromises();
+  }
+
+  @Test
+  void refusesReadThatReachesItsShardAfterItsSlotsAreEvicted() {
+    script.filePlan(node, script.createFlight(1, cell));
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, _, lane) -> sender == node.getIndex() && lane == Lane.EXECUTOR);
+    History.Exchange<?, ?> read =
+        script.sendQuery(node, new Query.Occupancy(CellSet.of(cell), ScriptedCluster.WINDOW));
+    script.loop.runFor(1_000);
+    script.cluster.skipTime(3 * HOUR_MICROS);
+    script.loop.runFor(3 * SECOND_MICROS);
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+
+    assertThat(script.awaitError(read)).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void decidesPlansAfterRestartWithAllClocksSetBack() {
+    script.filePlan(node, script.createFlight(3, cell));
+    script.loop.runFor(6 * SECOND_MICROS);
+    for (SimulatedNode other : script.cluster.getNodes()) {
+      other.crashNode();
+      other.setLargeClockError(-HOUR_MICROS / 2);
+    }
+    script.simulator.startCluster();
+    script.loop.runFor(2 * SECOND_MICROS);
+
+    assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, cell))))
+        .isEqualTo(Status.EXCLUDED);
+    script.checkPromises();
+  }
+
+  @Test
+  void refusesSessionFarAheadAndHonoursNearOne() {
+    History history = script.simulator.getHistory();
+    long farSession = Positions.createPosition(script.cluster.getUnixMicros() + HOUR_MICROS, 0);
+    long nearSession =
+        Positions.createPosition(script.cluster.getUnixMicros() + 4 * SECOND_MICROS, 0);
+
+    assertThat(
+            script.awaitError(
+                history.submitPlan(node, script.createFlight(1, cell), farSession, 0, _ -> {})))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(
+            script
+                .awaitResult(
+                    history.submitPlan(
+                        node, script.createFlight(1, cell), nearSession, 10_000, _ -> {}))
+                .position())
+        .isGreaterThan(nearSession);
+    assertThat(script.awaitError(history.runQuery(node, new Query.State(), Long.MAX_VALUE)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    script.checkPromises();
+  }
+}

@@ -68,7 +68,7 @@ final class MessageFuzzTest {
     fuzzRead(
         new Query.Occupancy(CELLS, WINDOW),
         List.of(new OccupancyEntry(CELLS.getCell(0), 1, 2, 3, 4)));
-    fuzzRead(new Query.ActivePlans(CELLS, WINDOW, 5, 10), List.of(DECIDED));
+    fuzzRead(new Query.ActivePlans(CELLS, WINDOW, 5, 10, false), List.of(DECIDED));
     fuzzRead(new Query.Listing(5, 10), List.of(DECIDED, DECIDED));
     fuzzRead(new Query.PlansByReference("operator", "reference"), List.of(DECIDED));
     fuzzRead(new Query.State(), StateSummary.EMPTY);

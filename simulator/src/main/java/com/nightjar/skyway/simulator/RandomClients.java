@@ -128,7 +128,8 @@ final class RandomClients {
                   plans.createCells(client),
                   plans.createWindow(8),
                   Positions.ORIGIN,
-                  Integer.MAX_VALUE);
+                  Integer.MAX_VALUE,
+                  false);
           default -> new Query.Occupancy(plans.createCells(client), plans.createWindow(8));
         };
     history.runQuery(

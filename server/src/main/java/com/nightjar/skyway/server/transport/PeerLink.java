@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.transport;
 
 import io.netty.buffer.ByteBuf;
+import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,12 +14,14 @@ import java.util.concurrent.TimeUnit;
 final class PeerLink {
   static final int PATH_COUNT = 3;
 
+  /** Handshakes of earlier starts may be read late, and must not displace the current filter. */
+  private static final int MAX_FILTER_COUNT = 8;
+
   private final TrafficEndpoint endpoint;
   private final long sendDelayMicros;
   private final PeerPath[] paths = new PeerPath[PATH_COUNT];
   private final LossDetector lossDetector = new LossDetector();
-  private long peerStartNonce;
-  private DuplicateFilter duplicateFilter = new DuplicateFilter();
+  private final LinkedHashMap<Long, DuplicateFilter> filtersByStartNonce = new LinkedHashMap<>();
   private long delayedBytes;
 
   PeerLink(TrafficEndpoint endpoint, int peerNode) {
@@ -54,11 +57,12 @@ final class PeerLink {
 
   /** Returns the filter that all connections to one start of the peer share. */
   DuplicateFilter getDuplicateFilter(long startNonce) {
-    if (startNonce != peerStartNonce) {
-      peerStartNonce = startNonce;
-      duplicateFilter = new DuplicateFilter();
+    DuplicateFilter filter =
+        filtersByStartNonce.computeIfAbsent(startNonce, _ -> new DuplicateFilter());
+    if (filtersByStartNonce.size() > MAX_FILTER_COUNT) {
+      filtersByStartNonce.pollFirstEntry();
     }
-    return duplicateFilter;
+    return filter;
   }
 
   private void transmitFrame(ByteBuf frame, boolean mayWait) {

@@ -7,6 +7,9 @@ import com.nightjar.skyway.replica.Lane;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.transport.TestNode.Message;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -14,7 +17,9 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +38,7 @@ final class PeerTransportTest {
   @TempDir Path directory;
   private final List<PeerAddress> peers = new ArrayList<>();
   private final List<TestNode> nodes = new ArrayList<>();
+  private final List<Socket> sockets = new ArrayList<>();
 
   @BeforeEach
   void allocatePorts() throws IOException {
@@ -44,7 +50,10 @@ final class PeerTransportTest {
   }
 
   @AfterEach
-  void stopNodes() {
+  void stopNodes() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
     nodes.forEach(TestNode::close);
   }
 
@@ -174,6 +183,66 @@ final class PeerTransportTest {
     startNode(0, null);
     assertThatThrownBy(() -> startNode(0, null))
         .hasMessageContaining("127.0.0.1:" + peers.getFirst().port());
+  }
+
+  /** The handshake of a dead process can be read after that of its successor. */
+  @Test
+  void filtersDuplicatesAcrossLateHandshakeOfEarlierStart() throws Exception {
+    TestNode receiver = startNode(0, null);
+    sendBytes(encodeConnection(2, 0, "first"));
+    assertThat(receiver.takeMessage().text()).isEqualTo("first");
+    sendBytes(encodeConnection(1, 2, "earlier start"));
+    assertThat(receiver.takeMessage().text()).isEqualTo("earlier start");
+    sendBytes(encodeConnection(2, 1, "first", "second"));
+    assertThat(receiver.takeMessage().text()).isEqualTo("second");
+  }
+
+  @Test
+  void deliversOnlyIntactMessagesOfDamagedConnections() throws Exception {
+    TestNode receiver = startNode(0, null);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int startNonce = 1; startNonce <= 300; startNonce++) {
+      byte[] bytes = encodeConnection(startNonce, 0, "intact", "intact");
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
+      sendBytes(
+          Arrays.copyOf(bytes, random.nextBoolean() ? bytes.length : random.nextInt(bytes.length)));
+    }
+    sendBytes(encodeConnection(0, 1, "last"));
+
+    for (Message message = receiver.takeMessage();
+        !message.text().equals("last");
+        message = receiver.takeMessage()) {
+      assertThat(message).isEqualTo(new Message(Lane.PROPOSAL, 1, "intact", true));
+    }
+    waitForCount(receiver, TransportCounter.REJECTED_CONNECTIONS);
+  }
+
+  /** Returns all that node 1 sends on a live connection to node 0, with sequences from 1. */
+  private static byte[] encodeConnection(long startNonce, int pathIndex, String... texts) {
+    List<ByteBuf> parts = new ArrayList<>();
+    parts.add(new Preamble(TrafficClass.LIVE, false).encode());
+    parts.add(
+        Frames.encodeFrame(
+            Lane.LIVE,
+            DuplicateFilter.UNSEQUENCED,
+            new Handshake(CLUSTER_ID, 0, 1, 0, pathIndex, startNonce).encode()));
+    for (int index = 0; index < texts.length; index++) {
+      parts.add(
+          Frames.encodeFrame(
+              Lane.PROPOSAL, index + 1, StandardCharsets.UTF_8.encode(texts[index])));
+    }
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (ByteBuf part : parts) {
+      bytes.writeBytes(ByteBufUtil.getBytes(part));
+      part.release();
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Sends {@code bytes} to node 0 on a new connection, which stays open. */
+  private void sendBytes(byte[] bytes) throws IOException {
+    sockets.add(new Socket(InetAddress.getLoopbackAddress(), peers.getFirst().port()));
+    sockets.getLast().getOutputStream().write(bytes);
   }
 
   private static void assertRejected(TestNode sender, TestNode receiver) throws Exception {

@@ -44,7 +44,12 @@ public final class WriteAheadLog implements Closeable {
     this.listener = listener;
     this.writer = new SegmentWriter(directory, segmentBytes, replayer, this::recordFailure);
     this.nextSequence = writer.getNextSequence();
-    this.logThread = Thread.ofPlatform().name("log").daemon().start(this::runLogThread);
+    this.logThread =
+        Thread.ofPlatform()
+            .name("log")
+            .daemon()
+            .priority(Thread.MAX_PRIORITY)
+            .start(this::runLogThread);
   }
 
   /**

@@ -12,6 +12,8 @@ import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.runtime.NodeRuntime;
 import com.nightjar.skyway.server.runtime.NodeSettings;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -34,6 +36,15 @@ public final class WarmUp {
   private static final WorkloadConfig WORKLOAD = new WorkloadConfig(Profile.RUSH, 10_000, 60, 1);
   private static final long FLUSH_INTERVAL_MICROS = 2_000;
 
+  /**
+   * Starting and stopping a cluster takes branches that invalidate compiled code. Several short
+   * rounds put them into the profiles early, so that the last stop invalidates nothing.
+   */
+  private static final Duration ROUND_DURATION = Duration.ofSeconds(4);
+
+  /** A round with less compilation than this is the last. */
+  private static final long IDLE_COMPILATION_MILLIS = 1_500;
+
   private final NodeSettings settings;
   private final Path directory;
   private final List<NodeRuntime> nodes = new ArrayList<>();
@@ -52,7 +63,7 @@ public final class WarmUp {
       return;
     }
     try {
-      long answerCount = new WarmUp(settings).runCluster(System.nanoTime() + duration.toNanos());
+      long answerCount = new WarmUp(settings).runRounds(System.nanoTime() + duration.toNanos());
       LOGGER.atInfo().addKeyValue("answered_requests", answerCount).log("warmed up");
     } catch (IOException
         | GeneralSecurityException
@@ -60,6 +71,19 @@ public final class WarmUp {
         | RuntimeException error) {
       LOGGER.warn("the warm-up failed, so the first seconds of traffic will be slow", error);
     }
+  }
+
+  private long runRounds(long deadlineNanos)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    long answerCount = 0;
+    long startMillis;
+    do {
+      startMillis = compiler.getTotalCompilationTime();
+      answerCount += runCluster(deadlineNanos);
+    } while (deadlineNanos - System.nanoTime() > ROUND_DURATION.toNanos() / 2
+        && compiler.getTotalCompilationTime() - startMillis > IDLE_COMPILATION_MILLIS);
+    return answerCount;
   }
 
   private long runCluster(long deadlineNanos)
@@ -79,15 +103,18 @@ public final class WarmUp {
       for (Topology.Node node : topology.nodes()) {
         nodes.add(NodeRuntime.start(createSettings(cluster, node.name()), () -> {}));
       }
-      while (!nodes.stream().allMatch(NodeRuntime::isServing)
+      while (!nodes.stream().allMatch(node -> node.getStatus().isServing())
           && deadlineNanos - System.nanoTime() > 0) {
         Thread.sleep(10);
       }
-      return new WarmUpTraffic(cluster, workload).sendRequests(deadlineNanos);
+      long nowNanos = System.nanoTime();
+      return new WarmUpTraffic(cluster, workload)
+          .sendRequests(nowNanos + Math.min(deadlineNanos - nowNanos, ROUND_DURATION.toNanos()));
     } finally {
       for (NodeRuntime node : nodes) {
         node.stopNode();
       }
+      nodes.clear();
       Directories.deleteTree(directory);
     }
   }

@@ -4,14 +4,16 @@ import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.bench.workload.GeneratedWorkload;
 import com.nightjar.skyway.cli.ClusterTls;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,23 +38,23 @@ final class WarmUpTraffic {
   /** 4,000 plans a second keep the compiler busy. More would only take its CPU. */
   private static final long MIN_PLAN_INTERVAL_NANOS = 250_000;
 
-  private static final int PLANS_PER_COMPILER_CHECK = 4_000;
-  private static final long IDLE_COMPILATION_MILLIS = 500;
+  private static final int PLANS_PER_CONNECTION = 100;
+  private static final int PLANS_PER_DUPLICATE = 50;
   private static final int PLANS_PER_READ = 12;
-  private static final int PLANS_PER_STATE_READ = 256;
 
   private final List<Topology.Node> nodes;
   private final GeneratedWorkload workload;
+  private final Airspace airspace;
   private final SocketFactory socketFactory;
   private final @Nullable TokenSigner signer;
   private final Map<String, String> tokenByOperator = new ConcurrentHashMap<>();
   private final BlockingQueue<Plan> plans = new ArrayBlockingQueue<>(CONNECTION_COUNT);
   private final LongAdder answerCount = new LongAdder();
-  private long compilationMillis;
 
   WarmUpTraffic(ClusterDirectory cluster, GeneratedWorkload workload) throws IOException {
     this.nodes = cluster.getTopology().nodes();
     this.workload = workload;
+    airspace = cluster.getAirspace();
     if (cluster.isSecure()) {
       socketFactory = ClusterTls.createClientContext(cluster).getSocketFactory();
       signer = new TokenSigner(cluster.getSecurityFiles().getTokenSigningKey());
@@ -62,10 +64,7 @@ final class WarmUpTraffic {
     }
   }
 
-  /**
-   * Sends until the compiler is idle or the deadline passes, and returns the number of answers with
-   * status 200.
-   */
+  /** Sends until the deadline, and returns the number of answers with status 200. */
   long sendRequests(long deadlineNanos) throws InterruptedException {
     List<Thread> senders = new ArrayList<>();
     for (int index = 0; index < CONNECTION_COUNT; index++) {
@@ -75,11 +74,12 @@ final class WarmUpTraffic {
     try {
       Iterator<Plan> source = workload.streamPlans(Instant.now().getEpochSecond()).iterator();
       long startNanos = System.nanoTime();
-      for (long planCount = 0;
-          deadlineNanos - System.nanoTime() > 0 && !isCompilerIdle(planCount);
-          planCount++) {
+      for (long planCount = 0; deadlineNanos - System.nanoTime() > 0; planCount++) {
         LockSupport.parkNanos(startNanos + planCount * MIN_PLAN_INTERVAL_NANOS - System.nanoTime());
-        plans.offer(source.next(), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        Plan plan = source.next();
+        for (int copy = planCount % PLANS_PER_DUPLICATE == 0 ? 2 : 1; copy > 0; copy--) {
+          plans.offer(plan, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
       }
     } finally {
       senders.forEach(Thread::interrupt);
@@ -87,20 +87,15 @@ final class WarmUpTraffic {
     return answerCount.sum();
   }
 
-  private boolean isCompilerIdle(long planCount) {
-    if (planCount == 0 || planCount % PLANS_PER_COMPILER_CHECK != 0) {
-      return false;
-    }
-    long previousMillis = compilationMillis;
-    compilationMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
-    return compilationMillis - previousMillis < IDLE_COMPILATION_MILLIS;
-  }
-
   private void runSender(Topology.Node node) {
-    try (WarmUpConnection connection =
-        new WarmUpConnection(socketFactory.createSocket(node.host(), node.apiPort()))) {
-      for (int planIndex = 0; ; planIndex++) {
-        sendPlan(connection, plans.take(), planIndex);
+    try {
+      while (true) {
+        try (WarmUpConnection connection =
+            new WarmUpConnection(socketFactory.createSocket(node.host(), node.apiPort()))) {
+          for (int planIndex = 0; planIndex < PLANS_PER_CONNECTION; planIndex++) {
+            sendPlan(connection, plans.take(), planIndex);
+          }
+        }
       }
     } catch (IOException | InterruptedException error) {
       LoggerFactory.getLogger(WarmUpTraffic.class).debug("a warm-up connection ended", error);
@@ -117,9 +112,21 @@ final class WarmUpTraffic {
       byte[] body = new AreaRequest(area.cells(), area.window()).formatArea();
       countAnswer(connection.sendRequest("POST /v1/occupancy", token, body));
     }
-    if (planIndex % PLANS_PER_STATE_READ == 0) {
-      countAnswer(connection.sendRequest("GET /v1/state", token, new byte[0]));
+    if (planIndex == 0) {
+      sendRareRequests(connection, plan, token);
     }
+  }
+
+  /** Takes each branch that real traffic takes only now and then. */
+  private void sendRareRequests(WarmUpConnection connection, Plan plan, String token)
+      throws IOException {
+    byte[] noBody = new byte[0];
+    PlanId id = PlanCodec.encodePlan(plan, airspace).id();
+    for (String target : List.of("/v1/state", "/v1/health", "/v1/plans/" + id, "/v1/plans/0")) {
+      countAnswer(connection.sendRequest("GET " + target, token, noBody));
+    }
+    countAnswer(
+        connection.sendRequest("POST /v1/plans", token, PlanWriter.DEFAULT.formatPlan(plan)));
   }
 
   private void countAnswer(int status) {

@@ -44,8 +44,8 @@ public final class ApiServer implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             config.eventLoopCount(),
-            new DefaultThreadFactory("skyway-api"),
-            EpollIoHandler.newFactory());
+            new DefaultThreadFactory("skyway-api", Thread.MAX_PRIORITY),
+            EpollIoHandler.newFactory(0, BatchingSelectStrategy::new));
   }
 
   /** Returns once the ports are bound. */

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.replica.Lane;
+import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.Sequencer;
 import com.nightjar.skyway.replication.ReplicationStatus;
@@ -93,8 +94,8 @@ public final class NodeRuntime {
     return node;
   }
 
-  public boolean isServing() {
-    return service.getStatus().isServing();
+  public NodeStatus getStatus() {
+    return service.getStatus();
   }
 
   /** Blocks until a core thread or a write fails, and returns the reason. */

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
       "The command is the same for a first start, a restart and an empty or old data directory. SIGTERM hands the node's stream to a peer and then stops it."
     })
 final class NodeCommand implements Callable<Integer> {
-  private static final Duration FIRST_WARM_UP_LIMIT = Duration.ofSeconds(30);
+  private static final Duration FIRST_WARM_UP_LIMIT = Duration.ofSeconds(120);
 
   /** Shorter, because the cluster tolerates one failure less until the node returns. */
   private static final Duration RESTART_WARM_UP_LIMIT = Duration.ofSeconds(5);
@@ -72,7 +72,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "${env:SKYWAY_WARM_UP_SECONDS}",
       description =
-          "The limit on the synthetic traffic that gets the code compiled before the node serves, from 0 to 60. Default: $$SKYWAY_WARM_UP_SECONDS, or 30 with a new data directory and 5 otherwise.")
+          "The limit on the synthetic traffic that gets the code compiled before the node serves, from 0 to 600. Default: $$SKYWAY_WARM_UP_SECONDS, or 120 with a new data directory and 5 otherwise.")
   private @Nullable Integer warmUpSeconds;
 
   // Off by default because it only adds latency. It emulates distant regions on one machine without
@@ -126,7 +126,7 @@ final class NodeCommand implements Callable<Integer> {
           ? RESTART_WARM_UP_LIMIT
           : FIRST_WARM_UP_LIMIT;
     }
-    PlanValidator.requireRange("--warm-up-seconds", warmUpSeconds, 0, 60);
+    PlanValidator.requireRange("--warm-up-seconds", warmUpSeconds, 0, 600);
     return Duration.ofSeconds(warmUpSeconds);
   }
 

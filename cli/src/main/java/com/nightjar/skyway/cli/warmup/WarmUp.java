@@ -40,10 +40,13 @@ public final class WarmUp {
    * Starting and stopping a cluster takes branches that invalidate compiled code. Several short
    * rounds put them into the profiles early, so that the last stop invalidates nothing.
    */
-  private static final Duration ROUND_DURATION = Duration.ofSeconds(4);
+  private static final int PLANS_PER_ROUND = 4_000;
+
+  /** A round is not started with less time than this. */
+  private static final Duration MIN_ROUND_DURATION = Duration.ofSeconds(2);
 
   /** A round with less compilation than this is the last. */
-  private static final long IDLE_COMPILATION_MILLIS = 1_500;
+  private static final long IDLE_COMPILATION_MILLIS = 800;
 
   private final NodeSettings settings;
   private final Path directory;
@@ -81,7 +84,7 @@ public final class WarmUp {
     do {
       startMillis = compiler.getTotalCompilationTime();
       answerCount += runCluster(deadlineNanos);
-    } while (deadlineNanos - System.nanoTime() > ROUND_DURATION.toNanos() / 2
+    } while (deadlineNanos - System.nanoTime() > MIN_ROUND_DURATION.toNanos()
         && compiler.getTotalCompilationTime() - startMillis > IDLE_COMPILATION_MILLIS);
     return answerCount;
   }
@@ -107,9 +110,7 @@ public final class WarmUp {
           && deadlineNanos - System.nanoTime() > 0) {
         Thread.sleep(10);
       }
-      long nowNanos = System.nanoTime();
-      return new WarmUpTraffic(cluster, workload)
-          .sendRequests(nowNanos + Math.min(deadlineNanos - nowNanos, ROUND_DURATION.toNanos()));
+      return new WarmUpTraffic(cluster, workload).sendRequests(PLANS_PER_ROUND, deadlineNanos);
     } finally {
       for (NodeRuntime node : nodes) {
         node.stopNode();

@@ -64,8 +64,11 @@ final class WarmUpTraffic {
     }
   }
 
-  /** Sends until the deadline, and returns the number of answers with status 200. */
-  long sendRequests(long deadlineNanos) throws InterruptedException {
+  /**
+   * Sends until {@code maxPlanCount} or the deadline, and returns the number of answers with status
+   * 200.
+   */
+  long sendRequests(int maxPlanCount, long deadlineNanos) throws InterruptedException {
     List<Thread> senders = new ArrayList<>();
     for (int index = 0; index < CONNECTION_COUNT; index++) {
       Topology.Node node = nodes.get(index % nodes.size());
@@ -74,7 +77,9 @@ final class WarmUpTraffic {
     try {
       Iterator<Plan> source = workload.streamPlans(Instant.now().getEpochSecond()).iterator();
       long startNanos = System.nanoTime();
-      for (long planCount = 0; deadlineNanos - System.nanoTime() > 0; planCount++) {
+      for (long planCount = 0;
+          planCount < maxPlanCount && deadlineNanos - System.nanoTime() > 0;
+          planCount++) {
         LockSupport.parkNanos(startNanos + planCount * MIN_PLAN_INTERVAL_NANOS - System.nanoTime());
         Plan plan = source.next();
         for (int copy = planCount % PLANS_PER_DUPLICATE == 0 ? 2 : 1; copy > 0; copy--) {

@@ -34,7 +34,9 @@ import org.slf4j.helpers.NOPLogger;
 public final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final WorkloadConfig WORKLOAD = new WorkloadConfig(Profile.RUSH, 10_000, 60, 1);
-  private static final long FLUSH_INTERVAL_MICROS = 2_000;
+
+  /** Shorter polls would take the compiler's CPU when many nodes start on one machine. */
+  private static final long FLUSH_INTERVAL_MICROS = 10_000;
 
   /**
    * Starting and stopping a cluster takes branches that invalidate compiled code. Several short

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /** Sends generated plans and reads in a closed loop, so a slow machine builds no backlog. */
 final class WarmUpTraffic {
-  private static final int CONNECTION_COUNT = 48;
+  private static final int CONNECTION_COUNT = 96;
 
   /** 4,000 plans a second keep the compiler busy. More would only take its CPU. */
   private static final long MIN_PLAN_INTERVAL_NANOS = 250_000;

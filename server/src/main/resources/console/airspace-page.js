@@ -109,8 +109,8 @@ class AirspacePage {
         "aside",
         { class: "stack" },
         createCard("Share of capacity", createMapLegend()),
-        createCard("Selected cell", this.#cellPanel),
         createCard("This area and slot", this.#slotPanel),
+        createCard("Selected cell", this.#cellPanel),
       ),
     ];
   }

@@ -98,11 +98,15 @@ final class NodeCondition {
     }
   }
 
-  private boolean isCurrent() {
+  long getLowestWatermark() {
     long lowestWatermark = Long.MAX_VALUE;
     for (long watermark : watermarks) {
       lowestWatermark = Math.min(lowestWatermark, watermark);
     }
-    return getClockMicros() - Positions.getMicros(lowestWatermark) < MAX_LAG_MICROS;
+    return lowestWatermark;
+  }
+
+  private boolean isCurrent() {
+    return getClockMicros() - Positions.getMicros(getLowestWatermark()) < MAX_LAG_MICROS;
   }
 }

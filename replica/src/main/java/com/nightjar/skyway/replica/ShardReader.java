@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.engine.Engine;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -25,6 +26,8 @@ final class ShardReader {
 
   private static final long SLOW_RETRY_INTERVAL_MICROS = 20_000;
   private static final int MAX_PLAN_LIST_BYTES = Lane.MAX_MESSAGE_BYTES / 2;
+
+  private static final long ID_BYTES = 3L * Long.BYTES;
 
   private record WaitingRead<T>(
       ShardRequest.Read<T> read, ResponseHandler<ReadResult<T>> handler, long startMicros) {}
@@ -152,13 +155,19 @@ final class ShardReader {
           plan -> {
             if (config.shardMap().getHomeShard(plan.getId()) == config.getShard()) {
               plans.add(plan);
-              byteCount[0] += plan.plan().content().length;
+              byteCount[0] += estimateBytes(plan);
             }
             return plans.size() < listing.limit() && byteCount[0] < MAX_PLAN_LIST_BYTES;
           });
     }
     return new PlanPage(
         byteCount[0] < MAX_PLAN_LIST_BYTES ? position : plans.getLast().position(), plans);
+  }
+
+  private static long estimateBytes(DecidedPlan plan) {
+    Conflict conflict = plan.verdict().conflict();
+    return plan.plan().content().length
+        + (conflict == null ? 0 : ID_BYTES * conflict.core().size());
   }
 
   private Verdict checkPlan(EncodedPlan plan, long position) {

@@ -9,13 +9,17 @@ import java.nio.ByteBuffer;
 
 /**
  * Copies decided plans from a peer's store when that peer's log no longer reaches back to this
- * node. The transfer is incremental: it continues from this node's {@code through}.
+ * node, or when this node cannot get the votes of another shard. The transfer is incremental: it
+ * continues from this node's {@code through}.
  */
 final class SnapshotTransfer {
   /** Serving one chunk takes the peer's executor a few milliseconds. */
   private static final int CHUNK_BYTES = 2 << 20;
 
   private static final long REQUEST_TIMEOUT_MICROS = 1_500_000;
+
+  /** An attempt this far below every watermark lacks a vote, which a peer may have received. */
+  private static final long MAX_UNDECIDED_MICROS = 5_000_000;
 
   private final ExecutorContext context;
   private final Engine engine;
@@ -24,6 +28,7 @@ final class SnapshotTransfer {
   private long requiredPosition = Positions.ORIGIN;
 
   private int sourceNode;
+  private int polledRegion;
   private boolean isRequestOutstanding;
   private long requestMicros;
 
@@ -44,8 +49,18 @@ final class SnapshotTransfer {
     if (isRequestOutstanding && nowMicros - requestMicros > REQUEST_TIMEOUT_MICROS) {
       isRequestOutstanding = false;
     }
-    if (!isRequestOutstanding && engine.getThrough() < requiredPosition) {
-      requestChunk(sourceNode, engine.getThrough());
+    if (isRequestOutstanding) {
+      return;
+    }
+    long through = engine.getThrough();
+    if (through < requiredPosition) {
+      requestChunk(sourceNode, through);
+    } else if (Positions.getMicros(context.condition().getLowestWatermark() - through)
+        > MAX_UNDECIDED_MICROS) {
+      polledRegion = (polledRegion + 1) % context.config().getRegionCount();
+      if (polledRegion != context.config().getRegion()) {
+        requestChunk(context.config().getPeerNode(polledRegion), through);
+      }
     }
   }
 

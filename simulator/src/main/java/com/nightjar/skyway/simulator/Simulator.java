@@ -3,6 +3,7 @@ package com.nightjar.skyway.simulator;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.StateSummary;
@@ -77,11 +78,11 @@ public final class Simulator {
     requireOnEachNode(
         "a verdict", node -> fileProbe(node, plans, window), answer -> answer.verdict() != null);
     history.abandonOpenRequests();
+    long pendingPosition = waitForPendingPlans();
     long session =
         history.getSubmissions().stream()
             .mapToLong(exchange -> exchange.result == null ? 0 : exchange.result.session())
-            .max()
-            .orElseThrow();
+            .reduce(pendingPosition, Math::max);
     requireOnEachNode(
         "its state", node -> history.runQuery(node, new Query.State(), session), _ -> true);
     // Reading last makes this listing cover every position that an earlier read reflects.
@@ -99,6 +100,33 @@ public final class Simulator {
     new PromiseChecker(history, cluster.getAirspace().getAirspace(), listing.value())
         .checkPromises();
     return createResult(listing.value());
+  }
+
+  /**
+   * Waits until the plans that a read has found pending are so no longer, and returns their highest
+   * position. One that is stamped ahead would otherwise lie above the final listing.
+   */
+  private long waitForPendingPlans() {
+    List<Query.PlanById> queries =
+        history.getReads().stream()
+            .filter(read ->
+                read.result != null
+                    && read.result.value() instanceof PlanState state
+                    && state.isPending())
+            .map(read -> (Query.PlanById) read.request)
+            .toList();
+    long position = Positions.ORIGIN;
+    for (Query.PlanById query : queries) {
+      for (ReadResult<PlanState> result :
+          requireOnEachNode(
+              "the verdict of " + query.id(),
+              node -> history.runQuery(node, query, Positions.ORIGIN),
+              read -> !read.value().isPending())) {
+        DecidedPlan plan = result.value().decided();
+        position = Math.max(position, plan == null ? Positions.ORIGIN : plan.position());
+      }
+    }
+    return position;
   }
 
   private History.Exchange<Submission, Acknowledgement> fileProbe(

@@ -170,6 +170,22 @@ final class ShardScheduleTest {
     script.checkPromises();
   }
 
+  @Test
+  void takesVerdictsFromItsGroupWhenNoOtherShardIsReachable() {
+    SimulatedNode node = script.getNode(1, 4);
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, lane) ->
+            lane == Lane.EXECUTOR && (sender == node.getIndex() || receiver == node.getIndex()));
+    Acknowledgement answer =
+        script.filePlan(script.getNode(0, 0), script.createFlight(1, firstCell, secondCell));
+    script.loop.runFor(8 * SECOND_MICROS);
+
+    assertThat(node.getProcess().getStatus().through()).isGreaterThan(answer.position());
+    script.checkPromises();
+  }
+
   private void isolateFromGroup(SimulatedNode node) {
     script
         .cluster

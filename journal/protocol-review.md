@@ -1,0 +1,63 @@
+# Review of the protocol, the replica and their durability
+
+## Problem
+
+3,300 simulator seeds passed, but the simulator ran 6 to 20 s of small plans with clocks within 3 s. A model that had
+written none of the code read `replication`, `replica`, `storage`, the runtime and the transport line by line, and looked
+where the simulator does not. Each finding below had a failing test before its fix, unless its row says otherwise.
+
+No schedule was found that loses an acknowledged plan or saves a refused one.
+
+## Findings
+
+| | finding | fix | test |
+|---|---|---|---|
+| 1 | A valid cancellation of over 100 plans of 10,000 scattered cells listed over a million zones. Its 4.6 MB entry threw in the protocol thread, and each retry would have stopped another node. | An entry keeps one zone for each coarse zone and shard. Whatever is still too large gets 413. | `decidesCancellationWhoseTargetsCoverMillionZones`, `refusesPlanThatExceedsLogEntry` |
+| 2 | A read whose answer from another shard exceeded 64 MiB stopped that shard's node. | 413. A listing page now counts cores too (this part has no test of its own). | `refusesReadWhoseAnswerExceedsMessageBetweenShards` |
+| 3 | A cross-shard plan read as pending once *one* part was committed, and could then vanish. | Pending needs all parts. | `doesNotReportVoidAttemptAsPending` |
+| 4 | Only the receiving node checked a read's age. A read that reached its shard much later saw evicted slots as empty. Found by the new time skips, not by reading. | The shard checks against its own `through`. | `refusesReadThatReachesItsShardAfterItsSlotsAreEvicted` |
+| 5 | Watermarks were withheld while the store lacked entries that the log had dropped, but quiet promises were not. They close zones too, so plans could be judged without their past. The test shows the promise being reported; no seed reached a wrong verdict. | Horizons are withheld likewise. | `reportsNoHorizonWhileStoreLacksEarlierEntries` |
+| 6 | A recovering member fell back to its own wall clock after 2 s without samples, and could start voting so. A clock a day ahead then put its stream's horizon a day ahead, which no restart undoes. | An answer needs a clock sample, samples do not expire during recovery, and the quorum ends the setting of the clock. | `keepsClockOfPeers...` (two), `countsNoAnswerWithoutClockSample` |
+| 7 | After a restart with all clocks 30 minutes back, nothing was decided until they had caught up. | Recovery raises the clock to the closed position. | `decidesPlansAfterRestartWithAllClocksSetBack` |
+| 8 | One attempt that waits for a failed shard group holds `through`. Independent plans were still answered, so admission control saw no backlog, and memory grew without bound in every other shard. | 429, and no appends, above 128 MiB of unapplied entries. | `refusesPlansOnceUnappliedPlansFillMemoryLimit` |
+| 9 | A node that reached its group but no node of another shard never applied another plan, while entries kept coming. | After 5 s it copies the verdicts from its group. | `takesVerdictsFromItsGroupWhenNoOtherShardIsReachable` |
+| 10 | A recovering or isolated node kept every vote pushed to it, and scanned them all at each flush. | Votes on unseen parts 2 s above the watermark are ignored, and requested later. | `keepsNoVotesForPartsFarAboveStalledWatermarks` (it checks the counter, not the memory) |
+| 11 | When the local node of a shard had lost its majority, its 503 went to the client although another region could take the plan. | The call moves on. Only copies not known to be refused make the outcome unknown. | `usesAnotherRegionWhenLocalShardRefusesForLackOfMajority` |
+| 12 | A malformed message stopped its receiver, so one faulty sender could stop its group. | It is dropped and counted. | `dropsMalformedMessagesOfEveryLane` |
+| 13 | A late handshake of a peer's earlier start replaced the duplicate filter. Parallel connections could then deliver a part twice, and two entries would share one attempt's key. | One filter for each start. | `filtersDuplicatesAcrossLateHandshakeOfEarlierStart` |
+
+For 8, a time limit on `through` would have stopped a lightly loaded cluster for no reason, and a limit on each stream's log
+would have throttled a single-region cluster, whose one stream carries everything. For 9, dropping frames at a memory limit
+could block the very watermark that frees the memory.
+
+## The simulator
+
+It gained time skips, clock errors of weeks, separate rollback of store and log, changes of zone policy, expiring windows,
+future tokens, reads of plans in flight and the two unchecked kinds of read. Before the fixes, 9 of the first 600 seeds then
+failed: 6 on a pending read (3), and 3 on an area read. No seed has failed so since the fix of 4.
+
+Five of the next 5,000 seeds failed through a fault of the new check: a pending plan stamped seconds ahead lay above the
+final listing. The simulator now waits for the verdict of every plan that read as pending, and still requires it in the listing.
+
+## Wrong guesses
+
+- The accept rule can lower a tail when a segment ends among older ballots. That is safe: an entry with a majority of votes is
+  in every log of a higher ballot, so it is never the one truncated.
+- A restarted candidate can reuse a ballot. Only one that was never elected, since f + 1 answers meet every majority of promises.
+- The log's prefix might be dropped ahead of the store. It is released only by the store's durable position, and only after the
+  checkpoint record's own sync. The order of syncs in the log, the segment pool and the store had no defect.
+- A torn frame might be mistaken for data after the next write over it. Its header is overwritten, and the salt guards the rest.
+- Duplicates hours later, forced recovery and switches of the adaptive policy were expected to fail. Their tests passed at once.
+- The decoders of messages between nodes were expected to allocate by a damaged count. `BinaryReader` bounds each count by the
+  bytes that remain, and the fuzz test passed at once.
+
+## Left open
+
+- If a majority of clocks jumps far *ahead*, positions follow and cannot come back. Plans for the true time are then too old.
+- Peers are trusted. A well-formed proposal with a damaged plan would commit and stop every replica at each replay.
+- The sequencer bounds the executor's queue by events, not bytes. A stalled executor under very large plans can exhaust memory.
+- A lookup by reference or of active plans builds its whole answer in memory before the limit of finding 2 applies.
+- A cancellation like that of finding 1 occupies each executor for long: it decodes every target, and the engine closes
+  coarse zones in quadratic time. This was read, not timed.
+- While `through` is held, horizons behind the first unapplied entry stay in the log: 10 a second for each stream.
+- Just after a restart of the whole cluster, a node can report that it serves before any stream has a leader. Plans get 503 then.

@@ -11,14 +11,19 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Window;
 import com.sun.management.ThreadMXBean;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,19 +102,40 @@ public final class EngineBenchmark {
   }
 
   private void runRush() {
-    PlanLog log = getRushLog();
-    for (int repeat = 0; repeat < repeatCount; repeat++) {
-      long heapBytes = measureHeapBytes();
-      EngineDriver driver = runPlans("rush", log, RUSH_UNDECIDED_COUNT);
-      double heapBytesPerPlan = (double) (measureHeapBytes() - heapBytes) / log.getPlanCount();
-      EngineStatistics statistics = driver.getEngine().getStatistics();
-      Cost loadCost = measureCost(driver::loadEngine);
-      printLine(
-          "  index %d bytes/plan, heap %.0f bytes/plan, load %.2f s",
-          statistics.indexBytes() / statistics.livePlanCount(),
-          heapBytesPerPlan,
-          loadCost.cpuNanos() / 1e9);
+    try {
+      for (int repeat = 0; repeat < repeatCount; repeat++) {
+        Path storeDirectory = Files.createTempDirectory("skyway-engine-");
+        try (ReplicaDriver driver = new ReplicaDriver(getRushLog(), storeDirectory)) {
+          runReplica(driver, getRushLog().getPlanCount());
+        } finally {
+          IoUtil.delete(storeDirectory.toFile(), false);
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
+  }
+
+  private void runReplica(ReplicaDriver driver, int count) {
+    long allocatedBytes = measureCost(driver::runPlans).allocatedBytes();
+    EngineStatistics statistics = driver.getEngine().getStatistics();
+    printLine(
+        "rush, %d plans: %.2f us/plan, %d bytes allocated/plan, index %d bytes/plan,"
+            + " %.1f%% certified, digest %s",
+        count,
+        driver.getTotalNanos() / 1e3 / count,
+        allocatedBytes / count,
+        statistics.indexBytes() / statistics.livePlanCount(),
+        100.0 * statistics.certifiedCount() / count,
+        driver.formatDigest());
+    long startNanos = System.nanoTime();
+    Cost loadCost = measureCost(driver::loadEngine);
+    printLine(
+        "  batches: p99.9 %.1f ms, maximum %.1f ms; load: %.2f s of CPU, %.2f s elapsed",
+        driver.getBatchNanos().getValueAtPercentile(99.9) / 1e6,
+        driver.getBatchNanos().getMaxValue() / 1e6,
+        loadCost.cpuNanos() / 1e9,
+        (System.nanoTime() - startNanos) / 1e9);
   }
 
   private void compareBacklogs(String name, PlanLog log, int... undecidedCounts) {
@@ -213,11 +239,6 @@ public final class EngineBenchmark {
     return new Cost(
         THREADS.getCurrentThreadCpuTime() - startNanos,
         THREADS.getCurrentThreadAllocatedBytes() - startBytes);
-  }
-
-  private static long measureHeapBytes() {
-    ManagementFactory.getMemoryMXBean().gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency of this module.

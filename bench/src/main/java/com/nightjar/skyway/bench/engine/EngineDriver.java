@@ -106,17 +106,6 @@ final class EngineDriver implements EngineListener, PlanHistory {
     }
   }
 
-  /** Returns a new engine that has loaded the applied plans, as at startup. */
-  Engine loadEngine() {
-    Engine loadedEngine = createEngine();
-    for (int index = 0; index < appliedCount; index++) {
-      DecidedPlan plan = readPlan(index);
-      loadedEngine.loadPlan(plan, findReplacement(plan.getId()));
-    }
-    loadedEngine.skipThrough(engine.getThrough());
-    return loadedEngine;
-  }
-
   /** Raises {@link IllegalStateException} if an early verdict is not the serial rule's. */
   void checkVerdicts() {
     SerialRule serialRule = new SerialRule(log.getAirspace());

@@ -26,7 +26,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
   private final Evaluator evaluator;
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
-  private int prefetchSum;
+  private long prefetchSum;
 
   private final List<Area> batchAreas = new ArrayList<>();
 
@@ -100,7 +100,10 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
         }
       }
     }
-    state.reservations.prefetchAreas(batchAreas);
+    for (int index = 0; index < batchAreas.size(); index++) {
+      prefetchSum += state.tileTable.prefetchArea(batchAreas.get(index));
+    }
+    state.reservations.prefetchAreas(batchAreas, state.airspace.getConfig().defaultCapacity() - 1L);
     batchAreas.clear();
   }
 
@@ -217,7 +220,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
 
   private TileFootprint getOrBuildFootprint(TrackedAttempt attempt) {
     if (attempt.footprint == null) {
-      attempt.footprint = state.footprints.buildFootprint(attempt.plan, attempt.handle);
+      attempt.footprint = state.footprints.buildFootprint(attempt.plan, attempt.handle, attempt.hasNetworkZone);
     }
     return attempt.footprint;
   }
@@ -228,9 +231,9 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     for (int index = 0; index < areas.size(); index++) {
       Area area = areas.get(index);
       if (area.getCoarseZone() == coarseZone) {
-        state.reservations.addEntry(area, attempt.handle, footprint);
+        long maxUnits = state.reservations.addEntry(area, attempt.handle, footprint);
         if (attempt.isUndecided()) {
-          guard.checkArea(attempt, footprint, area);
+          guard.checkArea(attempt, footprint, area, maxUnits);
         }
       }
     }

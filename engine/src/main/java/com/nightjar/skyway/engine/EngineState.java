@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.AreaBuilder;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
@@ -45,7 +46,7 @@ final class EngineState {
     areaBuilder = new AreaBuilder(tiles);
     tileTable = new TileTable(airspace.getConfig(), tiles);
     footprints =
-        new FootprintBuilder(airspace, config.shardMap(), config.shard(), tiles, tileTable);
+        new FootprintBuilder(airspace, config.shardMap(), config.shard(), tiles, new CorridorTable(airspace.getConfig(), tiles));
     reservations =
         new ReservationIndex(
             airspace.getConfig().layerCount(),

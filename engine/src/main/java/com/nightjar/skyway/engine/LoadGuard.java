@@ -27,6 +27,7 @@ final class LoadGuard {
   private final UnitCounter unitCounter = new UnitCounter();
   private final EngineState state;
   private final RuleCertificates certificates;
+ private final boolean isCapacityOrdered;
 
   private final List<TileConstraint> overlappingConstraints = new ArrayList<>();
 
@@ -42,14 +43,27 @@ final class LoadGuard {
   LoadGuard(EngineState state, RuleCertificates certificates) {
     this.state = state;
     this.certificates = certificates;
+ isCapacityOrdered = certificates.getPolicy(Rule.CAPACITY) == RuleCertificates.Policy.ORDER;
   }
 
   static int getRuleBit(Rule rule) {
     return 1 << rule.ordinal();
   }
 
-  /** Evaluates the guard of every rule on an area of {@code attempt} that was just indexed. */
-  void checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area) {
+  /**
+   * Evaluates the guard of every rule on an area of {@code attempt} that was just indexed.
+   *
+   * @param maxUnits an upper bound on the units in each resource of the area
+   */
+  void checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
+    if (isCapacityOrdered || maxUnits > state.tileTable.getSafeUnits(area)) {
+      checkRules(attempt, footprint, area);
+    } else if (!Tiles.isCorridorTile(area.getTile())) {
+      attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, maxUnits);
+    }
+  }
+
+  private void checkRules(TrackedAttempt attempt, TileFootprint footprint, Area area) {
     Tile tile = state.tileTable.getTile(area.getTile());
     overlappingConstraints.clear();
     tile.collectConstraints(
@@ -127,7 +141,7 @@ final class LoadGuard {
       suspectCount += Long.bitCount(suspectMasks[index]);
     }
     if (suspectCount < MIN_NARROWED_COUNT
-        || certificates.getPolicy(Rule.CAPACITY) == RuleCertificates.Policy.ORDER) {
+        || isCapacityOrdered) {
       return;
     }
     unitCounter.startArea(area);

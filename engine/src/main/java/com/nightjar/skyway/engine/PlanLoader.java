@@ -40,7 +40,7 @@ final class PlanLoader {
   void flushBatch() {
     storedPlans.forEach(stored -> state.plans.prefetchId(stored.plan().getId()));
     storedPlans.forEach(stored -> addRow(stored.plan(), stored.replacement()));
-    state.reservations.prefetchAreas(areas);
+    state.reservations.prefetchAreas(areas, Long.MAX_VALUE);
     for (ActivePlan plan : activePlans) {
       for (Area area : plan.footprint().areas()) {
         state.reservations.addEntry(area, plan.handle(), plan.footprint());
@@ -71,6 +71,6 @@ final class PlanLoader {
       state.plans.setFlag(handle, PlanTable.Flag.REMOVED);
     }
     retention.scheduleExpiry(
-        handle, PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds());
+        handle, PlanCodec.decodeLatestEndSeconds(plan.plan().content()));
   }
 }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.ReservationIndex;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
@@ -104,7 +105,7 @@ final class Retention {
     if (!isEvicted && !state.plans.hasFlag(handle, PlanTable.Flag.REMOVED)) {
       EncodedPlan plan = state.getDecidedPlan(handle).plan();
       TileFootprint footprint = state.footprints.buildFootprint(plan, handle);
-      state.reservations.prefetchAreas(footprint.areas());
+      state.reservations.prefetchAreas(footprint.areas(), ReservationIndex.SCAN_ALL);
       state.removeFromIndex(handle, footprint, _ -> false);
     }
   }

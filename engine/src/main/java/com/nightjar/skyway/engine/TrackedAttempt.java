@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -34,6 +35,7 @@ final class TrackedAttempt implements Attempt {
   final long latestEndSeconds;
 
   final boolean isShared;
+ final boolean hasNetworkZone;
 
   /** The first {@link #openZoneCount} elements are the coarse zones that are not yet indexed. */
   final int[] coarseZones;
@@ -77,9 +79,9 @@ final class TrackedAttempt implements Attempt {
     this.position = position;
     this.plan = plan;
     this.handle = handle;
-    PlanCodec.Header header = PlanCodec.decodeHeader(plan.content());
-    targets = header.replaces();
-    latestEndSeconds = header.latestEndSeconds();
+    targets = PlanCodec.decodeReplaces(plan.content());
+ latestEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.content());
+ hasNetworkZone = coarseZones.length > 0 && Zones.isNetworkZone(coarseZones[coarseZones.length - 1]);
     this.coarseZones = coarseZones;
     this.openZoneCount = coarseZones.length;
     this.isShared = isShared;

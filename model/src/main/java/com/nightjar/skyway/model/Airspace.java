@@ -63,12 +63,20 @@ public final class Airspace {
 
   /** Returns the first slot that {@code window} overlaps. */
   public long getStartSlot(Window window) {
-    return Math.floorDiv(window.getStartSeconds(), config.slotSeconds());
+    return getStartSlot(window.getStartSeconds());
+  }
+
+  public long getStartSlot(long startSeconds) {
+    return Math.floorDiv(startSeconds, config.slotSeconds());
   }
 
   /** Returns the slot after the last that {@code window} overlaps. */
   public long getEndSlot(Window window) {
-    return Math.ceilDiv(window.getEndSeconds(), config.slotSeconds());
+    return getEndSlot(window.getEndSeconds());
+  }
+
+  public long getEndSlot(long endSeconds) {
+    return Math.ceilDiv(endSeconds, config.slotSeconds());
   }
 
   public long getSlotStartSeconds(long slot) {

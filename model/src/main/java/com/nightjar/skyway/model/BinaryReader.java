@@ -1,5 +1,8 @@
 package com.nightjar.skyway.model;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -14,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * no length is trusted beyond the bytes that remain.
  */
 public final class BinaryReader {
-  private final byte[] bytes;
+  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+ private final byte[] bytes;
   private final int endOffset;
   private int offset;
 
@@ -78,13 +83,19 @@ public final class BinaryReader {
   public long readLong() {
     requireBytes(Long.BYTES);
     offset += Long.BYTES;
-    return ByteBuffer.wrap(bytes).getLong(offset - Long.BYTES);
+    return (long) LONG_VIEW.get(bytes, offset - Long.BYTES);
   }
 
   public byte[] readBytes() {
     int length = readCount();
     offset += length;
     return Arrays.copyOfRange(bytes, offset - length, offset);
+  }
+
+  /** Skips what {@link #readBytes} or {@link #readString} would read. */
+  public void skipBytes() {
+    int length = readCount();
+    offset += length;
   }
 
   public String readString() {

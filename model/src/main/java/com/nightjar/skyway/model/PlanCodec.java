@@ -29,13 +29,16 @@ public final class PlanCodec {
   public record Header(
       long latestEndSeconds, List<PlanId> replaces, String operator, String reference) {}
 
+  /** The fields that decide a verdict, apart from the reservations. */
+  public record Effects(int units, int noiseDb, boolean isEmergency, List<Constraint> constraints, List<PlanId> replaces) {}
+
   /** Receives the reservations of a plan without an object for each. */
   public interface ReservationVisitor {
-    /** Receives the next cell of a reservation, in rising order. */
-    void visitCell(long cell);
+    /** Receives the {@link Cells#getPath} of the next cell of a reservation, in rising order. */
+ void visitCell(long path);
 
-    /** Receives the other fields of the reservation whose cells were just visited. */
-    void finishReservation(long layerMask, Window window);
+    /** Receives the other fields of that reservation, with its window rounded outward. */
+ void finishReservation(long layerMask, long startSeconds, long endSeconds);
   }
 
   private final long baseSeconds;
@@ -97,12 +100,19 @@ public final class PlanCodec {
     return readHeader(new BinaryReader(content));
   }
 
-  public static Plan decodePlan(byte[] content) {
-    return decodePlan(content, null);
+  /** Decodes only {@link Header#latestEndSeconds}. */
+  public static long decodeLatestEndSeconds(byte[] content) {
+    return readLatestEndSeconds(new BinaryReader(content));
   }
 
-  /** Decodes a plan. With a {@code visitor}, the reservations go to it and not to the result. */
-  public static Plan decodePlan(byte[] content, @Nullable ReservationVisitor visitor) {
+  /** Decodes only {@link Header#replaces}. */
+  public static List<PlanId> decodeReplaces(byte[] content) {
+    BinaryReader reader = new BinaryReader(content);
+    readLatestEndSeconds(reader);
+    return reader.readList(PlanId::readFrom);
+  }
+
+  public static Plan decodePlan(byte[] content) {
     BinaryReader reader = new BinaryReader(content);
     Header header = readHeader(reader);
     int units = reader.readInt();
@@ -117,21 +127,37 @@ public final class PlanCodec {
         units,
         noiseDb,
         isEmergency,
-        visitor == null
-            ? reader.readList(codec::readReservation)
-            : codec.visitReservations(reader, visitor),
+        reader.readList(codec::readReservation),
         reader.readList(codec::readConstraint),
         header.replaces());
   }
 
-  private static Header readHeader(BinaryReader reader) {
+  /** Decodes a plan without its labels, and passes its reservations to {@code visitor}. */
+  public static Effects decodeEffects(byte[] content, ReservationVisitor visitor) {
+    BinaryReader reader = new BinaryReader(content);
+    long latestEndSeconds = readLatestEndSeconds(reader);
+    List<PlanId> replaces = reader.readList(PlanId::readFrom);
+    reader.skipBytes();
+    reader.skipBytes();
+    int units = reader.readInt();
+    int noiseDb = (int) reader.readSignedVarint();
+    boolean isEmergency = reader.readBoolean();
+    PlanCodec codec = new PlanCodec(latestEndSeconds, reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
+    codec.visitReservations(reader, visitor);
+    return new Effects(units, noiseDb, isEmergency, reader.readList(codec::readConstraint), replaces);
+  }
+
+  private static long readLatestEndSeconds(BinaryReader reader) {
     long version = reader.readVarint();
     if (version != VERSION) {
       throw new MalformedDataException(
           "plan encoding version is %d, expected %d".formatted(version, VERSION));
     }
-    return new Header(
-        reader.readVarint(),
+    return reader.readVarint();
+ }
+
+ private static Header readHeader(BinaryReader reader) {
+ return new Header(readLatestEndSeconds(reader),
         reader.readList(PlanId::readFrom),
         reader.readString(),
         reader.readString());
@@ -147,16 +173,15 @@ public final class PlanCodec {
     return new Reservation(readCells(reader), reader.readVarint(), readWindow(reader));
   }
 
-  private List<Reservation> visitReservations(BinaryReader reader, ReservationVisitor visitor) {
+  private void visitReservations(BinaryReader reader, ReservationVisitor visitor) {
     for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
       long path = basePath;
       for (int index = 0, cellCount = reader.readCount(); index < cellCount; index++) {
         path += CellSet.readPathDifference(reader, index);
-        visitor.visitCell(Cells.createCell(path, resolution));
+        visitor.visitCell(path);
       }
-      visitor.finishReservation(reader.readVarint(), readWindow(reader));
+      visitor.finishReservation(reader.readVarint(), readSeconds(reader, 0), readSeconds(reader, 1));
     }
-    return List.of();
   }
 
   private byte[] encodeConstraint(Constraint constraint) {
@@ -232,6 +257,13 @@ public final class PlanCodec {
     long value = reader.readVarint();
     long fractionNanos = (value & 1) == 0 ? 0 : reader.readVarint();
     return (baseSeconds - (value >>> 1)) * Window.NANOS_PER_SECOND + fractionNanos;
+  }
+
+  /** Reads a time, and replaces a fraction of a second by {@code fractionSeconds}. */
+  private long readSeconds(BinaryReader reader, int fractionSeconds) {
+    long value = reader.readVarint();
+    boolean hasFraction = (value & 1) != 0 && reader.readVarint() != 0;
+    return baseSeconds - (value >>> 1) + (hasFraction ? fractionSeconds : 0);
   }
 
   private static <T> List<T> sortDistinct(List<T> values, Comparator<T> comparator) {

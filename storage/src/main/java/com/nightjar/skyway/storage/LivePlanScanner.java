@@ -69,7 +69,7 @@ final class LivePlanScanner {
       blocks.readBlock(descriptor).scanPlans(Positions.ORIGIN, Long.MAX_VALUE, plans::add);
     }
     plans.removeIf(
-        plan -> PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds() < minEndSeconds);
+        plan -> PlanCodec.decodeLatestEndSeconds(plan.plan().content()) < minEndSeconds);
     if (plans.isEmpty()) {
       return List.of();
     }

@@ -54,15 +54,15 @@ final class PlanBatch {
           "plan position is %016x, expected one above %016x"
               .formatted(plan.position(), lastPosition));
     }
-    PlanCodec.Header header = PlanCodec.decodeHeader(plan.plan().content());
+    List<PlanId> targets = PlanCodec.decodeReplaces(plan.plan().content());
     StateSummary summary = getSummaryBefore(entries.size());
     if (shardMap.getHomeShard(plan.getId()) == shard) {
-      summary = summary.addPlan(plan, header.replaces());
+      summary = summary.addPlan(plan, targets);
     }
-    entries.add(new Entry(plan, header.latestEndSeconds(), summary));
+    entries.add(new Entry(plan, PlanCodec.decodeLatestEndSeconds(plan.plan().content()), summary));
     ids.addId(plan.getId());
     if (plan.verdict().status() == Status.ADMITTED) {
-      for (PlanId target : header.replaces()) {
+      for (PlanId target : targets) {
         replacementByTarget.put(target, new Replacement(plan.getId(), plan.position()));
       }
     }

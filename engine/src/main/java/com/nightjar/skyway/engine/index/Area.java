@@ -6,7 +6,7 @@ public final class Area {
   private final int band;
   private final long period;
   private final long[] words;
-  private final int slotMask;
+  private final long lanes;
   private final long unionMask;
   private final int coarseZone;
 
@@ -15,14 +15,14 @@ public final class Area {
       int band,
       long period,
       long[] words,
-      int slotMask,
+      long lanes,
       long unionMask,
       int coarseZone) {
     this.tile = tile;
     this.band = band;
     this.period = period;
     this.words = words;
-    this.slotMask = slotMask;
+    this.lanes = lanes;
     this.unionMask = unionMask;
     this.coarseZone = coarseZone;
   }
@@ -70,11 +70,16 @@ public final class Area {
   }
 
   public long getStartSlot() {
-    return Tiles.getStartSlot(period) + Integer.numberOfTrailingZeros(slotMask);
+    return Tiles.getStartSlot(period) + Integer.numberOfTrailingZeros(Lanes.getSlotMask(lanes));
   }
 
   public long getEndSlot() {
-    return Tiles.getStartSlot(period) + Integer.SIZE - Integer.numberOfLeadingZeros(slotMask);
+    return Tiles.getStartSlot(period) + Integer.SIZE - Integer.numberOfLeadingZeros(Lanes.getSlotMask(lanes));
+  }
+
+  /** Returns one bit for each lane with resources. */
+  long getLanes() {
+    return lanes;
   }
 
   /** Returns the lane words. Nobody modifies them. */

@@ -26,8 +26,11 @@ public final class AreaBuilder {
 
   /** Adds {@code mask} in the bucket's part of the layers and of the slots [startSlot, endSlot). */
   public AreaBuilder addResources(long mask, long layerMask, long startSlot, long endSlot) {
-    long newLanes =
-        Lanes.createLaneSet(band, layerMask, Tiles.getSlotMask(period, startSlot, endSlot));
+    return addLanes(mask, Lanes.createLaneSet(band, layerMask, Tiles.getSlotMask(period, startSlot, endSlot)));
+  }
+
+  /** Adds {@code mask} in each of {@code newLanes}. */
+  AreaBuilder addLanes(long mask, long newLanes) {
     lanes |= newLanes;
     unionMask |= mask;
     for (long rest = newLanes; rest != 0; rest &= rest - 1) {
@@ -47,7 +50,7 @@ public final class AreaBuilder {
     }
     int coarseZone = Zones.getCoarseZone(tiles.getZone(tile));
     Area area =
-        new Area(tile, band, period, words, Lanes.getSlotMask(lanes), unionMask, coarseZone);
+        new Area(tile, band, period, words, lanes, unionMask, coarseZone);
     lanes = 0;
     unionMask = 0;
     return area;

@@ -33,8 +33,7 @@ public final class FootprintBuilder {
     private int wordCount;
 
     @Override
-    public void visitCell(long cell) {
-      long tile = tiles.getTile(cell);
+    public void visitCell(long path) { long tile = tiles.getPathTile(path);
       if (wordCount == 0 || words[wordCount - 2] != tile) {
         if (wordCount == words.length) {
           words = Arrays.copyOf(words, 2 * wordCount);
@@ -42,13 +41,11 @@ public final class FootprintBuilder {
         words[wordCount++] = tile;
         words[wordCount++] = 0;
       }
-      words[wordCount - 1] |= tiles.getCellBit(cell);
+      words[wordCount - 1] |= tiles.getPathBit(path);
     }
 
     @Override
-    public void finishReservation(long layerMask, Window window) {
-      long startSlot = airspace.getStartSlot(window);
-      long endSlot = airspace.getEndSlot(window);
+    public void finishReservation(long layerMask, long startSeconds, long endSeconds) { long startSlot = airspace.getStartSlot(startSeconds); long endSlot = airspace.getEndSlot(endSeconds);
       for (int index = 0; index < wordCount; index += 2) {
         addResources(words[index], words[index + 1], layerMask, startSlot, endSlot);
       }
@@ -61,36 +58,42 @@ public final class FootprintBuilder {
   private final ShardMap shardMap;
   private final int shard;
   private final Tiles tiles;
-  private final TileTable tileTable;
+  private final CorridorTable corridors;
+ private final CorridorTable.CorridorVisitor corridorCollector = this::addCorridor;
   private final AreaBuilder[] builders = new AreaBuilder[MAX_LINEAR_SEARCH_COUNT];
   private int builderCount;
+
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private long prefetchSum;
+
   private Map<BucketKey, AreaBuilder> extraBuilders = Map.of();
 
   public FootprintBuilder(
-      Airspace airspace, ShardMap shardMap, int shard, Tiles tiles, TileTable tileTable) {
+      Airspace airspace, ShardMap shardMap, int shard, Tiles tiles, CorridorTable corridors) {
     this.airspace = airspace;
     this.shardMap = shardMap;
     this.shard = shard;
     this.tiles = tiles;
-    this.tileTable = tileTable;
+    this.corridors = corridors;
     Arrays.setAll(builders, _ -> new AreaBuilder(tiles));
   }
 
   /** Returns the footprint of {@code encodedPlan}, whose constraints name {@code handle}. */
   public TileFootprint buildFootprint(EncodedPlan encodedPlan, int handle) {
-    Plan plan = PlanCodec.decodePlan(encodedPlan.content(), reservationCollector);
+    return buildFootprint(encodedPlan, handle, true);
+  }
+
+  /** Saves the corridor lookups if {@code hasNetworkZone} is false for the plan in this shard. */
+  public TileFootprint buildFootprint(EncodedPlan encodedPlan, int handle, boolean hasNetworkZone) {
+    PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), reservationCollector);
     List<Area> areas = new ArrayList<>(builderCount + 2);
     finishAreas(areas);
-    for (int index = 0; index < areas.size(); index++) {
-      addCorridors(areas.get(index));
-    }
-    finishAreas(areas);
+    if (hasNetworkZone) { addCorridors(areas); }
     if (shardMap.shardCount() > 1) {
       areas.removeIf(area -> shardMap.getShard(tiles.getZone(area.getTile())) != shard);
     }
     List<TileConstraint> constraints = plan.constraints().isEmpty() ? List.of() : new ArrayList<>();
-    for (Constraint constraint : plan.constraints()) {
-      addConstraint(constraint, handle, constraints);
+    for (int index = 0; index < plan.constraints().size(); index++) { addConstraint(plan.constraints().get(index), handle, constraints);
     }
 
     return new TileFootprint(
@@ -110,17 +113,26 @@ public final class FootprintBuilder {
     }
   }
 
-  /** Adds the corridors that contain cells of {@code area}, which may be another shard's. */
-  private void addCorridors(Area area) {
-    for (Tile.CorridorCells corridor :
-        tileTable.getTile(area.getTile()).listCorridors(area.getUnionMask())) {
-      for (int index = 0; index < area.getLaneCount(); index++) {
-        if ((area.getMask(index) & corridor.mask()) != 0) {
-          long slot = area.getSlot(index);
-          addResources(corridor.corridorTile(), corridor.corridorBit(), 1, slot, slot + 1);
-        }
-      }
+  /** Adds the corridors that contain cells of {@code areas}, which may be another shard's. */
+  private void addCorridors(List<Area> areas) {
+    long sum = 0;
+    for (int index = 0; index < areas.size(); index++) {
+      sum += corridors.prefetchTile(areas.get(index).getTile());
     }
+    prefetchSum = sum;
+    for (int index = 0; index < areas.size(); index++) {
+      corridors.visitCorridors(areas.get(index), corridorCollector);
+    }
+    finishAreas(areas);
+  }
+
+  private void addCorridor(Area area, long cellMask, long corridorTile, long corridorBit) {
+    long lanes = 0;
+    for (int index = 0; index < area.getLaneCount(); index++) {
+      lanes |= (long) Long.signum(area.getMask(index) & cellMask) << area.getLane(index);
+    }
+    // A corridor has only the first layer, whose lanes are the slot offsets.
+    getOrStartBuilder(corridorTile, 0, area.getPeriod()).addLanes(corridorBit, Lanes.getSlotMask(lanes));
   }
 
   private AreaBuilder getOrStartBuilder(long tile, int band, long period) {

@@ -41,6 +41,7 @@ final class LargeBucket {
     return wordCount / 2 > MAX_SUMMED_COUNT ? Long.MAX_VALUE : energy;
   }
 
+
   long getByteCount() {
     return (long) counterWords.length * Long.BYTES;
   }
@@ -59,12 +60,15 @@ final class LargeBucket {
     return counters;
   }
 
-  /** Appends an entry whose lane words are [startOffset, endOffset) of {@code words}. */
-  void addEntry(
+  /**
+   * Appends an entry whose lane words are [startOffset, endOffset) of {@code words}, and returns
+   * the highest counter of its resources.
+   */
+  long addEntry(
       long header, long[] words, int startOffset, int endOffset, SlicedCounters counters) {
     int units = Entries.getUnits(header);
-    wrapCounters(counters);
-    lastBlock = BlockChain.appendWord(arena, lastBlock, header);
+    long peakUnits = 0;
+ wrapCounters(counters); lastBlock = BlockChain.appendWord(arena, lastBlock, header);
     for (int offset = startOffset; offset < endOffset; offset++) {
       int lane = Lanes.getWordLane(words[offset]);
       long mask = Lanes.getWordMask(words[offset]);
@@ -73,11 +77,13 @@ final class LargeBucket {
         growCounters(SlicedCounters.getPlaneCount(maximum));
         wrapCounters(counters);
       }
-      counters.addValue(lane, mask, units);
+      peakUnits = Math.max(peakUnits, maximum);
+ counters.addValue(lane, mask, units);
       lastBlock = BlockChain.appendWord(arena, lastBlock, words[offset]);
     }
     wordCount += 1 + endOffset - startOffset;
     energy += Entries.getEnergy(header);
+ return peakUnits;
   }
 
   void removeEntry(long header, Area area, SlicedCounters counters, IntPredicate isRemoved) {

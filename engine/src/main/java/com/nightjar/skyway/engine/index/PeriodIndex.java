@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
  * <p>A small bucket is one run of {@link Entries} that moves when it grows, and its counters are
  * computed by a scan. Its word in the table holds the run's capacity, size and address. When it
  * outgrows the longest run it becomes a {@link LargeBucket}, and its word is the complement of that
- * object's index.
+ * object's index. The {@link LaneSums} of a small bucket follow its word.
  */
 final class PeriodIndex {
   /** The buffers with which all periods read their buckets, one at a time. */
@@ -25,13 +25,20 @@ final class PeriodIndex {
   private static final int CACHE_LINE_SIZE = 8;
 
   /** Each doubling of a run's capacity takes 2^this steps. */
-  private static final int GROWTH_BITS = 2;
+  private static final int GROWTH_BITS = 1;
 
-  private final BucketTable table = new BucketTable();
+  private static final int MIN_GROWTH_STEP = 2 * WordArena.SIZE_STEP;
+  private static final int BAND_BITS = 4;
+
+  /** The offset of the lane sums in a row, after the bucket's word. */
+  private static final int LANE_SUMS = 1;
+
+  private final RowTable table = new RowTable(LANE_SUMS + LaneSums.WORD_COUNT);
   private final WordArena arena;
   private final List<LargeBucket> largeBuckets = new ArrayList<>();
   private final IntPredicate isRemoved;
   private final Buffers buffers;
+ private long largeByteCount;
 
   PeriodIndex(WordArena arena, IntPredicate isRemoved, Buffers buffers) {
     this.arena = arena;
@@ -39,18 +46,22 @@ final class PeriodIndex {
     this.buffers = buffers;
   }
 
-  BucketTable getTable() {
-    return table;
+  int getBucketCount() {
+    return table.getRowCount();
+  }
+
+  void visitBuckets(ReservationIndex.BucketVisitor visitor) {
+    table.visitRows(row ->
+        visitor.visitBucket(table.getKey(row) >>> BAND_BITS, (int) table.getKey(row) & ((1 << BAND_BITS) - 1)));
   }
 
   long getByteCount() {
-    return table.getByteCount() + largeBuckets.stream().mapToLong(LargeBucket::getByteCount).sum();
+    return table.getByteCount() + largeByteCount;
   }
 
   /** Returns the memory of all buckets to the arena. The period is not used again. */
   void freeBuckets() {
-    table.visitBuckets((tile, band) -> {
-      long bucket = findBucket(tile, band);
+    table.visitRows(row -> { long bucket = table.getWord(row);
       if (isLarge(bucket)) {
         BlockChain.freeChain(arena, getLarge(bucket).getFirstBlock());
       } else {
@@ -59,10 +70,33 @@ final class PeriodIndex {
     });
   }
 
-  /** Returns the word of a bucket. A missing bucket is a small one without entries. */
+  /** Returns the word of a bucket. A missing bucket is a small one without entries, and is 0. */
   long findBucket(long tile, int band) {
-    int index = table.findBucket(tile, band);
-    return index == BucketTable.MISSING ? 0 : table.getValue(index);
+    int row = table.findRow(createKey(tile, band));
+    return row == RowTable.MISSING ? 0 : table.getWord(row);
+  }
+
+  /** Reads the bucket's row. */
+  long prefetchRow(Area area) {
+    return table.prefetchRow(createKey(area.getTile(), area.getBand()));
+  }
+
+  /**
+   * Returns the word of a bucket, reduced to the part of a small bucket that adding {@code area}
+   * touches: all of it if it must move or a lane sum is above {@code maxUnits}, or else its end.
+   */
+  long findTouchedPart(Area area, long maxUnits) {
+    int row = table.findRow(createKey(area.getTile(), area.getBand()));
+    if (row == RowTable.MISSING) {
+      return 0;
+    }
+    long bucket = table.getWord(row);
+    int entrySize = 1 + area.getLaneCount();
+    return isLarge(bucket)
+            || getSize(bucket) + entrySize > getCapacity(bucket)
+            || LaneSums.findMaximum(table, row + LANE_SUMS, area.getLanes()) > maxUnits
+        ? bucket
+        : (long) entrySize << SIZE_SHIFT | (getAddress(bucket) + getSize(bucket));
   }
 
   /** Starts to read a bucket, so that {@link #prefetchRest} finds its address translated. */
@@ -84,9 +118,10 @@ final class PeriodIndex {
     return sum;
   }
 
-  void addEntry(long header, Area area) {
-    int index = table.getOrCreateBucket(area.getTile(), area.getBand());
-    long bucket = table.getValue(index);
+  /** Appends an entry, and returns an upper bound on the units of each resource of {@code area}. */
+  long addEntry(long header, Area area) {
+    int row = table.getOrCreateRow(createKey(area.getTile(), area.getBand()));
+    long bucket = table.getWord(row);
     long[] laneWords = area.getWords();
     int entrySize = 1 + laneWords.length;
     if (!isLarge(bucket) && getSize(bucket) + entrySize > getCapacity(bucket)) {
@@ -94,15 +129,16 @@ final class PeriodIndex {
       bucket = newSize > MAX_SMALL_SIZE ? convertToLarge(bucket) : moveRun(bucket, newSize);
     }
     if (isLarge(bucket)) {
-      getLarge(bucket).addEntry(header, laneWords, 0, laneWords.length, buffers.counters());
-    } else {
-      long[] words = arena.getChunk(getAddress(bucket));
-      int offset = WordArena.getOffset(getAddress(bucket)) + getSize(bucket);
-      words[offset] = header;
-      System.arraycopy(laneWords, 0, words, offset + 1, laneWords.length);
-      bucket += (long) entrySize << SIZE_SHIFT;
+      table.setWord(row, bucket);
+      return addLargeEntry(getLarge(bucket), header, laneWords, 0, laneWords.length);
     }
-    table.setValue(index, bucket);
+    long[] words = arena.getChunk(getAddress(bucket));
+    int offset = WordArena.getOffset(getAddress(bucket)) + getSize(bucket);
+    words[offset] = header;
+    System.arraycopy(laneWords, 0, words, offset + 1, laneWords.length);
+    table.setWord(row, bucket + ((long) entrySize << SIZE_SHIFT));
+    LaneSums.addUnits(table, row + LANE_SUMS, area.getLanes(), Entries.getUnits(header));
+    return LaneSums.findMaximum(table, row + LANE_SUMS, area.getLanes());
   }
 
   /** Removes an entry, unless its bucket is evicted. */
@@ -119,8 +155,9 @@ final class PeriodIndex {
     for (int offset = lastOffset; offset >= startOffset; offset--) {
       if (words[offset] == header) {
         System.arraycopy(words, offset + entrySize, words, offset, lastOffset - offset);
-        int index = table.findBucket(area.getTile(), area.getBand());
-        table.setValue(index, bucket - ((long) entrySize << SIZE_SHIFT));
+        int row = table.findRow(createKey(area.getTile(), area.getBand()));
+        table.setWord(row, bucket - ((long) entrySize << SIZE_SHIFT));
+        LaneSums.subtractUnits(table, row + LANE_SUMS, area.getLanes(), Entries.getUnits(header));
         return;
       }
     }
@@ -166,6 +203,10 @@ final class PeriodIndex {
     }
   }
 
+  private static long createKey(long tile, int band) {
+    return tile << BAND_BITS | band;
+  }
+
   private static boolean isLarge(long bucket) {
     return bucket < 0;
   }
@@ -186,8 +227,15 @@ final class PeriodIndex {
     return largeBuckets.get((int) ~bucket);
   }
 
+  private long addLargeEntry(LargeBucket large, long header, long[] words, int startOffset, int endOffset) {
+    largeByteCount -= large.getByteCount();
+    long peakUnits = large.addEntry(header, words, startOffset, endOffset, buffers.counters());
+    largeByteCount += large.getByteCount();
+    return peakUnits;
+  }
+
   private long moveRun(long bucket, int minCapacity) {
-    int step = Math.max(WordArena.SIZE_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
+    int step = Math.max(MIN_GROWTH_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
     int capacity = (minCapacity + step - 1) & -step;
     int address = arena.allocateRun(capacity);
     arena.copyWords(getAddress(bucket), address, getSize(bucket));
@@ -202,7 +250,7 @@ final class PeriodIndex {
     int endOffset = headerOffset + getSize(bucket);
     for (int offset = headerOffset + 1; offset <= endOffset; offset++) {
       if (offset == endOffset || Entries.isHeader(words[offset])) {
-        large.addEntry(words[headerOffset], words, headerOffset + 1, offset, buffers.counters());
+        addLargeEntry(large, words[headerOffset], words, headerOffset + 1, offset);
         headerOffset = offset;
       }
     }

@@ -16,6 +16,9 @@ public final class ReservationIndex {
     void visitBucket(long tile, int band);
   }
 
+  /** The argument of {@link #prefetchAreas} for callers that scan every bucket. */
+  public static final long SCAN_ALL = -1;
+
   private static final int PREFETCH_BATCH_SIZE = 256;
 
   private final WordArena arena = new WordArena();
@@ -45,20 +48,20 @@ public final class ReservationIndex {
   /**
    * Loads the buckets of {@code areas} into the cache. A bucket is three dependent reads away. Each
    * loop makes one of them for all areas, so that the processor overlaps their cache misses.
+   *
+   * @param maxUnits the highest load so far at which the caller will append without a scan
    */
-  public void prefetchAreas(List<Area> areas) {
+  public void prefetchAreas(List<Area> areas, long maxUnits) {
     int count = Math.min(areas.size(), PREFETCH_BATCH_SIZE);
     for (int index = 0; index < count; index++) {
       prefetchPeriods[index] = getPeriod(areas.get(index).getPeriod());
     }
     long sum = 0;
     for (int index = 0; index < count; index++) {
-      Area area = areas.get(index);
-      sum += prefetchPeriods[index].getTable().prefetchBucket(area.getTile(), area.getBand());
+      sum += prefetchPeriods[index].prefetchRow(areas.get(index));
     }
     for (int index = 0; index < count; index++) {
-      Area area = areas.get(index);
-      prefetchBuckets[index] = prefetchPeriods[index].findBucket(area.getTile(), area.getBand());
+      prefetchBuckets[index] = prefetchPeriods[index].findTouchedPart(areas.get(index), maxUnits);
     }
     for (int index = 0; index < count; index++) {
       sum += prefetchPeriods[index].prefetchStart(prefetchBuckets[index]);
@@ -66,17 +69,17 @@ public final class ReservationIndex {
     for (int index = 0; index < count; index++) {
       sum += prefetchPeriods[index].prefetchRest(prefetchBuckets[index], areas.get(index));
     }
-    Arrays.fill(prefetchPeriods, 0, count, emptyPeriod);
     prefetchSum = sum;
   }
 
-  /** Appends one area of {@code footprint} to its bucket, unless its period is evicted. */
-  public void addEntry(Area area, int handle, TileFootprint footprint) {
-    if (area.getPeriod() >= firstLivePeriod) {
-      periods
-          .getOrCreateValue(area.getPeriod())
-          .addEntry(createHeader(area, handle, footprint), area);
-    }
+  /**
+   * Appends one area of {@code footprint} to its bucket, unless its period is evicted. Returns an
+   * upper bound on the units of all entries in each resource of the area.
+   */
+  public long addEntry(Area area, int handle, TileFootprint footprint) {
+    return area.getPeriod() < firstLivePeriod
+        ? LaneSums.UNBOUNDED
+        : periods.getOrCreateValue(area.getPeriod()).addEntry(createHeader(area, handle, footprint), area);
   }
 
   /** Removes an entry from the counters. Cursors may return it until its bucket is compacted. */
@@ -119,9 +122,7 @@ public final class ReservationIndex {
 
   /** Visits the buckets of {@code sortedTiles} in {@code period}. The visitor adds no entry. */
   public void visitBuckets(long period, long[] sortedTiles, BucketVisitor visitor) {
-    BucketTable table = getPeriod(period).getTable();
-    if (table.getBucketCount() < sortedTiles.length) {
-      table.visitBuckets((tile, band) -> {
+    PeriodIndex index = getPeriod(period); if (index.getBucketCount() < sortedTiles.length) { index.visitBuckets((tile, band) -> {
         if (Arrays.binarySearch(sortedTiles, tile) >= 0) {
           visitor.visitBucket(tile, band);
         }
@@ -130,7 +131,7 @@ public final class ReservationIndex {
     }
     for (long tile : sortedTiles) {
       for (int band = 0; band < bandCount; band++) {
-        if (table.findBucket(tile, band) != BucketTable.MISSING) {
+        if (index.findBucket(tile, band) != 0) {
           visitor.visitBucket(tile, band);
         }
       }

@@ -13,6 +13,7 @@ final class SortedLongMap<T> {
   private final Long2ObjectHashMap<T> valueByKey = new Long2ObjectHashMap<>();
   private final TreeSet<Long> keys = new TreeSet<>();
   private final Supplier<T> createValue;
+ private long firstKey = Long.MAX_VALUE;
 
   SortedLongMap(Supplier<T> createValue) {
     this.createValue = createValue;
@@ -28,17 +29,20 @@ final class SortedLongMap<T> {
       value = createValue.get();
       valueByKey.put(key, value);
       keys.add(key);
+ firstKey = keys.first();
     }
     return value;
   }
 
   /** Returns the lowest key, or {@link Long#MAX_VALUE} if the map is empty. */
   long getFirstKey() {
-    return keys.isEmpty() ? Long.MAX_VALUE : keys.first();
+    return firstKey;
   }
 
   T removeFirst() {
-    return Objects.requireNonNull(valueByKey.remove((long) keys.removeFirst()));
+    T value = Objects.requireNonNull(valueByKey.remove((long) keys.removeFirst()));
+    firstKey = keys.isEmpty() ? Long.MAX_VALUE : keys.first();
+    return value;
   }
 
   /** Returns a view of the keys from {@code firstKey} to {@code lastKey}, inclusive. */

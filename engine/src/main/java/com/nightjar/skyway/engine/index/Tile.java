@@ -6,18 +6,11 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The capacities, corridor cells and indexed constraints of one tile. Its own fields answer the
- * usual questions, because each further object would cost a cache miss.
- */
+/** The capacities and indexed constraints of one tile. */
 public final class Tile {
   /** The cells of the tile that have one capacity. */
   public record CapacityClass(long mask, long capacity) {}
 
-  /** The cells of the tile that lie in the corridor of {@code corridorBit}. */
-  record CorridorCells(long mask, long corridorTile, long corridorBit) {}
-
-  private static final CorridorCells[] NO_CORRIDORS = {};
 
   private final long defaultCapacity;
   private List<CapacityClass> capacityClasses = List.of();
@@ -26,8 +19,7 @@ public final class Tile {
   private long classMask;
 
   private long minClassCapacity = Long.MAX_VALUE;
-  private CorridorCells[] corridors = NO_CORRIDORS;
-  private long corridorCellMask;
+  
   private @Nullable ConstraintIntervals constraints;
 
   /** A superset of the resources under a constraint. */
@@ -63,9 +55,8 @@ public final class Tile {
     }
   }
 
-  /** Returns a superset of the corridors that contain a cell of {@code mask}. */
-  CorridorCells[] listCorridors(long mask) {
-    return (corridorCellMask & mask) == 0 ? NO_CORRIDORS : corridors;
+  boolean hasConstraints() {
+    return constraints != null;
   }
 
   void addConstraint(TileConstraint constraint) {
@@ -101,14 +92,9 @@ public final class Tile {
     minClassCapacity = Math.min(minClassCapacity, capacity);
   }
 
-  void addCorridor(CorridorCells cells) {
-    corridors = Arrays.copyOf(corridors, corridors.length + 1);
-    corridors[corridors.length - 1] = cells;
-    corridorCellMask |= cells.mask();
-  }
 
   /** Returns whether the tile equals one about which the airspace says nothing. */
   boolean isDefault() {
-    return constraints == null && corridorCellMask == 0 && classMask == 0;
+    return constraints == null  && classMask == 0;
   }
 }

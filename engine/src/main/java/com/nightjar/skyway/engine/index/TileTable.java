@@ -6,8 +6,21 @@ import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** The tiles that have their own capacities, corridor cells or constraints. */
+/**
+ * The tiles that have their own capacities or constraints. Each also has a row of words that lets
+ * the guard pass most areas without reading the tile's objects.
+ */
 public final class TileTable {
+  /** The result of {@link #getSafeUnits} where a constraint may apply. */
+  public static final long NO_SAFE_UNITS = -1;
+
+  // The words of a row. The masks are supersets, and a period's bit is its number modulo 64.
+  private static final int MIN_CAPACITY = 0;
+  private static final int CONSTRAINED_RESOURCES = 1;
+  private static final int CONSTRAINED_PERIODS = 2;
+  private static final int ROW_SIZE = 3;
+
+  private final RowTable rows = new RowTable(ROW_SIZE);
   private final long defaultCapacity;
   private final Tile defaultTile;
   private final Long2ObjectHashMap<Tile> tileByKey = new Long2ObjectHashMap<>();
@@ -22,18 +35,27 @@ public final class TileTable {
           .groupCells(entry.cells())
           .forEachLong((tile, mask) -> getOrCreateTile(tile).setCapacity(mask, entry.capacity()));
     }
-    for (int network = 0; network < config.corridorNetworks().size(); network++) {
-      List<AirspaceConfig.Corridor> corridors = config.corridorNetworks().get(network).corridors();
-      for (int index = 0; index < corridors.size(); index++) {
-        long corridorTile = Tiles.getCorridorTile(network, index);
-        long corridorBit = Tiles.getCorridorBit(index);
-        tiles
-            .groupCells(corridors.get(index).cells())
-            .forEachLong((tile, mask) ->
-                getOrCreateTile(tile)
-                    .addCorridor(new Tile.CorridorCells(mask, corridorTile, corridorBit)));
-      }
+    tileByKey.forEachLong((key, tile) ->
+        rows.setWord(rows.findRow(key) + MIN_CAPACITY, Math.min(defaultCapacity, tile.getMinClassCapacity())));
+  }
+
+  /** Reads what {@link #getSafeUnits} reads. */
+  public long prefetchArea(Area area) {
+    return rows.prefetchRow(area.getTile());
+  }
+
+  /** Returns a load in units under which every rule holds in all of {@code area}. */
+  public long getSafeUnits(Area area) {
+    int row = rows.findRow(area.getTile());
+    if (row != RowTable.MISSING
+        && (rows.getWord(row + CONSTRAINED_RESOURCES) & area.getUnionMask()) != 0
+        && (rows.getWord(row + CONSTRAINED_PERIODS) >>> area.getPeriod() & 1) != 0) {
+      return NO_SAFE_UNITS;
     }
+    if (Tiles.isCorridorTile(area.getTile())) {
+      return Long.MAX_VALUE;
+    }
+    return row == RowTable.MISSING ? defaultCapacity : rows.getWord(row + MIN_CAPACITY);
   }
 
   public Tile getTile(long tile) {
@@ -50,6 +72,9 @@ public final class TileTable {
 
   public void addConstraint(TileConstraint constraint) {
     getOrCreateTile(constraint.tile()).addConstraint(constraint);
+    int row = rows.findRow(constraint.tile());
+    rows.setWord(row + CONSTRAINED_RESOURCES, rows.getWord(row + CONSTRAINED_RESOURCES) | constraint.mask());
+    rows.setWord(row + CONSTRAINED_PERIODS, rows.getWord(row + CONSTRAINED_PERIODS) | getPeriodMask(constraint));
     constraintsByHandle
         .computeIfAbsent(constraint.handle(), (int _) -> new ArrayList<>(1))
         .add(constraint);
@@ -66,11 +91,24 @@ public final class TileTable {
       tile.removeConstraint(constraint);
       if (tile.isDefault()) {
         tileByKey.remove(constraint.tile());
+        rows.removeRow(constraint.tile());
+      } else if (!tile.hasConstraints()) {
+        rows.setWord(rows.findRow(constraint.tile()) + CONSTRAINED_RESOURCES, 0);
+        rows.setWord(rows.findRow(constraint.tile()) + CONSTRAINED_PERIODS, 0);
       }
     }
   }
 
+  private static long getPeriodMask(TileConstraint constraint) {
+    long firstPeriod = Tiles.getPeriod(constraint.startSlot());
+    long periodCount = Tiles.getPeriod(constraint.endSlot() - 1) - firstPeriod + 1;
+    return periodCount >= Long.SIZE ? -1L : Long.rotateLeft((1L << periodCount) - 1, (int) firstPeriod);
+  }
+
   private Tile getOrCreateTile(long tile) {
-    return tileByKey.computeIfAbsent(tile, (long _) -> new Tile(defaultCapacity));
+    return tileByKey.computeIfAbsent(tile, (long _) -> {
+      rows.setWord(rows.getOrCreateRow(tile) + MIN_CAPACITY, defaultCapacity);
+      return new Tile(defaultCapacity);
+    });
   }
 }

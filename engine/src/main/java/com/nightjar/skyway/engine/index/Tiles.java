@@ -31,11 +31,20 @@ public final class Tiles {
 
   /** Returns the tile of {@code cell}. Tiles, and the bits in a tile, sort as their cells do. */
   public long getTile(long cell) {
-    return Cells.getPath(cell, resolution) >>> offsetBitCount;
+    return getPathTile(Cells.getPath(cell, resolution));
   }
 
   public long getCellBit(long cell) {
-    return 1L << (Cells.getPath(cell, resolution) & ((1L << offsetBitCount) - 1));
+    return getPathBit(Cells.getPath(cell, resolution));
+  }
+
+  /** Returns the tile of the cell with {@code path}, as {@link Cells#getPath} returns it. */
+  long getPathTile(long path) {
+    return path >>> offsetBitCount;
+  }
+
+  long getPathBit(long path) {
+    return 1L << (path & ((1L << offsetBitCount) - 1));
   }
 
   /** Returns the cell of the lowest bit of {@code mask}. */

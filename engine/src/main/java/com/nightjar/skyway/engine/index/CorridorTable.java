@@ -1,0 +1,70 @@
+package com.nightjar.skyway.engine.index;
+
+import com.nightjar.skyway.model.AirspaceConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
+
+/** The corridors that contain cells of each tile. It is immutable and thread-safe. */
+public final class CorridorTable {
+  /** Receives the cells of one tile that lie in the corridor of {@code corridorBit}. */
+  interface CorridorVisitor {
+    void visitCorridor(Area area, long cellMask, long corridorTile, long corridorBit);
+  }
+
+  // The words of a row: the tile's cells in any corridor, and its range of the corridor words.
+  private static final int CELL_MASK = 0;
+  private static final int START_OFFSET = 1;
+  private static final int END_OFFSET = 2;
+  private static final int ROW_SIZE = 3;
+
+  /** The words of one corridor in one tile, in the order of the visitor's parameters. */
+  private static final int CORRIDOR_SIZE = 3;
+
+  private final RowTable rows = new RowTable(ROW_SIZE);
+  private final long[] corridorWords;
+
+  public CorridorTable(AirspaceConfig config, Tiles tiles) {
+    Map<Long, LongArrayList> wordsByTile = new TreeMap<>();
+    for (int network = 0; network < config.corridorNetworks().size(); network++) {
+      List<AirspaceConfig.Corridor> corridors = config.corridorNetworks().get(network).corridors();
+      for (int index = 0; index < corridors.size(); index++) {
+        long corridorTile = Tiles.getCorridorTile(network, index);
+        long corridorBit = Tiles.getCorridorBit(index);
+        tiles.groupCells(corridors.get(index).cells()).forEachLong((tile, mask) -> {
+          int row = rows.getOrCreateRow(tile);
+          rows.setWord(row + CELL_MASK, rows.getWord(row + CELL_MASK) | mask);
+          wordsByTile
+              .computeIfAbsent(tile, _ -> new LongArrayList())
+              .addAll(List.of(mask, corridorTile, corridorBit));
+        });
+      }
+    }
+    LongArrayList allWords = new LongArrayList();
+    wordsByTile.forEach((tile, words) -> {
+      rows.setWord(rows.findRow(tile) + START_OFFSET, allWords.size());
+      allWords.addAll(words);
+      rows.setWord(rows.findRow(tile) + END_OFFSET, allWords.size());
+    });
+    corridorWords = allWords.toLongArray();
+  }
+
+  long prefetchTile(long tile) {
+    return rows.prefetchRow(tile);
+  }
+
+  /** Visits the corridors that contain a cell of {@code area}. */
+  void visitCorridors(Area area, CorridorVisitor visitor) {
+    int row = rows.findRow(area.getTile());
+    if (row == RowTable.MISSING || (rows.getWord(row + CELL_MASK) & area.getUnionMask()) == 0) {
+      return;
+    }
+    int endOffset = (int) rows.getWord(row + END_OFFSET);
+    for (int offset = (int) rows.getWord(row + START_OFFSET); offset < endOffset; offset += CORRIDOR_SIZE) {
+      if ((corridorWords[offset] & area.getUnionMask()) != 0) {
+        visitor.visitCorridor(area, corridorWords[offset], corridorWords[offset + 1], corridorWords[offset + 2]);
+      }
+    }
+  }
+}

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;
@@ -57,10 +58,11 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
   TrackedAttempt registerAttempt(
       long position, EncodedPlan plan, int[] coarseZones, boolean isShared) {
     int[] siblings = state.plans.listHandles(plan.id());
-    int handle = state.plans.addRow(plan.id(), position);
+    long latestEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.content());
+ int handle = retention.addRow(plan.id(), position, latestEndSeconds);
 
     TrackedAttempt attempt = new TrackedAttempt(position, plan, handle, coarseZones, isShared);
-    state.attemptByHandle.put(handle, attempt);
+    state.attempts.setAttempt(handle, attempt);
     statistics.recordAdded();
     if (state.replacements.isTargeted(plan.id())) {
       state.plans.setFlag(handle, PlanTable.Flag.TARGETED);
@@ -75,7 +77,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       }
     }
     if (linkSiblings(attempt, siblings)
-        || (!retention.isRowRetained(attempt) && state.history.findPlanById(plan.id()) != null)) {
+        || (!retention.isRowRetained(attempt, latestEndSeconds) && state.history.findPlanById(plan.id()) != null)) {
       // The caller has no handle yet, so the listener hears of the drop later.
       stopCounting(attempt);
       attempt.isDuplicate = true;
@@ -85,15 +87,13 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
   }
 
   @Override
-  public void prepareBatch(TrackedAttempt[] attempts, int[] coarseZones, int count) {
-    int sum = 0;
-    for (int index = 0; index < count; index++) {
-      byte[] content = attempts[index].plan.content();
-      sum += content[content.length - 1];
-    }
-    prefetchSum = sum;
-    for (int index = 0; index < count; index++) {
-      List<Area> areas = getOrBuildFootprint(attempts[index]).areas();
+  public void prepareBatch(List<TrackedAttempt> attempts, int[] coarseZones) {
+    state.prefetcher.prefetchAttempts(attempts);
+    for (int index = 0; index < attempts.size(); index++) {
+      if (attempts.get(index).isDoomed) {
+        continue;
+      }
+      List<Area> areas = getOrBuildFootprint(attempts.get(index)).areas();
       for (int areaIndex = 0; areaIndex < areas.size(); areaIndex++) {
         if (areas.get(areaIndex).getCoarseZone() == coarseZones[index]) {
           batchAreas.add(areas.get(areaIndex));
@@ -167,8 +167,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     stopCounting(attempt);
     attempt.isDropped = true;
     state.plans.dropRow(attempt.handle);
-    state.attemptByHandle.remove(attempt.handle);
-    retention.scheduleExpiry(attempt.handle, attempt.latestEndSeconds);
+    state.attempts.setAttempt(attempt.handle, null);
     statistics.recordDropped();
     if (attempt.hasSibling) {
       readyAttempts.addAll(state.listUndecidedAttempts(attempt.plan.id()));
@@ -237,7 +236,8 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
         }
       }
     }
-    for (TileConstraint constraint : footprint.constraints()) {
+    for (int index = 0; index < footprint.constraints().size(); index++) {
+ TileConstraint constraint = footprint.constraints().get(index);
       if (constraint.coarseZone() == coarseZone) {
         attempt.suspectRuleMask |= LoadGuard.getRuleBit(constraint.rule());
         state.tileTable.addConstraint(constraint);

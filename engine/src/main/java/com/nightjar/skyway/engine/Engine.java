@@ -33,6 +33,9 @@ public interface Engine {
    */
   Attempt addAttempt(long position, EncodedPlan plan, int[] zones, boolean isShared);
 
+  /** Announces the plans of the next attempts, so that their cache misses overlap. It is optional. */
+  default void prefetchPlans(List<EncodedPlan> plans) {}
+
   void commitAttempt(Attempt attempt);
 
   /** Reports that every part of a shared attempt is committed, so that its plan is saved. */

@@ -34,7 +34,9 @@ final class EngineState {
   final ReplacementIndex replacements = new ReplacementIndex();
 
   /** The attempts that are neither applied nor dropped. */
-  final Int2ObjectHashMap<TrackedAttempt> attemptByHandle = new Int2ObjectHashMap<>();
+  final AttemptTable attempts = new AttemptTable();
+
+ final AttemptPrefetcher prefetcher = new AttemptPrefetcher(plans);
 
   long through = Positions.ORIGIN;
 
@@ -67,23 +69,23 @@ final class EngineState {
   }
 
   TrackedAttempt getAttempt(int handle) {
-    return Objects.requireNonNull(attemptByHandle.get(handle));
+    return Objects.requireNonNull(attempts.findAttempt(handle));
   }
 
   /** Returns the attempts of {@code id} that are neither decided nor dropped. */
   List<TrackedAttempt> listUndecidedAttempts(PlanId id) {
-    List<TrackedAttempt> attempts = new ArrayList<>(0);
+    List<TrackedAttempt> undecided = new ArrayList<>(0);
     for (int handle : plans.listHandles(id)) {
       if (!plans.hasFlag(handle, PlanTable.Flag.DECIDED)) {
-        attempts.add(getAttempt(handle));
+        undecided.add(getAttempt(handle));
       }
     }
-    return attempts;
+    return undecided;
   }
 
   /** Returns the plan of a decided row, from its attempt until that is applied. */
   DecidedPlan getDecidedPlan(int handle) {
-    TrackedAttempt attempt = attemptByHandle.get(handle);
+    TrackedAttempt attempt = attempts.findAttempt(handle);
     long position = plans.getPosition(handle);
     DecidedPlan plan = attempt == null ? history.findPlanAtPosition(position) : attempt.decidedPlan;
     if (plan == null) {

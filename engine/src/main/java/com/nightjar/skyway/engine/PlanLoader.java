@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Indexes stored plans at startup, in batches whose cache misses overlap. */
 final class PlanLoader {
-  private static final int BATCH_SIZE = 16;
+  private static final int BATCH_SIZE = 48;
 
   private record StoredPlan(DecidedPlan plan, @Nullable Replacement replacement) {}
 
@@ -53,7 +53,7 @@ final class PlanLoader {
   }
 
   private void addRow(DecidedPlan plan, @Nullable Replacement replacement) {
-    int handle = state.plans.addRow(plan.getId(), plan.position());
+    int handle = retention.addRow(plan.getId(), plan.position(), PlanCodec.decodeLatestEndSeconds(plan.plan().content()));
     state.plans.setFlag(handle, PlanTable.Flag.DECIDED);
     boolean isAdmitted = plan.verdict().status() == Status.ADMITTED;
     if (isAdmitted) {
@@ -70,7 +70,6 @@ final class PlanLoader {
     } else {
       state.plans.setFlag(handle, PlanTable.Flag.REMOVED);
     }
-    retention.scheduleExpiry(
-        handle, PlanCodec.decodeLatestEndSeconds(plan.plan().content()));
+    
   }
 }

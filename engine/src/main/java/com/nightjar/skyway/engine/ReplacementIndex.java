@@ -26,8 +26,7 @@ final class ReplacementIndex {
     }
   }
 
-  void markAdmitted(TrackedAttempt attempt) {
-    for (PlanId target : attempt.targets) {
+  void markAdmitted(TrackedAttempt attempt) { for (int index = 0; index < attempt.targets.size(); index++) { PlanId target = attempt.targets.get(index);
       Replacers replacers = Objects.requireNonNull(replacersByTarget.get(target));
       replacers.undecided.remove(attempt);
       replacers.admitted = attempt;

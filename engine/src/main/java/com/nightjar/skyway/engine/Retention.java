@@ -1,5 +1,8 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.Area;
+import java.util.ArrayList;
+import java.util.List;
 import com.nightjar.skyway.engine.index.ReservationIndex;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileFootprint;
@@ -25,10 +28,16 @@ final class Retention {
   /** Each call handles this many releases and evictions, and as many more as plans were applied. */
   private static final int MIN_BATCH_SIZE = 64;
 
+  /** While plans keep arriving, releases wait for this many, so that their cache misses overlap. */
+  private static final int RELEASE_BATCH_SIZE = 32;
+
   private record Release(int handle, long position) {}
+
+  private record Removal(int handle, TileFootprint footprint) {}
 
   private final EngineState state;
   private final ArrayDeque<Release> releases = new ArrayDeque<>();
+ private final List<Release> dueReleases = new ArrayList<>();
 
   /** Plans at or below it were loaded or skipped, so their rows and releases may be missing. */
   private long loadedPosition = Positions.ORIGIN;
@@ -51,10 +60,10 @@ final class Retention {
   }
 
   /** Returns whether an applied attempt of the plan would still have its row. */
-  boolean isRowRetained(TrackedAttempt attempt) {
+  boolean isRowRetained(TrackedAttempt attempt, long latestEndSeconds) {
     long evictedSeconds = getSeconds(state.through) - RETENTION_SECONDS;
-    if (attempt.latestEndSeconds != 0) {
-      return attempt.latestEndSeconds > getSeconds(state.through) - PlanValidator.MAX_PAST_SECONDS;
+    if (latestEndSeconds != 0) {
+      return latestEndSeconds > getSeconds(state.through) - PlanValidator.MAX_PAST_SECONDS;
     }
     // Every attempt of a bare cancellation is above its targets.
     int target = state.plans.findDecidedHandle(attempt.targets.getFirst());
@@ -63,13 +72,12 @@ final class Retention {
         && getSeconds(state.plans.getPosition(target)) > evictedSeconds;
   }
 
-  /** Schedules the eviction of a row, after that of the last period that it has an entry in. */
-  void scheduleExpiry(int handle, long latestEndSeconds) {
-    long lastSlot = Math.floorDiv(latestEndSeconds - 1, state.airspace.getConfig().slotSeconds());
+  /** Adds a row that expires after its position, and after the last period of its entries. */
+  int addRow(PlanId id, long position, long latestEndSeconds) {
+    long lastSlot = state.airspace.getStartSlot(latestEndSeconds - 1);
     long periodEndSeconds =
         state.airspace.getSlotStartSeconds(Tiles.getStartSlot(Tiles.getPeriod(lastSlot) + 1));
-    state.plans.scheduleExpiry(
-        handle, Math.max(periodEndSeconds, getSeconds(state.plans.getPosition(handle))));
+    return state.plans.addRow(id, position, Math.max(periodEndSeconds, getSeconds(position)));
   }
 
   /** Records that the plan at {@code position}, which is being applied, replaces {@code target}. */
@@ -78,17 +86,17 @@ final class Retention {
     if (handle != PlanTable.NO_HANDLE) {
       state.plans.setReplacementPosition(handle, position);
       releases.add(new Release(handle, position));
+ state.history.addPositionHint(target, state.plans.getPosition(handle));
     }
   }
 
   void reclaimMemory(int appliedCount) {
     int batchSize = MIN_BATCH_SIZE + appliedCount;
-    for (int count = 0;
-        count < batchSize
-            && !releases.isEmpty()
-            && releases.getFirst().position() <= state.through - READ_RETENTION;
-        count++) {
-      applyRelease(releases.removeFirst());
+    while (dueReleases.size() < batchSize && !releases.isEmpty() && releases.getFirst().position() <= state.through - READ_RETENTION) {
+      dueReleases.add(releases.removeFirst());
+    }
+    if (dueReleases.size() >= RELEASE_BATCH_SIZE || (appliedCount == 0 && !dueReleases.isEmpty())) {
+      applyReleases();
     }
     long evictedSeconds = getSeconds(state.through) - RETENTION_SECONDS;
     state.reservations.evictBefore(
@@ -96,18 +104,28 @@ final class Retention {
     state.plans.evictRows(evictedSeconds, batchSize, state.tileTable::removeConstraints);
   }
 
-  private void applyRelease(Release release) {
-    int handle = release.handle();
-    minReadPosition = Math.max(minReadPosition, release.position());
-    boolean isEvicted =
-        state.plans.hasFlag(handle, PlanTable.Flag.DROPPED)
-            || state.plans.getReplacementPosition(handle) != release.position();
-    if (!isEvicted && !state.plans.hasFlag(handle, PlanTable.Flag.REMOVED)) {
-      EncodedPlan plan = state.getDecidedPlan(handle).plan();
-      TileFootprint footprint = state.footprints.buildFootprint(plan, handle);
-      state.reservations.prefetchAreas(footprint.areas(), ReservationIndex.SCAN_ALL);
-      state.removeFromIndex(handle, footprint, _ -> false);
+  private void applyReleases() {
+    minReadPosition = Math.max(minReadPosition, dueReleases.getLast().position());
+    dueReleases.removeIf(this::isRemoved);
+    List<Removal> removals = new ArrayList<>(dueReleases.size());
+    List<Area> areas = new ArrayList<>(8 * dueReleases.size());
+    for (Release release : dueReleases) {
+      EncodedPlan plan = state.getDecidedPlan(release.handle()).plan();
+      TileFootprint footprint = state.footprints.buildFootprint(plan, release.handle());
+      removals.add(new Removal(release.handle(), footprint));
+      areas.addAll(footprint.areas());
     }
+    dueReleases.clear();
+    state.reservations.prefetchAreas(areas, ReservationIndex.SCAN_ALL);
+    removals.forEach(removal -> state.removeFromIndex(removal.handle(), removal.footprint(), _ -> false));
+  }
+
+  /** Returns whether the target is out of the index already, or its row is evicted. */
+  private boolean isRemoved(Release release) {
+    int handle = release.handle();
+    return state.plans.getReplacementPosition(handle) != release.position()
+        || state.plans.hasFlag(handle, PlanTable.Flag.DROPPED)
+        || state.plans.hasFlag(handle, PlanTable.Flag.REMOVED);
   }
 
   private static long getSeconds(long position) {

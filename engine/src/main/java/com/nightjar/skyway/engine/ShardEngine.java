@@ -1,5 +1,7 @@
 package com.nightjar.skyway.engine;
 
+import java.util.Objects;
+import java.util.ArrayList;
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -31,7 +33,8 @@ final class ShardEngine implements Engine {
   private final SnapshotReader reader;
   private final PlanLoader loader;
   private final AttemptHeap unappliedAttempts = new AttemptHeap();
-  private final IntArrayList coarseZoneBuffer = new IntArrayList();
+  private final List<TrackedAttempt> applicableAttempts = new ArrayList<>();
+ private final IntArrayList coarseZoneBuffer = new IntArrayList();
 
   /** Whether no attempt has been added yet, so that {@link #skipThrough} ends a load. */
   private boolean isLoading = true;
@@ -52,6 +55,13 @@ final class ShardEngine implements Engine {
     scheduler = new AttemptScheduler(state, listener, retention, statistics, guard, evaluator);
     sweep = new ZoneSweep(watermarks, scheduler);
     reader = new SnapshotReader(state, sweep, retention, evaluator);
+  }
+
+  @Override
+  public void prefetchPlans(List<EncodedPlan> plans) {
+    for (int index = 0; index < plans.size(); index++) {
+      state.plans.prefetchId(plans.get(index).id());
+    }
   }
 
   @Override
@@ -126,15 +136,22 @@ final class ShardEngine implements Engine {
     sweep.sweepZones();
     scheduler.runPendingSteps();
     long closedPosition = watermarks.getClosedPosition();
-    int appliedCount = 0;
     while (!unappliedAttempts.isEmpty()
         && unappliedAttempts.getFirstPosition() <= closedPosition
         && !unappliedAttempts.getFirst().isUndecided()) {
-      applyAttempt(unappliedAttempts.removeFirst());
-      // Another attempt at the position of a decided plan is void.
-      dropAttemptsThrough(state.through);
-      appliedCount++;
+      TrackedAttempt attempt = unappliedAttempts.removeFirst();
+      if (!attempt.isDropped) {
+        applicableAttempts.add(attempt);
+        // Another attempt at the position of a decided plan is void.
+        dropAttemptsThrough(attempt.position);
+      }
     }
+    int appliedCount = applicableAttempts.size();
+    state.prefetcher.prefetchAttempts(applicableAttempts);
+    for (int index = 0; index < appliedCount; index++) {
+      applyAttempt(applicableAttempts.get(index));
+    }
+    applicableAttempts.clear();
     long decidedPosition = Math.min(closedPosition, unappliedAttempts.getFirstPosition() - 1);
     state.through = Math.max(state.through, decidedPosition);
     retention.reclaimMemory(appliedCount);
@@ -242,16 +259,12 @@ final class ShardEngine implements Engine {
     return statistics.createStatistics(state);
   }
 
-  /** Passes a decided attempt to the history. A dropped attempt needs nothing. */
+  /** Passes a decided attempt to the history. */
   private void applyAttempt(TrackedAttempt attempt) {
-    DecidedPlan plan = attempt.decidedPlan;
-    if (plan == null) {
-      return;
-    }
+    DecidedPlan plan = Objects.requireNonNull(attempt.decidedPlan);
     listener.onApplied(plan);
-    state.attemptByHandle.remove(attempt.handle);
-    retention.scheduleExpiry(attempt.handle, attempt.latestEndSeconds);
-    if (plan.verdict().status() == Status.ADMITTED) {
+    state.attempts.setAttempt(attempt.handle, null);
+ if (!attempt.targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : attempt.targets) {
         retention.addRelease(target, attempt.position);
       }

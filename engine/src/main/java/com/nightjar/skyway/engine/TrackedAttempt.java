@@ -31,8 +31,7 @@ final class TrackedAttempt implements Attempt {
   final int handle;
   final List<PlanId> targets;
 
-  /** The end of the plan's last window, or 0 for a bare cancellation. */
-  final long latestEndSeconds;
+  
 
   final boolean isShared;
  final boolean hasNetworkZone;
@@ -75,12 +74,12 @@ final class TrackedAttempt implements Attempt {
   /** The attempts to evaluate again when this one is decided, doomed or dropped. */
   @Nullable List<TrackedAttempt> waiters;
 
-  TrackedAttempt(long position, EncodedPlan plan, int handle, int[] coarseZones, boolean isShared) {
+  TrackedAttempt(long position, EncodedPlan plan,  int handle, int[] coarseZones, boolean isShared) {
     this.position = position;
     this.plan = plan;
     this.handle = handle;
     targets = PlanCodec.decodeReplaces(plan.content());
- latestEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.content());
+ 
  hasNetworkZone = coarseZones.length > 0 && Zones.isNetworkZone(coarseZones[coarseZones.length - 1]);
     this.coarseZones = coarseZones;
     this.openZoneCount = coarseZones.length;

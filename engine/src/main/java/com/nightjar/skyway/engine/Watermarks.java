@@ -13,27 +13,45 @@ final class Watermarks {
   final class ZonePromises {
     private final int coarseZone;
     private final long[] positions = new long[watermarks.length];
-    private final long[] cachedVersions = new long[watermarks.length];
+    private long cachedVersion;
 
     private ZonePromises(int coarseZone) {
       this.coarseZone = coarseZone;
     }
 
-    long getClosedPosition() {
+    /** Returns the stream that limits the closed position. */
+    int findSlowestStream() {
+      int slowestStream = 0;
       long closedPosition = Long.MAX_VALUE;
       for (int stream = 0; stream < watermarks.length; stream++) {
-        if (cachedVersions[stream] != promiseVersions[stream]) {
-          cachedVersions[stream] = promiseVersions[stream];
-          for (Promise promise : promisesByStream.get(stream)) {
-            if (promise.position > positions[stream]
-                && Arrays.binarySearch(promise.activeCoarseZones, coarseZone) < 0) {
-              positions[stream] = promise.position;
-            }
-          }
+        if (cachedVersion < promiseVersions[stream]) {
+          updatePosition(stream);
         }
-        closedPosition = Math.min(closedPosition, Math.max(watermarks[stream], positions[stream]));
+        if (getClosedPosition(stream) < closedPosition) {
+          closedPosition = getClosedPosition(stream);
+          slowestStream = stream;
+        }
       }
-      return closedPosition;
+      cachedVersion = promiseVersion;
+      return slowestStream;
+    }
+
+    /** Returns the closed position of one stream, as of the last {@link #findSlowestStream}. */
+    long getClosedPosition(int stream) {
+      return Math.max(watermarks[stream], positions[stream]);
+    }
+
+    long getClosedPosition() {
+      return getClosedPosition(findSlowestStream());
+    }
+
+    private void updatePosition(int stream) {
+      for (Promise promise : promisesByStream.get(stream)) {
+        if (promise.position > positions[stream]
+            && Arrays.binarySearch(promise.activeCoarseZones, coarseZone) < 0) {
+          positions[stream] = promise.position;
+        }
+      }
     }
   }
 
@@ -48,7 +66,11 @@ final class Watermarks {
   }
 
   private final long[] watermarks;
-  private final long[] promiseVersions;
+  
+/** The number of promises so far, and by stream its value at the last promise. */
+ private long promiseVersion;
+
+ private final long[] promiseVersions;
   private final List<List<Promise>> promisesByStream = new ArrayList<>();
 
   Watermarks(int streamCount) {
@@ -77,7 +99,16 @@ final class Watermarks {
             || (promise.position <= position
                 && Arrays.equals(promise.activeCoarseZones, activeCoarseZones)));
     promises.add(new Promise(position, activeCoarseZones.clone()));
-    promiseVersions[stream]++;
+    promiseVersions[stream] = ++promiseVersion;
+  }
+
+  long getPromiseVersion() {
+    return promiseVersion;
+  }
+
+  /** Returns whether the watermark is at {@code position}, or a promise followed {@code version}. */
+  boolean mayHaveClosed(int stream, long position, long version) {
+    return watermarks[stream] >= position || promiseVersions[stream] > version;
   }
 
   /** Returns the position at which every zone is closed. */

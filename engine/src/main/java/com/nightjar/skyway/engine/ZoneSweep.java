@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import java.util.BitSet;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,38 +13,49 @@ import org.agrona.collections.Int2ObjectHashMap;
  * attempt, and no higher one, in the bucket when it is added.
  */
 final class ZoneSweep {
-  /** Receives an attempt once for each of its coarse zones, in batches. */
+  /** Receives an attempt, even a dropped one, once for each of its coarse zones, in batches. */
   interface Visitor {
-    /** Announces the first {@code count} elements, which are visited next. */
-    void prepareBatch(TrackedAttempt[] attempts, int[] coarseZones, int count);
+    /** Announces the attempts that are visited next, and at the same indexes their zones. */
+ void prepareBatch(List<TrackedAttempt> attempts, int[] coarseZones);
 
     void visitAttempt(TrackedAttempt attempt, int coarseZone);
   }
 
   private static final class ZoneQueue {
-    final int coarseZone;
+    final int index;
+ final int coarseZone;
     final Watermarks.ZonePromises promises;
     final AttemptHeap attempts = new AttemptHeap();
     long sweptPosition;
-    boolean isListed;
-
-    ZoneQueue(int coarseZone, Watermarks.ZonePromises promises) {
+    
+ ZoneQueue(int index, int coarseZone, Watermarks.ZonePromises promises) {
+ this.index = index;
       this.coarseZone = coarseZone;
       this.promises = promises;
     }
   }
 
   /** Enough attempts to overlap their cache misses, and few enough to stay in the cache. */
-  private static final int BATCH_SIZE = 16;
+  private static final int BATCH_SIZE = 48;
 
-  private final TrackedAttempt[] batchAttempts = new TrackedAttempt[BATCH_SIZE];
+  private final List<TrackedAttempt> batchAttempts = new ArrayList<>(BATCH_SIZE);
   private final int[] batchZones = new int[BATCH_SIZE];
-  private int batchCount;
+  
   private final Watermarks watermarks;
   private final Visitor visitor;
   private final Int2ObjectHashMap<ZoneQueue> queueByZone = new Int2ObjectHashMap<>();
-  private final List<ZoneQueue> pendingNetworkQueues = new ArrayList<>();
-  private final List<ZoneQueue> pendingCellQueues = new ArrayList<>();
+  private final List<ZoneQueue> queues = new ArrayList<>();
+
+  /** The indexes of the queues with attempts. */
+  private final BitSet pendingNetworkQueues = new BitSet();
+
+  private final BitSet pendingCellQueues = new BitSet();
+
+  // By queue index: a stream that must close a position before the queue can release anything.
+  // A sweep reads these arrays, and the objects of only those queues whose stream may have done so.
+  private int[] awaitedStreams = {};
+  private long[] awaitedPositions = {};
+  private long sweptPromiseVersion;
 
   ZoneSweep(Watermarks watermarks, Visitor visitor) {
     this.watermarks = watermarks;
@@ -63,11 +75,11 @@ final class ZoneSweep {
   void addAttempt(TrackedAttempt attempt) {
     for (int coarseZone : attempt.coarseZones) {
       ZoneQueue queue = getOrCreateQueue(coarseZone);
-      queue.attempts.addAttempt(attempt);
-      if (!queue.isListed) {
-        queue.isListed = true;
-        (Zones.isNetworkZone(coarseZone) ? pendingNetworkQueues : pendingCellQueues).add(queue);
+      if (attempt.position < queue.attempts.getFirstPosition()) {
+        awaitedPositions[queue.index] = Long.MIN_VALUE;
+        (Zones.isNetworkZone(coarseZone) ? pendingNetworkQueues : pendingCellQueues).set(queue.index);
       }
+      queue.attempts.addAttempt(attempt);
     }
   }
 
@@ -78,6 +90,7 @@ final class ZoneSweep {
   void sweepZones() {
     sweepQueues(pendingNetworkQueues);
     sweepQueues(pendingCellQueues);
+ sweptPromiseVersion = watermarks.getPromiseVersion();
     visitBatch();
   }
 
@@ -98,48 +111,48 @@ final class ZoneSweep {
             && queue.attempts.getFirstPosition() > position;
   }
 
-  private void sweepQueues(List<ZoneQueue> queues) {
-    int keptCount = 0;
-    for (int index = 0; index < queues.size(); index++) {
-      ZoneQueue queue = queues.get(index);
-      sweepQueue(queue);
-      queue.isListed = !queue.attempts.isEmpty();
-      if (queue.isListed) {
-        queues.set(keptCount++, queue);
+  private void sweepQueues(BitSet pendingQueues) {
+    for (int index = pendingQueues.nextSetBit(0); index >= 0; index = pendingQueues.nextSetBit(index + 1)) {
+      if (watermarks.mayHaveClosed(awaitedStreams[index], awaitedPositions[index], sweptPromiseVersion)) {
+        ZoneQueue queue = queues.get(index);
+        sweepQueue(queue);
+        pendingQueues.set(index, !queue.attempts.isEmpty());
       }
-    }
-    while (queues.size() > keptCount) {
-      queues.removeLast();
     }
   }
 
   private void sweepQueue(ZoneQueue queue) {
-    long closedPosition = queue.promises.getClosedPosition();
+    int slowestStream = queue.promises.findSlowestStream();
+    long closedPosition = queue.promises.getClosedPosition(slowestStream);
     while (!queue.attempts.isEmpty() && queue.attempts.getFirstPosition() <= closedPosition) {
-      TrackedAttempt attempt = queue.attempts.removeFirst();
-      if (!attempt.isDropped) {
-        queue.sweptPosition = attempt.position;
-        batchAttempts[batchCount] = attempt;
-        batchZones[batchCount++] = queue.coarseZone;
-        if (batchCount == BATCH_SIZE) {
-          visitBatch();
-        }
+      queue.sweptPosition = queue.attempts.getFirstPosition();
+      batchZones[batchAttempts.size()] = queue.coarseZone;
+      batchAttempts.add(queue.attempts.removeFirst());
+      if (batchAttempts.size() == BATCH_SIZE) {
+        visitBatch();
       }
     }
+    awaitedStreams[queue.index] = slowestStream;
+    awaitedPositions[queue.index] = queue.attempts.getFirstPosition();
   }
 
   private void visitBatch() {
-    visitor.prepareBatch(batchAttempts, batchZones, batchCount);
-    for (int index = 0; index < batchCount; index++) {
-      visitor.visitAttempt(batchAttempts[index], batchZones[index]);
+    visitor.prepareBatch(batchAttempts, batchZones);
+    for (int index = 0; index < batchAttempts.size(); index++) {
+      visitor.visitAttempt(batchAttempts.get(index), batchZones[index]);
     }
-    batchCount = 0;
+    batchAttempts.clear();
   }
 
   private ZoneQueue getOrCreateQueue(int coarseZone) {
     ZoneQueue queue = queueByZone.get(coarseZone);
     if (queue == null) {
-      queue = new ZoneQueue(coarseZone, watermarks.createZonePromises(coarseZone));
+      queue = new ZoneQueue(queues.size(), coarseZone, watermarks.createZonePromises(coarseZone));
+      queues.add(queue);
+      if (queues.size() > awaitedStreams.length) {
+        awaitedStreams = Arrays.copyOf(awaitedStreams, 2 * queues.size());
+        awaitedPositions = Arrays.copyOf(awaitedPositions, 2 * queues.size());
+      }
       queueByZone.put(coarseZone, queue);
     }
     return queue;

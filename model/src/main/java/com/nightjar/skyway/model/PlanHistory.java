@@ -10,4 +10,7 @@ public interface PlanHistory {
   @Nullable DecidedPlan findPlanAtPosition(long position);
 
   @Nullable Replacement findReplacement(PlanId target);
+
+  /** Tells where a plan is that the last applied plan replaces. It only saves a lookup. */
+  default void addPositionHint(PlanId target, long position) {}
 }

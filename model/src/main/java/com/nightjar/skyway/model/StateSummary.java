@@ -72,8 +72,7 @@ public record StateSummary(
     }
     if (verdict.status() == Status.ADMITTED) {
       hash += activeHash;
-      for (PlanId target : targets) {
-        hash -= hashId(seed, target);
+      for (int index = 0; index < targets.size(); index++) { hash -= hashId(seed, targets.get(index));
       }
     }
     return hash;

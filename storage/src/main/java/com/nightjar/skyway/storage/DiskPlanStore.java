@@ -154,12 +154,12 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   @Override
   public @Nullable DecidedPlan findPlanAtPosition(long position) {
     DecidedPlan plan = findInBatches(batch -> batch.findPlanAtPosition(position));
-    plan = plan != null ? plan : readChecked(() -> findPlanInBlocks(position));
-    if (plan != null) {
-      // The engine reads a target just before its replacement is appended.
-      openBatch.addPositionHint(plan);
-    }
-    return plan;
+    return plan != null ? plan : readChecked(() -> findPlanInBlocks(position));
+  }
+
+  @Override
+  public void addPositionHint(PlanId target, long position) {
+    openBatch.addPositionHint(target, position);
   }
 
   @Override

@@ -5,11 +5,15 @@ import java.util.function.IntPredicate;
 
 /**
  * An open-addressing table from plan ids to list indexes. A slot holds 32 bits of hash and the
- * index, so an insertion touches one cache line and allocates nothing.
+ * index, so an insertion touches one cache line and allocates nothing. Ids are inserted in groups, so that their cache misses overlap.
  */
 final class IdTable {
   static final int NO_INDEX = -1;
 
+  private static final int GROUP_SIZE = 64;
+
+  private final long[] pendingSlots = new long[GROUP_SIZE];
+  private int pendingCount;
   private long[] slots;
   private int idCount;
 
@@ -19,16 +23,10 @@ final class IdTable {
 
   /** Maps {@code id} to the next index, counting from 0. */
   void addId(PlanId id) {
-    if (2 * ++idCount > slots.length) {
-      long[] oldSlots = slots;
-      slots = new long[2 * oldSlots.length];
-      for (long slot : oldSlots) {
-        if (slot != 0) {
-          insertSlot(slot);
-        }
-      }
+    pendingSlots[pendingCount++] = (long) hashId(id) << Integer.SIZE | ++idCount;
+    if (pendingCount == GROUP_SIZE) {
+      insertPendingSlots();
     }
-    insertSlot((long) hashId(id) << Integer.SIZE | idCount);
   }
 
   /**
@@ -37,14 +35,35 @@ final class IdTable {
    */
   int findIndex(PlanId id, IntPredicate isMatch) {
     int hash = hashId(id);
-    int mask = slots.length - 1;
-    for (int slotIndex = hash & mask; slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask) {
-      int index = (int) slots[slotIndex] - 1;
-      if ((int) (slots[slotIndex] >> Integer.SIZE) == hash && isMatch.test(index)) {
-        return index;
+    for (int pendingIndex = 0; pendingIndex < pendingCount; pendingIndex++) {
+      if (isMatchingSlot(pendingSlots[pendingIndex], hash, isMatch)) {
+        return (int) pendingSlots[pendingIndex] - 1;
       }
     }
+    int mask = slots.length - 1; for (int slotIndex = hash & mask; slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask) {
+      if (isMatchingSlot(slots[slotIndex], hash, isMatch)) { return (int) slots[slotIndex] - 1; }
+    }
     return NO_INDEX;
+  }
+
+  private static boolean isMatchingSlot(long slot, int hash, IntPredicate isMatch) {
+    return (int) (slot >> Integer.SIZE) == hash && isMatch.test((int) slot - 1);
+  }
+
+  private void insertPendingSlots() {
+    while (2 * idCount > slots.length) {
+      long[] oldSlots = slots;
+      slots = new long[2 * oldSlots.length];
+      for (long slot : oldSlots) {
+        if (slot != 0) {
+          insertSlot(slot);
+        }
+      }
+    }
+    for (long slot : pendingSlots) {
+      insertSlot(slot);
+    }
+    pendingCount = 0;
   }
 
   private static int hashId(PlanId id) {

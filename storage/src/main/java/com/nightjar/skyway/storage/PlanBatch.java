@@ -20,12 +20,12 @@ final class PlanBatch {
   /** A plan, and the summary of the store's home plans up to and including it. */
   record Entry(DecidedPlan plan, long latestEndSeconds, StateSummary summary) {}
 
-  private static final int MAX_HINT_COUNT = 100_000;
+  
 
   private final ShardMap shardMap;
   private final int shard;
   private final StateSummary baseSummary;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Entry> entries;
   private final IdTable ids;
   private final Map<PlanId, Replacement> replacementByTarget = new HashMap<>();
   private final Map<PlanId, Long> positionHints = new HashMap<>();
@@ -41,7 +41,8 @@ final class PlanBatch {
 
   private PlanBatch(
       ShardMap shardMap, int shard, long after, StateSummary baseSummary, int expectedCount) {
-    this.ids = new IdTable(expectedCount);
+    this.entries = new ArrayList<>(expectedCount + expectedCount / 4);
+ this.ids = new IdTable(expectedCount);
     this.shardMap = shardMap;
     this.shard = shard;
     this.lastPosition = after;
@@ -61,7 +62,7 @@ final class PlanBatch {
     }
     entries.add(new Entry(plan, PlanCodec.decodeLatestEndSeconds(plan.plan().content()), summary));
     ids.addId(plan.getId());
-    if (plan.verdict().status() == Status.ADMITTED) {
+    if (!targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : targets) {
         replacementByTarget.put(target, new Replacement(plan.getId(), plan.position()));
       }
@@ -102,11 +103,9 @@ final class PlanBatch {
     return replacementByTarget;
   }
 
-  /** Records where an earlier plan is, in case a plan of this batch replaces it. */
-  void addPositionHint(DecidedPlan plan) {
-    if (positionHints.size() < MAX_HINT_COUNT) {
-      positionHints.put(plan.getId(), plan.position());
-    }
+  /** Records the position of a plan that a plan of this batch replaces. */
+  void addPositionHint(PlanId target, long position) {
+    positionHints.put(target, position);
   }
 
   /** Returns the position of a plan of this batch or of a hint. */

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.engine;
 
+import java.util.ArrayList;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineConfig;
@@ -48,7 +49,10 @@ final class ReplicaDriver implements EngineListener, Closeable {
   private static final int CACHE_LINE_WORD_COUNT = 8;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private static final class Stream {
+  @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
+ private record Arrival(Stream stream, long position, int[] zones) {}
+
+ private static final class Stream {
     final IntArrayList planIndexes = new IntArrayList();
     final IntHashSet coarseZones = new IntHashSet();
     final ArrayDeque<Attempt> uncommittedAttempts = new ArrayDeque<>();
@@ -159,10 +163,10 @@ final class ReplicaDriver implements EngineListener, Closeable {
   }
 
   private void runBatch(int batch) {
+    addAttempts(batch);
     for (int streamIndex = 0; streamIndex < STREAM_COUNT; streamIndex++) {
       Stream stream = streams.get(streamIndex);
-      int endIndex = (batch - streamIndex * STREAM_DELAY_STEP) * BATCH_SIZE;
-      addAttempts(stream, endIndex);
+      int endIndex = getEndIndex(streamIndex, batch);
       engine.advanceWatermark(streamIndex, PlanLog.getPosition(endIndex) - 1);
       long commitPosition = PlanLog.getPosition(endIndex - COMMIT_DELAY * BATCH_SIZE);
       while (!stream.uncommittedAttempts.isEmpty()
@@ -186,14 +190,28 @@ final class ReplicaDriver implements EngineListener, Closeable {
     }
   }
 
-  private void addAttempts(Stream stream, int endIndex) {
-    while (stream.addedCount < stream.planIndexes.size()
-        && stream.planIndexes.getInt(stream.addedCount) < endIndex) {
-      int index = stream.planIndexes.getInt(stream.addedCount++);
-      BinaryReader reader = log.openRecord(index);
-      stream.uncommittedAttempts.add(
-          engine.addAttempt(
-              PlanLog.getPosition(index), EncodedPlan.readFrom(reader), reader.readInts(), false));
+  /** Returns the index below which the plans of a stream have arrived. */
+  private static int getEndIndex(int streamIndex, int batch) {
+    return (batch - streamIndex * STREAM_DELAY_STEP) * BATCH_SIZE;
+  }
+
+  private void addAttempts(int batch) {
+    List<Arrival> arrivals = new ArrayList<>(2 * BATCH_SIZE);
+    List<EncodedPlan> plans = new ArrayList<>(2 * BATCH_SIZE);
+    for (int streamIndex = 0; streamIndex < STREAM_COUNT; streamIndex++) {
+      Stream stream = streams.get(streamIndex);
+      while (stream.addedCount < stream.planIndexes.size()
+          && stream.planIndexes.getInt(stream.addedCount) < getEndIndex(streamIndex, batch)) {
+        int index = stream.planIndexes.getInt(stream.addedCount++);
+        BinaryReader reader = log.openRecord(index);
+        plans.add(EncodedPlan.readFrom(reader));
+        arrivals.add(new Arrival(stream, PlanLog.getPosition(index), reader.readInts()));
+      }
+    }
+    engine.prefetchPlans(plans);
+    for (int index = 0; index < plans.size(); index++) {
+      Arrival arrival = arrivals.get(index);
+      arrival.stream().uncommittedAttempts.add(engine.addAttempt(arrival.position(), plans.get(index), arrival.zones(), false));
     }
   }
 

@@ -15,6 +15,7 @@ final class IdTable {
   private final long[][] partitions = new long[1 << PARTITION_BITS][MIN_PARTITION_SIZE];
 
   private final int[] entryCounts = new int[1 << PARTITION_BITS];
+  private long wordCount = MIN_PARTITION_SIZE << PARTITION_BITS;
 
   /** Adds to {@code output} the handles that may have {@code hash}. */
   void collectHandles(long hash, IntArrayList output) {
@@ -27,16 +28,19 @@ final class IdTable {
     }
   }
 
-  /** Reads the first word that a lookup of {@code hash} reads. */
+  /** Reads the first words that a lookup of {@code hash} reads. */
   long prefetchHash(long hash) {
     long[] words = partitions[getPartitionIndex(hash)];
-    return words[(int) hash & (words.length - 1)];
+    return words[(int) hash & (words.length - 1)] + words[((int) hash + 2) & (words.length - 1)];
   }
 
   void addHandle(long hash, int handle) {
     int partitionIndex = getPartitionIndex(hash);
     long[] words = partitions[partitionIndex];
-    if (++entryCounts[partitionIndex] > words.length / 4 * 3) {
+    // Partitions fill at the same rate. Limits from 3/8 to 3/4 keep them from growing together.
+    long maxEntryCount = 3L * words.length * (partitions.length + partitionIndex) >>> (PARTITION_BITS + 3);
+    if (++entryCounts[partitionIndex] > maxEntryCount) {
+      wordCount += words.length;
       long[] oldWords = words;
       words = new long[2 * oldWords.length];
       partitions[partitionIndex] = words;
@@ -68,7 +72,7 @@ final class IdTable {
   }
 
   long getByteCount() {
-    return Arrays.stream(partitions).mapToLong(words -> words.length).sum() * Long.BYTES;
+    return wordCount * Long.BYTES;
   }
 
   private static void insertWord(long[] words, long word) {

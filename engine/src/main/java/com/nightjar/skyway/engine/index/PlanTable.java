@@ -1,5 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.TreeSet;
+import org.agrona.collections.Long2LongHashMap;
 import com.nightjar.skyway.model.PlanId;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -25,13 +27,17 @@ public final class PlanTable {
     TARGETED
   }
 
-  private static final int CHUNK_BITS = 9;
+  private static final int[] NO_HANDLES = {};
+ private static final int CHUNK_BITS = 9;
   private static final int CHUNK_ROW_COUNT = 1 << CHUNK_BITS;
   private static final int EXPIRY_STEP_SECONDS = 256;
 
   // The words of a row.
   private static final int POSITION = 0;
-  private static final int FLAGS = 1;
+  
+/** The flags, and in the upper half the next row with the same expiry. */
+ private static final int FLAGS = 1;
+
   private static final int REPLACEMENT_POSITION = 2;
   private static final int ID_PREFIX = 3;
   private static final int ID_HASH_HIGH = 4;
@@ -40,8 +46,11 @@ public final class PlanTable {
 
   private final IdTable idTable = new IdTable();
   private final IntArrayList foundHandles = new IntArrayList();
-  private final SortedLongMap<IntArrayList> handlesByExpiry =
-      new SortedLongMap<>(IntArrayList::new);
+  
+  /** By expiry step, the first row of a list. */
+  private final Long2LongHashMap firstHandleByExpiry = new Long2LongHashMap(NO_HANDLE);
+
+  private final TreeSet<Long> expirySteps = new TreeSet<>();
   private long[][] chunks = new long[1][];
   private int allocatedRowCount;
   private int rowCount;
@@ -57,10 +66,16 @@ public final class PlanTable {
     prefetchSum += idTable.prefetchHash(id.hashHigh());
   }
 
-  public int addRow(PlanId id, long position) {
+  /** Adds a row that {@link #evictRows} may free at or after {@code expirySeconds}. */
+  public int addRow(PlanId id, long position, long expirySeconds) {
     int handle = allocateRow();
+    long expiryStep = Math.ceilDiv(expirySeconds, EXPIRY_STEP_SECONDS);
+    long nextHandle = firstHandleByExpiry.put(expiryStep, handle);
+    if (nextHandle == NO_HANDLE) {
+      expirySteps.add(expiryStep);
+    }
     setWord(handle, POSITION, position);
-    setWord(handle, FLAGS, 0);
+    setWord(handle, FLAGS, nextHandle << Integer.SIZE);
     setWord(handle, REPLACEMENT_POSITION, NOT_REPLACED);
     setWord(handle, ID_PREFIX, id.prefix());
     setWord(handle, ID_HASH_HIGH, id.hashHigh());
@@ -75,11 +90,11 @@ public final class PlanTable {
     foundHandles.clear();
     idTable.collectHandles(id.hashHigh(), foundHandles);
     for (int index = foundHandles.size() - 1; index >= 0; index--) {
-      if (!getId(foundHandles.getInt(index)).equals(id)) {
+      if (!hasId(foundHandles.getInt(index), id)) {
         foundHandles.fastUnorderedRemove(index);
       }
     }
-    return foundHandles.toIntArray();
+    return foundHandles.isEmpty() ? NO_HANDLES : foundHandles.toIntArray();
   }
 
   /** Returns the decided row of {@code id}, or {@link #NO_HANDLE}. */
@@ -123,21 +138,18 @@ public final class PlanTable {
     idTable.removeHandle(getWord(handle, ID_HASH_HIGH), handle);
   }
 
-  /** Lets {@link #evictRows} free a row at or after {@code expirySeconds}. */
-  public void scheduleExpiry(int handle, long expirySeconds) {
-    handlesByExpiry
-        .getOrCreateValue(Math.ceilDiv(expirySeconds, EXPIRY_STEP_SECONDS))
-        .addInt(handle);
-  }
 
   /** Frees up to {@code maxCount} rows that expire by {@code nowSeconds}. */
   public void evictRows(long nowSeconds, int maxCount, IntConsumer onEvicted) {
-    long lastKey = Math.floorDiv(nowSeconds, EXPIRY_STEP_SECONDS);
-    for (int count = 0; count < maxCount && handlesByExpiry.getFirstKey() <= lastKey; count++) {
-      IntArrayList handles = handlesByExpiry.getOrCreateValue(handlesByExpiry.getFirstKey());
-      int handle = handles.removeAt(handles.size() - 1);
-      if (handles.isEmpty()) {
-        handlesByExpiry.removeFirst();
+    long lastStep = Math.floorDiv(nowSeconds, EXPIRY_STEP_SECONDS);
+    for (int count = 0; count < maxCount && !expirySteps.isEmpty() && expirySteps.first() <= lastStep; count++) {
+      long expiryStep = expirySteps.first();
+      int handle = (int) firstHandleByExpiry.remove(expiryStep);
+      long nextHandle = getWord(handle, FLAGS) >> Integer.SIZE;
+      if (nextHandle == NO_HANDLE) {
+        expirySteps.removeFirst();
+      } else {
+        firstHandleByExpiry.put(expiryStep, nextHandle);
       }
       onEvicted.accept(handle);
       if (!hasFlag(handle, Flag.DROPPED)) {
@@ -155,8 +167,12 @@ public final class PlanTable {
 
   public long getByteCount() {
     return (long) allocatedRowCount * ROW_SIZE * Long.BYTES
-        + (long) rowCount * Integer.BYTES
+        
         + idTable.getByteCount();
+  }
+
+  private boolean hasId(int handle, PlanId id) {
+    return getWord(handle, ID_HASH_HIGH) == id.hashHigh() && getWord(handle, ID_HASH_LOW) == id.hashLow() && getWord(handle, ID_PREFIX) == id.prefix();
   }
 
   private int allocateRow() {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;
@@ -8,6 +7,7 @@ import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Rule;
@@ -59,7 +59,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       long position, EncodedPlan plan, int[] coarseZones, boolean isShared) {
     int[] siblings = state.plans.listHandles(plan.id());
     long latestEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.content());
- int handle = retention.addRow(plan.id(), position, latestEndSeconds);
+    int handle = retention.addRow(plan.id(), position, latestEndSeconds);
 
     TrackedAttempt attempt = new TrackedAttempt(position, plan, handle, coarseZones, isShared);
     state.attempts.setAttempt(handle, attempt);
@@ -77,7 +77,8 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       }
     }
     if (linkSiblings(attempt, siblings)
-        || (!retention.isRowRetained(attempt, latestEndSeconds) && state.history.findPlanById(plan.id()) != null)) {
+        || (!retention.isRowRetained(attempt, latestEndSeconds)
+            && state.history.findPlanById(plan.id()) != null)) {
       // The caller has no handle yet, so the listener hears of the drop later.
       stopCounting(attempt);
       attempt.isDuplicate = true;
@@ -219,7 +220,8 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
 
   private TileFootprint getOrBuildFootprint(TrackedAttempt attempt) {
     if (attempt.footprint == null) {
-      attempt.footprint = state.footprints.buildFootprint(attempt.plan, attempt.handle, attempt.hasNetworkZone);
+      attempt.footprint =
+          state.footprints.buildFootprint(attempt.plan, attempt.handle, attempt.hasNetworkZone);
     }
     return attempt.footprint;
   }
@@ -237,7 +239,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       }
     }
     for (int index = 0; index < footprint.constraints().size(); index++) {
- TileConstraint constraint = footprint.constraints().get(index);
+      TileConstraint constraint = footprint.constraints().get(index);
       if (constraint.coarseZone() == coarseZone) {
         attempt.suspectRuleMask |= LoadGuard.getRuleBit(constraint.rule());
         state.tileTable.addConstraint(constraint);

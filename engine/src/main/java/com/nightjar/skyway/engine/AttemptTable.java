@@ -11,7 +11,9 @@ final class AttemptTable {
   private @Nullable TrackedAttempt[][] chunks = new TrackedAttempt[0][];
 
   @Nullable TrackedAttempt findAttempt(int handle) {
-    return handle >>> CHUNK_BITS < chunks.length ? chunks[handle >>> CHUNK_BITS][handle & (CHUNK_SIZE - 1)] : null;
+    return handle >>> CHUNK_BITS < chunks.length
+        ? chunks[handle >>> CHUNK_BITS][handle & (CHUNK_SIZE - 1)]
+        : null;
   }
 
   void setAttempt(int handle, @Nullable TrackedAttempt attempt) {

@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,8 +34,10 @@ public interface Engine {
    */
   Attempt addAttempt(long position, EncodedPlan plan, int[] zones, boolean isShared);
 
-  /** Announces the plans of the next attempts, so that their cache misses overlap. It is optional. */
-  default void prefetchPlans(List<EncodedPlan> plans) {}
+  /**
+   * Announces the plans of the next attempts, so that their cache misses overlap. It is optional.
+   */
+  void prefetchPlans(List<EncodedPlan> plans);
 
   void commitAttempt(Attempt attempt);
 
@@ -69,10 +72,16 @@ public interface Engine {
   long getThrough();
 
   /**
+   * Returns a function that decodes a stored plan and its replacement for {@link #loadPlan}. Any
+   * thread may create one and use it, in parallel with the engine's thread.
+   */
+  BiFunction<DecidedPlan, @Nullable Replacement, PreparedPlan> createPlanPreparer();
+
+  /**
    * Indexes a stored plan at startup, in position order, before any attempt. Its own {@code
    * replaces} have no effect and the listener is not called. {@link #skipThrough} ends the load.
    */
-  void loadPlan(DecidedPlan plan, @Nullable Replacement replacement);
+  void loadPlan(PreparedPlan plan);
 
   /**
    * Applies the next plan above {@link #getThrough} of a peer's history, and makes its position the

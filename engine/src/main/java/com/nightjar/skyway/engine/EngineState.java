@@ -1,8 +1,8 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.AreaBuilder;
+import com.nightjar.skyway.engine.index.CorridorTable;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.ReservationIndex;
@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /** The indexes that evaluation and reads consult, and the position through which all is applied. */
 final class EngineState {
@@ -27,6 +26,7 @@ final class EngineState {
   final PlanHistory history;
   final Tiles tiles;
   final TileTable tileTable;
+  private final CorridorTable corridors;
   final FootprintBuilder footprints;
   final AreaBuilder areaBuilder;
   final PlanTable plans = new PlanTable();
@@ -36,7 +36,7 @@ final class EngineState {
   /** The attempts that are neither applied nor dropped. */
   final AttemptTable attempts = new AttemptTable();
 
- final AttemptPrefetcher prefetcher = new AttemptPrefetcher(plans);
+  final AttemptPrefetcher prefetcher = new AttemptPrefetcher(plans);
 
   long through = Positions.ORIGIN;
 
@@ -47,12 +47,17 @@ final class EngineState {
     tiles = new Tiles(airspace.getCellResolution());
     areaBuilder = new AreaBuilder(tiles);
     tileTable = new TileTable(airspace.getConfig(), tiles);
-    footprints =
-        new FootprintBuilder(airspace, config.shardMap(), config.shard(), tiles, new CorridorTable(airspace.getConfig(), tiles));
+    corridors = new CorridorTable(airspace.getConfig(), tiles);
+    footprints = createFootprintBuilder();
     reservations =
         new ReservationIndex(
             airspace.getConfig().layerCount(),
             handle -> plans.hasFlag(handle, PlanTable.Flag.REMOVED));
+  }
+
+  /** Returns a builder that shares only immutable state, so that another thread can use it. */
+  FootprintBuilder createFootprintBuilder() {
+    return new FootprintBuilder(airspace, config.shardMap(), config.shard(), tiles, corridors);
   }
 
   boolean isOwnZone(int zone) {

@@ -27,7 +27,7 @@ final class LoadGuard {
   private final UnitCounter unitCounter = new UnitCounter();
   private final EngineState state;
   private final RuleCertificates certificates;
- private final boolean isCapacityOrdered;
+  private final boolean isCapacityOrdered;
 
   private final List<TileConstraint> overlappingConstraints = new ArrayList<>();
 
@@ -43,7 +43,7 @@ final class LoadGuard {
   LoadGuard(EngineState state, RuleCertificates certificates) {
     this.state = state;
     this.certificates = certificates;
- isCapacityOrdered = certificates.getPolicy(Rule.CAPACITY) == RuleCertificates.Policy.ORDER;
+    isCapacityOrdered = certificates.getPolicy(Rule.CAPACITY) == RuleCertificates.Policy.ORDER;
   }
 
   static int getRuleBit(Rule rule) {
@@ -140,8 +140,7 @@ final class LoadGuard {
     for (int index = 0; index < area.getLaneCount(); index++) {
       suspectCount += Long.bitCount(suspectMasks[index]);
     }
-    if (suspectCount < MIN_NARROWED_COUNT
-        || isCapacityOrdered) {
+    if (suspectCount < MIN_NARROWED_COUNT || isCapacityOrdered) {
       return;
     }
     unitCounter.startArea(area);

@@ -26,7 +26,9 @@ final class ReplacementIndex {
     }
   }
 
-  void markAdmitted(TrackedAttempt attempt) { for (int index = 0; index < attempt.targets.size(); index++) { PlanId target = attempt.targets.get(index);
+  void markAdmitted(TrackedAttempt attempt) {
+    for (int index = 0; index < attempt.targets.size(); index++) {
+      PlanId target = attempt.targets.get(index);
       Replacers replacers = Objects.requireNonNull(replacersByTarget.get(target));
       replacers.undecided.remove(attempt);
       replacers.admitted = attempt;

@@ -1,10 +1,8 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
-import java.util.ArrayList;
-import java.util.List;
-import com.nightjar.skyway.engine.index.ReservationIndex;
 import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.engine.index.ReservationIndex;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -12,6 +10,8 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Takes released and expired plans out of memory. Only {@code through} drives it, never a clock,
@@ -37,7 +37,7 @@ final class Retention {
 
   private final EngineState state;
   private final ArrayDeque<Release> releases = new ArrayDeque<>();
- private final List<Release> dueReleases = new ArrayList<>();
+  private final List<Release> dueReleases = new ArrayList<>();
 
   /** Plans at or below it were loaded or skipped, so their rows and releases may be missing. */
   private long loadedPosition = Positions.ORIGIN;
@@ -86,13 +86,15 @@ final class Retention {
     if (handle != PlanTable.NO_HANDLE) {
       state.plans.setReplacementPosition(handle, position);
       releases.add(new Release(handle, position));
- state.history.addPositionHint(target, state.plans.getPosition(handle));
+      state.history.addPositionHint(target, state.plans.getPosition(handle));
     }
   }
 
   void reclaimMemory(int appliedCount) {
     int batchSize = MIN_BATCH_SIZE + appliedCount;
-    while (dueReleases.size() < batchSize && !releases.isEmpty() && releases.getFirst().position() <= state.through - READ_RETENTION) {
+    while (dueReleases.size() < batchSize
+        && !releases.isEmpty()
+        && releases.getFirst().position() <= state.through - READ_RETENTION) {
       dueReleases.add(releases.removeFirst());
     }
     if (dueReleases.size() >= RELEASE_BATCH_SIZE || (appliedCount == 0 && !dueReleases.isEmpty())) {
@@ -117,7 +119,8 @@ final class Retention {
     }
     dueReleases.clear();
     state.reservations.prefetchAreas(areas, ReservationIndex.SCAN_ALL);
-    removals.forEach(removal -> state.removeFromIndex(removal.handle(), removal.footprint(), _ -> false));
+    removals.forEach(
+        removal -> state.removeFromIndex(removal.handle(), removal.footprint(), _ -> false));
   }
 
   /** Returns whether the target is out of the index already, or its row is evicted. */

@@ -1,8 +1,7 @@
 package com.nightjar.skyway.engine;
 
-import java.util.Objects;
-import java.util.ArrayList;
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -17,7 +16,10 @@ import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,7 @@ final class ShardEngine implements Engine {
   private final PlanLoader loader;
   private final AttemptHeap unappliedAttempts = new AttemptHeap();
   private final List<TrackedAttempt> applicableAttempts = new ArrayList<>();
- private final IntArrayList coarseZoneBuffer = new IntArrayList();
+  private final IntArrayList coarseZoneBuffer = new IntArrayList();
 
   /** Whether no attempt has been added yet, so that {@link #skipThrough} ends a load. */
   private boolean isLoading = true;
@@ -163,11 +165,17 @@ final class ShardEngine implements Engine {
   }
 
   @Override
-  public void loadPlan(DecidedPlan plan, @Nullable Replacement replacement) {
+  public BiFunction<DecidedPlan, @Nullable Replacement, PreparedPlan> createPlanPreparer() {
+    FootprintBuilder builder = state.createFootprintBuilder();
+    return (plan, replacement) -> PlanLoader.preparePlan(plan, replacement, builder);
+  }
+
+  @Override
+  public void loadPlan(PreparedPlan plan) {
     if (!isLoading) {
       throw new IllegalStateException("loadPlan was called after the first attempt");
     }
-    loader.addPlan(plan, replacement);
+    loader.addPlan((PlanLoader.StoredPlan) plan);
   }
 
   @Override
@@ -264,7 +272,7 @@ final class ShardEngine implements Engine {
     DecidedPlan plan = Objects.requireNonNull(attempt.decidedPlan);
     listener.onApplied(plan);
     state.attempts.setAttempt(attempt.handle, null);
- if (!attempt.targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {
+    if (!attempt.targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : attempt.targets) {
         retention.addRelease(target, attempt.position);
       }

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -8,6 +7,7 @@ import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,10 +31,8 @@ final class TrackedAttempt implements Attempt {
   final int handle;
   final List<PlanId> targets;
 
-  
-
   final boolean isShared;
- final boolean hasNetworkZone;
+  final boolean hasNetworkZone;
 
   /** The first {@link #openZoneCount} elements are the coarse zones that are not yet indexed. */
   final int[] coarseZones;
@@ -74,13 +72,14 @@ final class TrackedAttempt implements Attempt {
   /** The attempts to evaluate again when this one is decided, doomed or dropped. */
   @Nullable List<TrackedAttempt> waiters;
 
-  TrackedAttempt(long position, EncodedPlan plan,  int handle, int[] coarseZones, boolean isShared) {
+  TrackedAttempt(long position, EncodedPlan plan, int handle, int[] coarseZones, boolean isShared) {
     this.position = position;
     this.plan = plan;
     this.handle = handle;
     targets = PlanCodec.decodeReplaces(plan.content());
- 
- hasNetworkZone = coarseZones.length > 0 && Zones.isNetworkZone(coarseZones[coarseZones.length - 1]);
+
+    hasNetworkZone =
+        coarseZones.length > 0 && Zones.isNetworkZone(coarseZones[coarseZones.length - 1]);
     this.coarseZones = coarseZones;
     this.openZoneCount = coarseZones.length;
     this.isShared = isShared;

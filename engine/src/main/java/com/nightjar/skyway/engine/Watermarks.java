@@ -66,11 +66,11 @@ final class Watermarks {
   }
 
   private final long[] watermarks;
-  
-/** The number of promises so far, and by stream its value at the last promise. */
- private long promiseVersion;
 
- private final long[] promiseVersions;
+  /** The number of promises so far, and by stream its value at the last promise. */
+  private long promiseVersion;
+
+  private final long[] promiseVersions;
   private final List<List<Promise>> promisesByStream = new ArrayList<>();
 
   Watermarks(int streamCount) {
@@ -106,7 +106,9 @@ final class Watermarks {
     return promiseVersion;
   }
 
-  /** Returns whether the watermark is at {@code position}, or a promise followed {@code version}. */
+  /**
+   * Returns whether the watermark is at {@code position}, or a promise followed {@code version}.
+   */
   boolean mayHaveClosed(int stream, long position, long version) {
     return watermarks[stream] >= position || promiseVersions[stream] > version;
   }

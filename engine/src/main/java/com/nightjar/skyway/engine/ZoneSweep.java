@@ -1,9 +1,9 @@
 package com.nightjar.skyway.engine;
 
-import java.util.BitSet;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -16,20 +16,20 @@ final class ZoneSweep {
   /** Receives an attempt, even a dropped one, once for each of its coarse zones, in batches. */
   interface Visitor {
     /** Announces the attempts that are visited next, and at the same indexes their zones. */
- void prepareBatch(List<TrackedAttempt> attempts, int[] coarseZones);
+    void prepareBatch(List<TrackedAttempt> attempts, int[] coarseZones);
 
     void visitAttempt(TrackedAttempt attempt, int coarseZone);
   }
 
   private static final class ZoneQueue {
     final int index;
- final int coarseZone;
+    final int coarseZone;
     final Watermarks.ZonePromises promises;
     final AttemptHeap attempts = new AttemptHeap();
     long sweptPosition;
-    
- ZoneQueue(int index, int coarseZone, Watermarks.ZonePromises promises) {
- this.index = index;
+
+    ZoneQueue(int index, int coarseZone, Watermarks.ZonePromises promises) {
+      this.index = index;
       this.coarseZone = coarseZone;
       this.promises = promises;
     }
@@ -40,7 +40,7 @@ final class ZoneSweep {
 
   private final List<TrackedAttempt> batchAttempts = new ArrayList<>(BATCH_SIZE);
   private final int[] batchZones = new int[BATCH_SIZE];
-  
+
   private final Watermarks watermarks;
   private final Visitor visitor;
   private final Int2ObjectHashMap<ZoneQueue> queueByZone = new Int2ObjectHashMap<>();
@@ -77,7 +77,8 @@ final class ZoneSweep {
       ZoneQueue queue = getOrCreateQueue(coarseZone);
       if (attempt.position < queue.attempts.getFirstPosition()) {
         awaitedPositions[queue.index] = Long.MIN_VALUE;
-        (Zones.isNetworkZone(coarseZone) ? pendingNetworkQueues : pendingCellQueues).set(queue.index);
+        (Zones.isNetworkZone(coarseZone) ? pendingNetworkQueues : pendingCellQueues)
+            .set(queue.index);
       }
       queue.attempts.addAttempt(attempt);
     }
@@ -90,7 +91,7 @@ final class ZoneSweep {
   void sweepZones() {
     sweepQueues(pendingNetworkQueues);
     sweepQueues(pendingCellQueues);
- sweptPromiseVersion = watermarks.getPromiseVersion();
+    sweptPromiseVersion = watermarks.getPromiseVersion();
     visitBatch();
   }
 
@@ -112,8 +113,11 @@ final class ZoneSweep {
   }
 
   private void sweepQueues(BitSet pendingQueues) {
-    for (int index = pendingQueues.nextSetBit(0); index >= 0; index = pendingQueues.nextSetBit(index + 1)) {
-      if (watermarks.mayHaveClosed(awaitedStreams[index], awaitedPositions[index], sweptPromiseVersion)) {
+    for (int index = pendingQueues.nextSetBit(0);
+        index >= 0;
+        index = pendingQueues.nextSetBit(index + 1)) {
+      if (watermarks.mayHaveClosed(
+          awaitedStreams[index], awaitedPositions[index], sweptPromiseVersion)) {
         ZoneQueue queue = queues.get(index);
         sweepQueue(queue);
         pendingQueues.set(index, !queue.attempts.isEmpty());

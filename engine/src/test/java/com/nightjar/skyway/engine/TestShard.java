@@ -47,7 +47,7 @@ class TestShard implements EngineListener, PlanHistory {
     engine = Engines.createEngine(config, certificates, this, this);
     for (DecidedPlan plan : appliedPlans.values()) {
       if (PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds() >= minEndSeconds) {
-        engine.loadPlan(plan, findReplacement(plan.getId()));
+        engine.loadPlan(engine.createPlanPreparer().apply(plan, findReplacement(plan.getId())));
       }
     }
     engine.skipThrough(through);

@@ -23,6 +23,10 @@ public final class Airspace {
   private final Long2LongHashMap capacityByCell = new Long2LongHashMap(NO_CAPACITY);
   private final Long2ObjectHashMap<List<CorridorIndex>> corridorsByCell =
       new Long2ObjectHashMap<>();
+
+  /** One bit for each corridor cell, so that the cells of a route share a few cache lines. */
+  private final Long2LongHashMap corridorMaskByCellGroup = new Long2LongHashMap(0);
+
   private final Map<String, CorridorIndex> corridorByName = new HashMap<>();
 
   /** Validates {@code config}, and raises {@link RequestException} for an invalid field. */
@@ -91,7 +95,9 @@ public final class Airspace {
 
   /** Returns the corridors that contain {@code cell}. All are of one network. */
   public List<CorridorIndex> listCorridors(long cell) {
-    List<CorridorIndex> corridors = corridorsByCell.get(cell);
+    long path = Cells.getPath(cell, config.cellResolution());
+    boolean isInCorridor = (corridorMaskByCellGroup.get(path / Long.SIZE) >>> path & 1) != 0;
+    List<CorridorIndex> corridors = isInCorridor ? corridorsByCell.get(cell) : null;
     return corridors == null ? List.of() : corridors;
   }
 
@@ -149,5 +155,8 @@ public final class Airspace {
           getNetworkName(corridor.networkIndex()));
     }
     corridors.add(corridor);
+    long path = Cells.getPath(cell, config.cellResolution());
+    corridorMaskByCellGroup.put(
+        path / Long.SIZE, corridorMaskByCellGroup.get(path / Long.SIZE) | 1L << path);
   }
 }

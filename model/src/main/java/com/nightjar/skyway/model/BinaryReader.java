@@ -1,9 +1,8 @@
 package com.nightjar.skyway.model;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * no length is trusted beyond the bytes that remain.
  */
 public final class BinaryReader {
-  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
- private final byte[] bytes;
+  private final byte[] bytes;
   private final int endOffset;
   private int offset;
 

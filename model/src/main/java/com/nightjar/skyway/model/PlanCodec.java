@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The canonical encoding of a plan, from which its id derives. Ids are permanent, so the encoding
@@ -30,15 +29,20 @@ public final class PlanCodec {
       long latestEndSeconds, List<PlanId> replaces, String operator, String reference) {}
 
   /** The fields that decide a verdict, apart from the reservations. */
-  public record Effects(int units, int noiseDb, boolean isEmergency, List<Constraint> constraints, List<PlanId> replaces) {}
+  public record Effects(
+      int units,
+      int noiseDb,
+      boolean isEmergency,
+      List<Constraint> constraints,
+      List<PlanId> replaces) {}
 
   /** Receives the reservations of a plan without an object for each. */
   public interface ReservationVisitor {
     /** Receives the {@link Cells#getPath} of the next cell of a reservation, in rising order. */
- void visitCell(long path);
+    void visitCell(long path);
 
     /** Receives the other fields of that reservation, with its window rounded outward. */
- void finishReservation(long layerMask, long startSeconds, long endSeconds);
+    void finishReservation(long layerMask, long startSeconds, long endSeconds);
   }
 
   private final long baseSeconds;
@@ -142,9 +146,11 @@ public final class PlanCodec {
     int units = reader.readInt();
     int noiseDb = (int) reader.readSignedVarint();
     boolean isEmergency = reader.readBoolean();
-    PlanCodec codec = new PlanCodec(latestEndSeconds, reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
+    PlanCodec codec =
+        new PlanCodec(latestEndSeconds, reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
     codec.visitReservations(reader, visitor);
-    return new Effects(units, noiseDb, isEmergency, reader.readList(codec::readConstraint), replaces);
+    return new Effects(
+        units, noiseDb, isEmergency, reader.readList(codec::readConstraint), replaces);
   }
 
   private static long readLatestEndSeconds(BinaryReader reader) {
@@ -154,10 +160,11 @@ public final class PlanCodec {
           "plan encoding version is %d, expected %d".formatted(version, VERSION));
     }
     return reader.readVarint();
- }
+  }
 
- private static Header readHeader(BinaryReader reader) {
- return new Header(readLatestEndSeconds(reader),
+  private static Header readHeader(BinaryReader reader) {
+    return new Header(
+        readLatestEndSeconds(reader),
         reader.readList(PlanId::readFrom),
         reader.readString(),
         reader.readString());
@@ -180,7 +187,8 @@ public final class PlanCodec {
         path += CellSet.readPathDifference(reader, index);
         visitor.visitCell(path);
       }
-      visitor.finishReservation(reader.readVarint(), readSeconds(reader, 0), readSeconds(reader, 1));
+      visitor.finishReservation(
+          reader.readVarint(), readSeconds(reader, 0), readSeconds(reader, 1));
     }
   }
 

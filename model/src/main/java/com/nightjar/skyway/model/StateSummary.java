@@ -72,7 +72,8 @@ public record StateSummary(
     }
     if (verdict.status() == Status.ADMITTED) {
       hash += activeHash;
-      for (int index = 0; index < targets.size(); index++) { hash -= hashId(seed, targets.get(index));
+      for (int index = 0; index < targets.size(); index++) {
+        hash -= hashId(seed, targets.get(index));
       }
     }
     return hash;

@@ -57,7 +57,9 @@ public final class Zones {
 
   /** Returns the sorted, distinct zones of {@code cells}, without corridor networks. */
   public static int[] listCellZones(CellSet cells) {
-    return cells.stream().mapToInt(Zones::getCellZone).distinct().toArray();
+    TreeSet<Integer> zones = new TreeSet<>();
+    addCellZones(cells, zones);
+    return copyZones(zones);
   }
 
   /**
@@ -71,6 +73,10 @@ public final class Zones {
     for (EncodedPlan target : targets) {
       addPlanZones(target.id(), target.decodePlan(), airspace, zones);
     }
+    return copyZones(zones);
+  }
+
+  private static int[] copyZones(TreeSet<Integer> zones) {
     int[] result = new int[zones.size()];
     int index = 0;
     for (int zone : zones) {

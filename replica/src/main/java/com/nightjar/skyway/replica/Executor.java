@@ -14,6 +14,7 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.storage.PlanStore;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -41,7 +42,9 @@ public final class Executor {
   private final QueryRouter queryRouter;
   private final SnapshotTransfer snapshots;
   private final DigestMonitor digests;
+  private final EventDecoder decoder;
   private final IntervalTimer checkpointTimer = new IntervalTimer(CHECKPOINT_INTERVAL_MICROS);
+  private boolean isEvaluating;
   private long releasedPosition;
   private long unacknowledgedEventCount;
 
@@ -79,6 +82,7 @@ public final class Executor {
     queryRouter = new QueryRouter(context, calls);
     snapshots = new SnapshotTransfer(context);
     digests = new DigestMonitor(context);
+    decoder = new EventDecoder(engine);
   }
 
   /** Creates an {@link Engine}. */
@@ -92,7 +96,9 @@ public final class Executor {
     long throughSeconds = Positions.getMicros(releasedPosition) / 1_000_000;
     int slotSeconds = context.config().airspace().getConfig().slotSeconds();
     store.scanLivePlans(
-        throughSeconds - PlanValidator.MAX_PAST_SECONDS - slotSeconds, engine::loadPlan);
+        throughSeconds - PlanValidator.MAX_PAST_SECONDS - slotSeconds,
+        engine::createPlanPreparer,
+        engine::loadPlan);
     engine.skipThrough(releasedPosition);
   }
 
@@ -137,9 +143,11 @@ public final class Executor {
 
   /** Evaluates, answers, runs timers and sends. Called after each batch of inputs. */
   public void flushOutput() {
+    isEvaluating = true;
     do {
       engine.evaluateAttempts();
     } while (votes.resolveVotedAttempts());
+    isEvaluating = false;
     long nowMicros = condition.getMonotonicMicros();
     store.advanceThrough(engine.getThrough());
     condition.getBacklog().removeThrough(engine.getThrough());
@@ -190,9 +198,10 @@ public final class Executor {
   void receiveEvents(List<StreamEvent> events, long postedMicros) {
     admission.recordQueueDelay(condition.getMonotonicMicros() - postedMicros);
     unacknowledgedEventCount += events.size();
+    Iterator<EntryPayload> payloads = decoder.decodePayloads(events).iterator();
     for (StreamEvent event : events) {
       switch (event) {
-        case StreamEvent.EntrySeen entry -> addEntry(entry);
+        case StreamEvent.EntrySeen entry -> addEntry(entry, payloads.next());
         case StreamEvent.EntryCommitted(StreamEvent.EntrySeen entry) -> commitEntry(entry);
         case StreamEvent.EntryDiscarded(StreamEvent.EntrySeen entry) -> {
           if (entry.attempt != null) {
@@ -212,11 +221,11 @@ public final class Executor {
     }
   }
 
-  private void addEntry(StreamEvent.EntrySeen entry) {
+  private void addEntry(StreamEvent.EntrySeen entry, EntryPayload payload) {
     if (entry.position <= engine.getThrough()) {
       return;
     }
-    EntryPayload payload = EntryPayload.readFrom(new BinaryReader(entry.payload));
+
     entry.isShared = payload.isShared();
     condition.getBacklog().addEntry(entry.position, entry.payload.length);
     Attempt attempt =
@@ -274,8 +283,10 @@ public final class Executor {
     @Override
     public void onApplied(DecidedPlan plan) {
       store.appendPlan(plan);
-      // A snapshot decides plans whose entries this node never saw.
-      waiters.handleDecision(plan);
+      if (!isEvaluating) {
+        // A snapshot decides plans whose entries this node never saw.
+        waiters.handleDecision(plan);
+      }
     }
   }
 }

@@ -42,6 +42,7 @@ final class PlanWaiters {
     final String operator;
     final long startMicros;
     final List<Request> requests = new ArrayList<>(1);
+    boolean isRemoved;
     int proposalCount;
     int refusalCount;
     long lastProposalMicros;
@@ -164,7 +165,7 @@ final class PlanWaiters {
     }
     while (!changedWaiters.isEmpty()) {
       Waiter waiter = changedWaiters.removeFirst();
-      if (isRegistered(waiter)) {
+      if (!waiter.isRemoved) {
         examineWaiter(waiter, nowMicros);
       }
     }
@@ -265,7 +266,7 @@ final class PlanWaiters {
 
   private void handleRefusal(Waiter waiter) {
     waiter.refusalCount++;
-    if (!isRegistered(waiter) || waiter.isAcknowledged()) {
+    if (waiter.isRemoved || waiter.isAcknowledged()) {
       return;
     }
     if (waiter.refusalCount == waiter.proposalCount) {
@@ -299,13 +300,9 @@ final class PlanWaiters {
   }
 
   private void removeWaiter(Waiter waiter) {
+    waiter.isRemoved = true;
     waitersById.remove(waiter.getId());
     admission.releasePlan(waiter.operator, waiter.getId().getHomeZone());
-  }
-
-  @SuppressWarnings("ReferenceEquality") // A later request may have a new waiter for the same plan.
-  private boolean isRegistered(Waiter waiter) {
-    return waitersById.get(waiter.getId()) == waiter;
   }
 
   private static Acknowledgement createAcknowledgement(DecidedPlan plan) {

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -188,19 +188,26 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   }
 
   @Override
-  public void scanLivePlans(
-      long minEndSeconds, BiConsumer<DecidedPlan, @Nullable Replacement> visitor) {
-    BiConsumer<DecidedPlan, @Nullable Replacement> mergingVisitor =
-        (plan, replacement) ->
-            visitor.accept(
-                plan, replacement != null ? replacement : findRecentReplacement(plan.getId()));
+  public <T> void scanLivePlans(
+      long minEndSeconds,
+      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
+      Consumer<T> visitor) {
+    // The scan threads may read the batches, because nothing changes them before this call returns.
+    Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMergingMapper =
+        () -> {
+          BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
+          return (plan, replacement) ->
+              mapper.apply(
+                  plan, replacement != null ? replacement : findRecentReplacement(plan.getId()));
+        };
     try {
-      new LivePlanScanner(blocks, index, minEndSeconds).scanPlans(mergingVisitor);
+      new LivePlanScanner<>(blocks, index, minEndSeconds, createMergingMapper).scanPlans(visitor);
     } catch (CorruptDataException exception) {
       throw recordCorruption(exception);
     }
+    BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMergingMapper.get();
     for (PlanBatch batch : listBatches()) {
-      batch.scanLivePlans(minEndSeconds, plan -> mergingVisitor.accept(plan, null));
+      batch.scanLivePlans(minEndSeconds, plan -> visitor.accept(mapper.apply(plan, null)));
     }
   }
 

@@ -5,7 +5,8 @@ import java.util.function.IntPredicate;
 
 /**
  * An open-addressing table from plan ids to list indexes. A slot holds 32 bits of hash and the
- * index, so an insertion touches one cache line and allocates nothing. Ids are inserted in groups, so that their cache misses overlap.
+ * index, so an insertion touches one cache line and allocates nothing. Ids are inserted in groups,
+ * so that their cache misses overlap.
  */
 final class IdTable {
   static final int NO_INDEX = -1;
@@ -40,8 +41,11 @@ final class IdTable {
         return (int) pendingSlots[pendingIndex] - 1;
       }
     }
-    int mask = slots.length - 1; for (int slotIndex = hash & mask; slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask) {
-      if (isMatchingSlot(slots[slotIndex], hash, isMatch)) { return (int) slots[slotIndex] - 1; }
+    int mask = slots.length - 1;
+    for (int slotIndex = hash & mask; slots[slotIndex] != 0; slotIndex = (slotIndex + 1) & mask) {
+      if (isMatchingSlot(slots[slotIndex], hash, isMatch)) {
+        return (int) slots[slotIndex] - 1;
+      }
     }
     return NO_INDEX;
   }

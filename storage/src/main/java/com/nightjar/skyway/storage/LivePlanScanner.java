@@ -14,31 +14,37 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers the live plans of a checkpoint in order, while other threads read and decode ahead. */
-final class LivePlanScanner {
+final class LivePlanScanner<T> {
   private static final int BLOCKS_PER_TASK = 256;
   private static final int THREAD_COUNT = 3;
   private static final int MAX_PENDING_TASK_COUNT = 2 * THREAD_COUNT;
 
-  private record LivePlan(DecidedPlan plan, @Nullable Replacement replacement) {}
-
   private final BlockReader blocks;
   private final PlanIndex index;
   private final long minEndSeconds;
+  private final Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper;
 
-  LivePlanScanner(BlockReader blocks, PlanIndex index, long minEndSeconds) {
+  LivePlanScanner(
+      BlockReader blocks,
+      PlanIndex index,
+      long minEndSeconds,
+      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper) {
     this.blocks = blocks;
     this.index = index;
     this.minEndSeconds = minEndSeconds;
+    this.createMapper = createMapper;
   }
 
-  void scanPlans(BiConsumer<DecidedPlan, @Nullable Replacement> visitor) {
+  void scanPlans(Consumer<T> visitor) {
     long blockCount = blocks.getBlockCount();
     long blockIndex = blocks.findFirstLiveIndex(minEndSeconds);
-    Deque<Future<List<LivePlan>>> tasks = new ArrayDeque<>();
+    Deque<Future<List<T>>> tasks = new ArrayDeque<>();
     try (ExecutorService executor =
         Executors.newFixedThreadPool(
             THREAD_COUNT, Thread.ofPlatform().name("store-scan-", 0).daemon().factory())) {
@@ -53,9 +59,7 @@ final class LivePlanScanner {
           }
           tasks.add(executor.submit(() -> readLivePlans(descriptors)));
         } else {
-          for (LivePlan livePlan : BackgroundWorker.awaitResult(tasks.remove())) {
-            visitor.accept(livePlan.plan(), livePlan.replacement());
-          }
+          BackgroundWorker.awaitResult(tasks.remove()).forEach(visitor);
         }
       }
     } catch (IOException exception) {
@@ -63,20 +67,20 @@ final class LivePlanScanner {
     }
   }
 
-  private List<LivePlan> readLivePlans(List<BlockDescriptor> descriptors) {
+  private List<T> readLivePlans(List<BlockDescriptor> descriptors) {
     List<DecidedPlan> plans = new ArrayList<>();
     for (BlockDescriptor descriptor : descriptors) {
       blocks.readBlock(descriptor).scanPlans(Positions.ORIGIN, Long.MAX_VALUE, plans::add);
     }
-    plans.removeIf(
-        plan -> PlanCodec.decodeLatestEndSeconds(plan.plan().content()) < minEndSeconds);
+    plans.removeIf(plan -> PlanCodec.decodeLatestEndSeconds(plan.plan().content()) < minEndSeconds);
     if (plans.isEmpty()) {
       return List.of();
     }
     Map<Long, Replacement> replacementByPosition =
         index.listReplacements(plans.getFirst().position(), plans.getLast().position());
+    BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
     return plans.stream()
-        .map(plan -> new LivePlan(plan, replacementByPosition.get(plan.position())))
+        .map(plan -> mapper.apply(plan, replacementByPosition.get(plan.position())))
         .toList();
   }
 }

@@ -7,8 +7,10 @@ import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A deterministic {@link PlanStore} for simulations. The caller completes its checkpoints. */
@@ -93,9 +95,13 @@ public final class MemoryPlanStore implements PlanStore {
   }
 
   @Override
-  public void scanLivePlans(
-      long minEndSeconds, BiConsumer<DecidedPlan, @Nullable Replacement> visitor) {
-    plans.scanLivePlans(minEndSeconds, plan -> visitor.accept(plan, findReplacement(plan.getId())));
+  public <T> void scanLivePlans(
+      long minEndSeconds,
+      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
+      Consumer<T> visitor) {
+    BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
+    plans.scanLivePlans(
+        minEndSeconds, plan -> visitor.accept(mapper.apply(plan, findReplacement(plan.getId()))));
   }
 
   @Override

@@ -20,8 +20,6 @@ final class PlanBatch {
   /** A plan, and the summary of the store's home plans up to and including it. */
   record Entry(DecidedPlan plan, long latestEndSeconds, StateSummary summary) {}
 
-  
-
   private final ShardMap shardMap;
   private final int shard;
   private final StateSummary baseSummary;
@@ -42,7 +40,7 @@ final class PlanBatch {
   private PlanBatch(
       ShardMap shardMap, int shard, long after, StateSummary baseSummary, int expectedCount) {
     this.entries = new ArrayList<>(expectedCount + expectedCount / 4);
- this.ids = new IdTable(expectedCount);
+    this.ids = new IdTable(expectedCount);
     this.shardMap = shardMap;
     this.shard = shard;
     this.lastPosition = after;

@@ -6,7 +6,10 @@ import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +41,22 @@ public interface PlanStore extends PlanHistory {
   /**
    * Visits in position order at least the plans whose latest window ends at or after {@code
    * minEndSeconds}, each with its replacement. The time taken follows their number.
+   *
+   * @param createMapper called on any thread, for a function that converts plans on that thread
    */
-  void scanLivePlans(long minEndSeconds, BiConsumer<DecidedPlan, @Nullable Replacement> visitor);
+  <T> void scanLivePlans(
+      long minEndSeconds,
+      Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
+      Consumer<T> visitor);
+
+  /** Visits the same plans without a conversion. */
+  default void scanLivePlans(
+      long minEndSeconds, BiConsumer<DecidedPlan, @Nullable Replacement> visitor) {
+    this.<Runnable>scanLivePlans(
+        minEndSeconds,
+        () -> (plan, replacement) -> () -> visitor.accept(plan, replacement),
+        Runnable::run);
+  }
 
   /** Returns the plans with these labels, in position order. */
   List<DecidedPlan> findPlansByReference(String operator, String reference);

@@ -105,8 +105,9 @@ public final class EngineBenchmark {
     try {
       for (int repeat = 0; repeat < repeatCount; repeat++) {
         Path storeDirectory = Files.createTempDirectory("skyway-engine-");
-        try (ReplicaDriver driver = new ReplicaDriver(getRushLog(), storeDirectory)) {
-          runReplica(driver, getRushLog().getPlanCount());
+        try {
+          runReplica(getRushLog(), storeDirectory);
+          loadReplica(getRushLog(), storeDirectory);
         } finally {
           IoUtil.delete(storeDirectory.toFile(), false);
         }
@@ -116,26 +117,37 @@ public final class EngineBenchmark {
     }
   }
 
-  private void runReplica(ReplicaDriver driver, int count) {
-    long allocatedBytes = measureCost(driver::runPlans).allocatedBytes();
-    EngineStatistics statistics = driver.getEngine().getStatistics();
-    printLine(
-        "rush, %d plans: %.2f us/plan, %d bytes allocated/plan, index %d bytes/plan,"
-            + " %.1f%% certified, digest %s",
-        count,
-        driver.getTotalNanos() / 1e3 / count,
-        allocatedBytes / count,
-        statistics.indexBytes() / statistics.livePlanCount(),
-        100.0 * statistics.certifiedCount() / count,
-        driver.formatDigest());
-    long startNanos = System.nanoTime();
-    Cost loadCost = measureCost(driver::loadEngine);
-    printLine(
-        "  batches: p99.9 %.1f ms, maximum %.1f ms; load: %.2f s of CPU, %.2f s elapsed",
-        driver.getBatchNanos().getValueAtPercentile(99.9) / 1e6,
-        driver.getBatchNanos().getMaxValue() / 1e6,
-        loadCost.cpuNanos() / 1e9,
-        (System.nanoTime() - startNanos) / 1e9);
+  private void runReplica(PlanLog log, Path storeDirectory) throws IOException {
+    try (ReplicaDriver driver = new ReplicaDriver(log, storeDirectory)) {
+      driver.assignStreams();
+      long allocatedBytes = measureCost(driver::runPlans).allocatedBytes();
+      EngineStatistics statistics = driver.getEngine().getStatistics();
+      int count = log.getPlanCount();
+      printLine(
+          "rush, %d plans: %.2f us/plan, %d bytes allocated/plan, index %d bytes/plan,"
+              + " %.1f%% certified, digest %s",
+          count,
+          driver.getTotalNanos() / 1e3 / count,
+          allocatedBytes / count,
+          statistics.indexBytes() / statistics.livePlanCount(),
+          100.0 * statistics.certifiedCount() / count,
+          driver.formatDigest());
+      printLine(
+          "  batches: p99.9 %.1f ms, p99.99 %.1f ms, maximum %.1f ms",
+          driver.getBatchNanos().getValueAtPercentile(99.9) / 1e6,
+          driver.getBatchNanos().getValueAtPercentile(99.99) / 1e6,
+          driver.getBatchNanos().getMaxValue() / 1e6);
+    }
+  }
+
+  private void loadReplica(PlanLog log, Path storeDirectory) throws IOException {
+    try (ReplicaDriver driver = new ReplicaDriver(log, storeDirectory)) {
+      long startNanos = System.nanoTime();
+      long cpuNanos = measureCost(driver::loadEngine).cpuNanos();
+      printLine(
+          "  load: %.2f s elapsed, %.2f s of the engine's thread",
+          (System.nanoTime() - startNanos) / 1e9, cpuNanos / 1e9);
+    }
   }
 
   private void compareBacklogs(String name, PlanLog log, int... undecidedCounts) {

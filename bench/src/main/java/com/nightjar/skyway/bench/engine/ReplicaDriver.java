@@ -1,6 +1,5 @@
 package com.nightjar.skyway.bench.engine;
 
-import java.util.ArrayList;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineConfig;
@@ -21,6 +20,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
@@ -50,9 +50,9 @@ final class ReplicaDriver implements EngineListener, Closeable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
- private record Arrival(Stream stream, long position, int[] zones) {}
+  private record Arrival(Stream stream, long position, int[] zones) {}
 
- private static final class Stream {
+  private static final class Stream {
     final IntArrayList planIndexes = new IntArrayList();
     final IntHashSet coarseZones = new IntHashSet();
     final ArrayDeque<Attempt> uncommittedAttempts = new ArrayDeque<>();
@@ -61,7 +61,7 @@ final class ReplicaDriver implements EngineListener, Closeable {
   }
 
   private final PlanLog log;
-  private final EngineConfig config;
+
   private final DiskPlanStore store;
   private final Engine engine;
   private final List<Stream> streams =
@@ -73,7 +73,7 @@ final class ReplicaDriver implements EngineListener, Closeable {
   ReplicaDriver(PlanLog log, Path storeDirectory) throws IOException {
     this.log = log;
     ShardMap shardMap = ShardMap.createHashed(1, log.getAirspace());
-    config = new EngineConfig(log.getAirspace(), shardMap, 0, STREAM_COUNT);
+    EngineConfig config = new EngineConfig(log.getAirspace(), shardMap, 0, STREAM_COUNT);
     store =
         DiskPlanStore.open(
             storeDirectory,
@@ -83,7 +83,6 @@ final class ReplicaDriver implements EngineListener, Closeable {
               throw new UncheckedIOException(exception);
             });
     engine = Engines.createEngine(config, store, this);
-    assignStreams();
   }
 
   Engine getEngine() {
@@ -104,6 +103,7 @@ final class ReplicaDriver implements EngineListener, Closeable {
     return store.getSummary(engine.getThrough()).formatDigest();
   }
 
+  /** Decides all plans. It follows {@link #assignStreams}. */
   void runPlans() {
     long lastPosition = PlanLog.getPosition(log.getPlanCount() - 1);
     for (int batch = 0; engine.getThrough() < lastPosition; batch++) {
@@ -114,14 +114,12 @@ final class ReplicaDriver implements EngineListener, Closeable {
       totalNanos += elapsedNanos;
       batchNanos.recordValue(elapsedNanos);
     }
-    store.requestCheckpoint();
   }
 
-  /** Loads the stored plans into a new engine, as at startup. */
+  /** Loads the stored plans into the engine of a new driver, as at startup. */
   void loadEngine() {
-    Engine loadedEngine = Engines.createEngine(config, store, this);
-    store.scanLivePlans(0, loadedEngine::loadPlan);
-    loadedEngine.skipThrough(engine.getThrough());
+    store.scanLivePlans(0, engine::createPlanPreparer, engine::loadPlan);
+    engine.skipThrough(store.getDurableThrough());
   }
 
   @Override
@@ -147,7 +145,7 @@ final class ReplicaDriver implements EngineListener, Closeable {
   }
 
   /** Gives all plans of one coarse home zone to one stream. */
-  private void assignStreams() {
+  void assignStreams() {
     for (int index = 0; index < log.getPlanCount(); index++) {
       BinaryReader reader = log.openRecord(index);
       int homeZone = Zones.getCoarseZone(EncodedPlan.readFrom(reader).id().getHomeZone());
@@ -211,7 +209,9 @@ final class ReplicaDriver implements EngineListener, Closeable {
     engine.prefetchPlans(plans);
     for (int index = 0; index < plans.size(); index++) {
       Arrival arrival = arrivals.get(index);
-      arrival.stream().uncommittedAttempts.add(engine.addAttempt(arrival.position(), plans.get(index), arrival.zones(), false));
+      arrival.stream()
+          .uncommittedAttempts
+          .add(engine.addAttempt(arrival.position(), plans.get(index), arrival.zones(), false));
     }
   }
 

@@ -110,7 +110,7 @@ public final class StoreBenchmark {
     return new SplittableRandom(index).nextInt(index);
   }
 
-  /** Like the engine, reads each target by its position before appending the replacement. */
+  /** Like the engine, reads each target by its position, and passes that position as a hint. */
   private static void measureAppends(PlanStore store, List<DecidedPlan> plans) {
     long startNanos = System.nanoTime();
     long startCpuNanos = readCpuNanos();
@@ -122,6 +122,10 @@ public final class StoreBenchmark {
           Objects.requireNonNull(store.findPlanAtPosition(getTargetIndex(index) + 1L));
         }
         store.appendPlan(plans.get(index));
+        if (hasTarget(index)) {
+          store.addPositionHint(
+              plans.get(getTargetIndex(index)).getId(), getTargetIndex(index) + 1L);
+        }
       }
       store.advanceThrough(endIndex);
       if (endIndex % PLANS_PER_CHECKPOINT == 0) {

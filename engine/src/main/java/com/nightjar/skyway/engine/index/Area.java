@@ -10,14 +10,7 @@ public final class Area {
   private final long unionMask;
   private final int coarseZone;
 
-  Area(
-      long tile,
-      int band,
-      long period,
-      long[] words,
-      long lanes,
-      long unionMask,
-      int coarseZone) {
+  Area(long tile, int band, long period, long[] words, long lanes, long unionMask, int coarseZone) {
     this.tile = tile;
     this.band = band;
     this.period = period;
@@ -74,7 +67,9 @@ public final class Area {
   }
 
   public long getEndSlot() {
-    return Tiles.getStartSlot(period) + Integer.SIZE - Integer.numberOfLeadingZeros(Lanes.getSlotMask(lanes));
+    return Tiles.getStartSlot(period)
+        + Integer.SIZE
+        - Integer.numberOfLeadingZeros(Lanes.getSlotMask(lanes));
   }
 
   /** Returns one bit for each lane with resources. */

@@ -26,7 +26,8 @@ public final class AreaBuilder {
 
   /** Adds {@code mask} in the bucket's part of the layers and of the slots [startSlot, endSlot). */
   public AreaBuilder addResources(long mask, long layerMask, long startSlot, long endSlot) {
-    return addLanes(mask, Lanes.createLaneSet(band, layerMask, Tiles.getSlotMask(period, startSlot, endSlot)));
+    return addLanes(
+        mask, Lanes.createLaneSet(band, layerMask, Tiles.getSlotMask(period, startSlot, endSlot)));
   }
 
   /** Adds {@code mask} in each of {@code newLanes}. */
@@ -49,8 +50,7 @@ public final class AreaBuilder {
       masks[lane] = 0;
     }
     int coarseZone = Zones.getCoarseZone(tiles.getZone(tile));
-    Area area =
-        new Area(tile, band, period, words, lanes, unionMask, coarseZone);
+    Area area = new Area(tile, band, period, words, lanes, unionMask, coarseZone);
     lanes = 0;
     unionMask = 0;
     return area;

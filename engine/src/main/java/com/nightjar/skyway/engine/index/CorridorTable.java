@@ -32,13 +32,15 @@ public final class CorridorTable {
       for (int index = 0; index < corridors.size(); index++) {
         long corridorTile = Tiles.getCorridorTile(network, index);
         long corridorBit = Tiles.getCorridorBit(index);
-        tiles.groupCells(corridors.get(index).cells()).forEachLong((tile, mask) -> {
-          int row = rows.getOrCreateRow(tile);
-          rows.setWord(row + CELL_MASK, rows.getWord(row + CELL_MASK) | mask);
-          wordsByTile
-              .computeIfAbsent(tile, _ -> new LongArrayList())
-              .addAll(List.of(mask, corridorTile, corridorBit));
-        });
+        tiles
+            .groupCells(corridors.get(index).cells())
+            .forEachLong((tile, mask) -> {
+              int row = rows.getOrCreateRow(tile);
+              rows.setWord(row + CELL_MASK, rows.getWord(row + CELL_MASK) | mask);
+              wordsByTile
+                  .computeIfAbsent(tile, _ -> new LongArrayList())
+                  .addAll(List.of(mask, corridorTile, corridorBit));
+            });
       }
     }
     LongArrayList allWords = new LongArrayList();
@@ -61,9 +63,12 @@ public final class CorridorTable {
       return;
     }
     int endOffset = (int) rows.getWord(row + END_OFFSET);
-    for (int offset = (int) rows.getWord(row + START_OFFSET); offset < endOffset; offset += CORRIDOR_SIZE) {
+    for (int offset = (int) rows.getWord(row + START_OFFSET);
+        offset < endOffset;
+        offset += CORRIDOR_SIZE) {
       if ((corridorWords[offset] & area.getUnionMask()) != 0) {
-        visitor.visitCorridor(area, corridorWords[offset], corridorWords[offset + 1], corridorWords[offset + 2]);
+        visitor.visitCorridor(
+            area, corridorWords[offset], corridorWords[offset + 1], corridorWords[offset + 2]);
       }
     }
   }

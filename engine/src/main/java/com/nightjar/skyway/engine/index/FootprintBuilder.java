@@ -5,11 +5,9 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Noise;
-import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +31,8 @@ public final class FootprintBuilder {
     private int wordCount;
 
     @Override
-    public void visitCell(long path) { long tile = tiles.getPathTile(path);
+    public void visitCell(long path) {
+      long tile = tiles.getPathTile(path);
       if (wordCount == 0 || words[wordCount - 2] != tile) {
         if (wordCount == words.length) {
           words = Arrays.copyOf(words, 2 * wordCount);
@@ -45,7 +44,9 @@ public final class FootprintBuilder {
     }
 
     @Override
-    public void finishReservation(long layerMask, long startSeconds, long endSeconds) { long startSlot = airspace.getStartSlot(startSeconds); long endSlot = airspace.getEndSlot(endSeconds);
+    public void finishReservation(long layerMask, long startSeconds, long endSeconds) {
+      long startSlot = airspace.getStartSlot(startSeconds);
+      long endSlot = airspace.getEndSlot(endSeconds);
       for (int index = 0; index < wordCount; index += 2) {
         addResources(words[index], words[index + 1], layerMask, startSlot, endSlot);
       }
@@ -59,7 +60,7 @@ public final class FootprintBuilder {
   private final int shard;
   private final Tiles tiles;
   private final CorridorTable corridors;
- private final CorridorTable.CorridorVisitor corridorCollector = this::addCorridor;
+  private final CorridorTable.CorridorVisitor corridorCollector = this::addCorridor;
   private final AreaBuilder[] builders = new AreaBuilder[MAX_LINEAR_SEARCH_COUNT];
   private int builderCount;
 
@@ -88,12 +89,15 @@ public final class FootprintBuilder {
     PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), reservationCollector);
     List<Area> areas = new ArrayList<>(builderCount + 2);
     finishAreas(areas);
-    if (hasNetworkZone) { addCorridors(areas); }
+    if (hasNetworkZone) {
+      addCorridors(areas);
+    }
     if (shardMap.shardCount() > 1) {
       areas.removeIf(area -> shardMap.getShard(tiles.getZone(area.getTile())) != shard);
     }
     List<TileConstraint> constraints = plan.constraints().isEmpty() ? List.of() : new ArrayList<>();
-    for (int index = 0; index < plan.constraints().size(); index++) { addConstraint(plan.constraints().get(index), handle, constraints);
+    for (int index = 0; index < plan.constraints().size(); index++) {
+      addConstraint(plan.constraints().get(index), handle, constraints);
     }
 
     return new TileFootprint(
@@ -132,7 +136,8 @@ public final class FootprintBuilder {
       lanes |= (long) Long.signum(area.getMask(index) & cellMask) << area.getLane(index);
     }
     // A corridor has only the first layer, whose lanes are the slot offsets.
-    getOrStartBuilder(corridorTile, 0, area.getPeriod()).addLanes(corridorBit, Lanes.getSlotMask(lanes));
+    getOrStartBuilder(corridorTile, 0, area.getPeriod())
+        .addLanes(corridorBit, Lanes.getSlotMask(lanes));
   }
 
   private AreaBuilder getOrStartBuilder(long tile, int band, long period) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -38,7 +37,8 @@ final class IdTable {
     int partitionIndex = getPartitionIndex(hash);
     long[] words = partitions[partitionIndex];
     // Partitions fill at the same rate. Limits from 3/8 to 3/4 keep them from growing together.
-    long maxEntryCount = 3L * words.length * (partitions.length + partitionIndex) >>> (PARTITION_BITS + 3);
+    long maxEntryCount =
+        3L * words.length * (partitions.length + partitionIndex) >>> (PARTITION_BITS + 3);
     if (++entryCounts[partitionIndex] > maxEntryCount) {
       wordCount += words.length;
       long[] oldWords = words;

@@ -41,7 +41,6 @@ final class LargeBucket {
     return wordCount / 2 > MAX_SUMMED_COUNT ? Long.MAX_VALUE : energy;
   }
 
-
   long getByteCount() {
     return (long) counterWords.length * Long.BYTES;
   }
@@ -68,7 +67,8 @@ final class LargeBucket {
       long header, long[] words, int startOffset, int endOffset, SlicedCounters counters) {
     int units = Entries.getUnits(header);
     long peakUnits = 0;
- wrapCounters(counters); lastBlock = BlockChain.appendWord(arena, lastBlock, header);
+    wrapCounters(counters);
+    lastBlock = BlockChain.appendWord(arena, lastBlock, header);
     for (int offset = startOffset; offset < endOffset; offset++) {
       int lane = Lanes.getWordLane(words[offset]);
       long mask = Lanes.getWordMask(words[offset]);
@@ -78,12 +78,12 @@ final class LargeBucket {
         wrapCounters(counters);
       }
       peakUnits = Math.max(peakUnits, maximum);
- counters.addValue(lane, mask, units);
+      counters.addValue(lane, mask, units);
       lastBlock = BlockChain.appendWord(arena, lastBlock, words[offset]);
     }
     wordCount += 1 + endOffset - startOffset;
     energy += Entries.getEnergy(header);
- return peakUnits;
+    return peakUnits;
   }
 
   void removeEntry(long header, Area area, SlicedCounters counters, IntPredicate isRemoved) {

@@ -38,7 +38,7 @@ final class PeriodIndex {
   private final List<LargeBucket> largeBuckets = new ArrayList<>();
   private final IntPredicate isRemoved;
   private final Buffers buffers;
- private long largeByteCount;
+  private long largeByteCount;
 
   PeriodIndex(WordArena arena, IntPredicate isRemoved, Buffers buffers) {
     this.arena = arena;
@@ -52,7 +52,8 @@ final class PeriodIndex {
 
   void visitBuckets(ReservationIndex.BucketVisitor visitor) {
     table.visitRows(row ->
-        visitor.visitBucket(table.getKey(row) >>> BAND_BITS, (int) table.getKey(row) & ((1 << BAND_BITS) - 1)));
+        visitor.visitBucket(
+            table.getKey(row) >>> BAND_BITS, (int) table.getKey(row) & ((1 << BAND_BITS) - 1)));
   }
 
   long getByteCount() {
@@ -61,7 +62,8 @@ final class PeriodIndex {
 
   /** Returns the memory of all buckets to the arena. The period is not used again. */
   void freeBuckets() {
-    table.visitRows(row -> { long bucket = table.getWord(row);
+    table.visitRows(row -> {
+      long bucket = table.getWord(row);
       if (isLarge(bucket)) {
         BlockChain.freeChain(arena, getLarge(bucket).getFirstBlock());
       } else {
@@ -227,7 +229,8 @@ final class PeriodIndex {
     return largeBuckets.get((int) ~bucket);
   }
 
-  private long addLargeEntry(LargeBucket large, long header, long[] words, int startOffset, int endOffset) {
+  private long addLargeEntry(
+      LargeBucket large, long header, long[] words, int startOffset, int endOffset) {
     largeByteCount -= large.getByteCount();
     long peakUnits = large.addEntry(header, words, startOffset, endOffset, buffers.counters());
     largeByteCount += large.getByteCount();

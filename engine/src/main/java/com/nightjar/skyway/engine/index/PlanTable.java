@@ -1,11 +1,11 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.TreeSet;
-import org.agrona.collections.Long2LongHashMap;
 import com.nightjar.skyway.model.PlanId;
 import java.util.Arrays;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * One row of primitive words for each attempt in memory, and the index of ids. A <em>handle</em> is
@@ -28,15 +28,15 @@ public final class PlanTable {
   }
 
   private static final int[] NO_HANDLES = {};
- private static final int CHUNK_BITS = 9;
+  private static final int CHUNK_BITS = 9;
   private static final int CHUNK_ROW_COUNT = 1 << CHUNK_BITS;
   private static final int EXPIRY_STEP_SECONDS = 256;
 
   // The words of a row.
   private static final int POSITION = 0;
-  
-/** The flags, and in the upper half the next row with the same expiry. */
- private static final int FLAGS = 1;
+
+  /** The flags, and in the upper half the next row with the same expiry. */
+  private static final int FLAGS = 1;
 
   private static final int REPLACEMENT_POSITION = 2;
   private static final int ID_PREFIX = 3;
@@ -46,7 +46,7 @@ public final class PlanTable {
 
   private final IdTable idTable = new IdTable();
   private final IntArrayList foundHandles = new IntArrayList();
-  
+
   /** By expiry step, the first row of a list. */
   private final Long2LongHashMap firstHandleByExpiry = new Long2LongHashMap(NO_HANDLE);
 
@@ -138,11 +138,12 @@ public final class PlanTable {
     idTable.removeHandle(getWord(handle, ID_HASH_HIGH), handle);
   }
 
-
   /** Frees up to {@code maxCount} rows that expire by {@code nowSeconds}. */
   public void evictRows(long nowSeconds, int maxCount, IntConsumer onEvicted) {
     long lastStep = Math.floorDiv(nowSeconds, EXPIRY_STEP_SECONDS);
-    for (int count = 0; count < maxCount && !expirySteps.isEmpty() && expirySteps.first() <= lastStep; count++) {
+    for (int count = 0;
+        count < maxCount && !expirySteps.isEmpty() && expirySteps.first() <= lastStep;
+        count++) {
       long expiryStep = expirySteps.first();
       int handle = (int) firstHandleByExpiry.remove(expiryStep);
       long nextHandle = getWord(handle, FLAGS) >> Integer.SIZE;
@@ -166,13 +167,13 @@ public final class PlanTable {
   }
 
   public long getByteCount() {
-    return (long) allocatedRowCount * ROW_SIZE * Long.BYTES
-        
-        + idTable.getByteCount();
+    return (long) allocatedRowCount * ROW_SIZE * Long.BYTES + idTable.getByteCount();
   }
 
   private boolean hasId(int handle, PlanId id) {
-    return getWord(handle, ID_HASH_HIGH) == id.hashHigh() && getWord(handle, ID_HASH_LOW) == id.hashLow() && getWord(handle, ID_PREFIX) == id.prefix();
+    return getWord(handle, ID_HASH_HIGH) == id.hashHigh()
+        && getWord(handle, ID_HASH_LOW) == id.hashLow()
+        && getWord(handle, ID_PREFIX) == id.prefix();
   }
 
   private int allocateRow() {

@@ -79,7 +79,9 @@ public final class ReservationIndex {
   public long addEntry(Area area, int handle, TileFootprint footprint) {
     return area.getPeriod() < firstLivePeriod
         ? LaneSums.UNBOUNDED
-        : periods.getOrCreateValue(area.getPeriod()).addEntry(createHeader(area, handle, footprint), area);
+        : periods
+            .getOrCreateValue(area.getPeriod())
+            .addEntry(createHeader(area, handle, footprint), area);
   }
 
   /** Removes an entry from the counters. Cursors may return it until its bucket is compacted. */
@@ -122,7 +124,9 @@ public final class ReservationIndex {
 
   /** Visits the buckets of {@code sortedTiles} in {@code period}. The visitor adds no entry. */
   public void visitBuckets(long period, long[] sortedTiles, BucketVisitor visitor) {
-    PeriodIndex index = getPeriod(period); if (index.getBucketCount() < sortedTiles.length) { index.visitBuckets((tile, band) -> {
+    PeriodIndex index = getPeriod(period);
+    if (index.getBucketCount() < sortedTiles.length) {
+      index.visitBuckets((tile, band) -> {
         if (Arrays.binarySearch(sortedTiles, tile) >= 0) {
           visitor.visitBucket(tile, band);
         }

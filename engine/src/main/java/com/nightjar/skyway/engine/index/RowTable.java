@@ -46,7 +46,9 @@ final class RowTable {
   /** Removes a row that is present, and closes the gap in its probe sequence. */
   void removeRow(long key) {
     int gap = findSlot(key);
-    for (int slot = (gap + 1) & slotMask; words[slot * slotSize] != 0; slot = (slot + 1) & slotMask) {
+    for (int slot = (gap + 1) & slotMask;
+        words[slot * slotSize] != 0;
+        slot = (slot + 1) & slotMask) {
       int homeSlot = getHomeSlot(words[slot * slotSize] & ~OCCUPIED_FLAG);
       if (((slot - homeSlot) & slotMask) >= ((slot - gap) & slotMask)) {
         System.arraycopy(words, slot * slotSize, words, gap * slotSize, slotSize);

@@ -13,7 +13,7 @@ final class SortedLongMap<T> {
   private final Long2ObjectHashMap<T> valueByKey = new Long2ObjectHashMap<>();
   private final TreeSet<Long> keys = new TreeSet<>();
   private final Supplier<T> createValue;
- private long firstKey = Long.MAX_VALUE;
+  private long firstKey = Long.MAX_VALUE;
 
   SortedLongMap(Supplier<T> createValue) {
     this.createValue = createValue;
@@ -29,7 +29,7 @@ final class SortedLongMap<T> {
       value = createValue.get();
       valueByKey.put(key, value);
       keys.add(key);
- firstKey = keys.first();
+      firstKey = keys.first();
     }
     return value;
   }

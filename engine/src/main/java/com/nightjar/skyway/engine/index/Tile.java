@@ -1,7 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,6 @@ public final class Tile {
   /** The cells of the tile that have one capacity. */
   public record CapacityClass(long mask, long capacity) {}
 
-
   private final long defaultCapacity;
   private List<CapacityClass> capacityClasses = List.of();
 
@@ -19,7 +17,7 @@ public final class Tile {
   private long classMask;
 
   private long minClassCapacity = Long.MAX_VALUE;
-  
+
   private @Nullable ConstraintIntervals constraints;
 
   /** A superset of the resources under a constraint. */
@@ -92,9 +90,8 @@ public final class Tile {
     minClassCapacity = Math.min(minClassCapacity, capacity);
   }
 
-
   /** Returns whether the tile equals one about which the airspace says nothing. */
   boolean isDefault() {
-    return constraints == null  && classMask == 0;
+    return constraints == null && classMask == 0;
   }
 }

@@ -24,6 +24,11 @@ public record TileConstraint(
     long limit,
     @Nullable CorridorClause clause) {
 
+  public TileConstraint withHandle(int newHandle) {
+    return new TileConstraint(
+        newHandle, rule, tile, coarseZone, mask, layerMask, startSlot, endSlot, limit, clause);
+  }
+
   public boolean containsSlot(long slot) {
     return startSlot <= slot && slot < endSlot;
   }

@@ -36,7 +36,9 @@ public final class TileTable {
           .forEachLong((tile, mask) -> getOrCreateTile(tile).setCapacity(mask, entry.capacity()));
     }
     tileByKey.forEachLong((key, tile) ->
-        rows.setWord(rows.findRow(key) + MIN_CAPACITY, Math.min(defaultCapacity, tile.getMinClassCapacity())));
+        rows.setWord(
+            rows.findRow(key) + MIN_CAPACITY,
+            Math.min(defaultCapacity, tile.getMinClassCapacity())));
   }
 
   /** Reads what {@link #getSafeUnits} reads. */
@@ -73,8 +75,11 @@ public final class TileTable {
   public void addConstraint(TileConstraint constraint) {
     getOrCreateTile(constraint.tile()).addConstraint(constraint);
     int row = rows.findRow(constraint.tile());
-    rows.setWord(row + CONSTRAINED_RESOURCES, rows.getWord(row + CONSTRAINED_RESOURCES) | constraint.mask());
-    rows.setWord(row + CONSTRAINED_PERIODS, rows.getWord(row + CONSTRAINED_PERIODS) | getPeriodMask(constraint));
+    rows.setWord(
+        row + CONSTRAINED_RESOURCES, rows.getWord(row + CONSTRAINED_RESOURCES) | constraint.mask());
+    rows.setWord(
+        row + CONSTRAINED_PERIODS,
+        rows.getWord(row + CONSTRAINED_PERIODS) | getPeriodMask(constraint));
     constraintsByHandle
         .computeIfAbsent(constraint.handle(), (int _) -> new ArrayList<>(1))
         .add(constraint);
@@ -102,13 +107,17 @@ public final class TileTable {
   private static long getPeriodMask(TileConstraint constraint) {
     long firstPeriod = Tiles.getPeriod(constraint.startSlot());
     long periodCount = Tiles.getPeriod(constraint.endSlot() - 1) - firstPeriod + 1;
-    return periodCount >= Long.SIZE ? -1L : Long.rotateLeft((1L << periodCount) - 1, (int) firstPeriod);
+    return periodCount >= Long.SIZE
+        ? -1L
+        : Long.rotateLeft((1L << periodCount) - 1, (int) firstPeriod);
   }
 
   private Tile getOrCreateTile(long tile) {
-    return tileByKey.computeIfAbsent(tile, (long _) -> {
-      rows.setWord(rows.getOrCreateRow(tile) + MIN_CAPACITY, defaultCapacity);
-      return new Tile(defaultCapacity);
-    });
+    return tileByKey.computeIfAbsent(
+        tile,
+        (long _) -> {
+          rows.setWord(rows.getOrCreateRow(tile) + MIN_CAPACITY, defaultCapacity);
+          return new Tile(defaultCapacity);
+        });
   }
 }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -19,6 +20,9 @@ final class HeapTarget {
 
   private static final long MIN_HEADROOM_BYTES = 450L << 20;
 
+  /** Small enough for the pages in which ZGC allocates ordinary objects. */
+  private static final int TOUCH_BLOCK_BYTES = 64 << 10;
+
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final boolean isSetByUser =
@@ -29,6 +33,18 @@ final class HeapTarget {
   HeapTarget(int shardCount) {
     headroomBytes = Math.max(MIN_HEADROOM_BYTES, SINGLE_SHARD_HEADROOM_BYTES / shardCount);
     updateLimit(0);
+  }
+
+  /**
+   * Makes the kernel back the headroom with memory. On a virtual machine a first touch is so slow
+   * that the rush, which allocates the headroom within seconds, would stall every thread.
+   */
+  void touchHeadroom() {
+    long byteCount = Math.min(headroomBytes, Runtime.getRuntime().maxMemory() / 2);
+    byte[][] blocks = new byte[(int) (byteCount / TOUCH_BLOCK_BYTES)][];
+    Arrays.setAll(blocks, _ -> new byte[TOUCH_BLOCK_BYTES]);
+    Arrays.fill(blocks, null);
+    System.gc();
   }
 
   /** Updates the limit once a second. */

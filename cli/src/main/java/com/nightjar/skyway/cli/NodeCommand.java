@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
       "The command is the same for a first start, a restart and an empty or old data directory. SIGTERM hands the node's stream to a peer and then stops it."
     })
 final class NodeCommand implements Callable<Integer> {
-  private static final Duration FIRST_WARM_UP_LIMIT = Duration.ofSeconds(120);
+  private static final Duration FIRST_WARM_UP_LIMIT = Duration.ofSeconds(90);
 
   /** Shorter, because the cluster tolerates one failure less until the node returns. */
   private static final Duration RESTART_WARM_UP_LIMIT = Duration.ofSeconds(5);
@@ -72,7 +72,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "${env:SKYWAY_WARM_UP_SECONDS}",
       description =
-          "The limit on the synthetic traffic that gets the code compiled before the node serves, from 0 to 600. Default: $$SKYWAY_WARM_UP_SECONDS, or 120 with a new data directory and 5 otherwise.")
+          "The limit on the synthetic traffic that gets the code compiled before the node serves, from 0 to 600. Default: $$SKYWAY_WARM_UP_SECONDS, or 90 with a new data directory and 5 otherwise.")
   private @Nullable Integer warmUpSeconds;
 
   // Off by default because it only adds latency. It emulates distant regions on one machine without
@@ -111,6 +111,9 @@ final class NodeCommand implements Callable<Integer> {
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));
     HeapTarget heapTarget = new HeapTarget(settings.cluster().getTopology().getShardCount());
+    if (!warmUpLimit.isZero()) {
+      Thread.ofPlatform().name("heap-touch").daemon().start(heapTarget::touchHeadroom);
+    }
     NodeRuntime node = NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit));
     heapTarget.followIndex(() -> node.getStatus().engine().indexBytes());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));

@@ -45,6 +45,7 @@ public record Topology(List<Region> regions, List<Node> nodes) {
   public Topology {
     PlanValidator.requireRange("the number of regions", regions.size(), 1, MAX_REGION_COUNT);
     PlanValidator.requireRange("the number of nodes", nodes.size(), 1, Positions.MAX_NODE_COUNT);
+    regions = List.copyOf(regions);
     List<String> regionNames = regions.stream().map(Region::name).toList();
     requireDistinct("region name", regionNames);
     requireDistinct("node name", nodes.stream().map(Node::name).toList());

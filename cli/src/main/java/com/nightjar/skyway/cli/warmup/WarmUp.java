@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.runtime.NodeRuntime;
 import com.nightjar.skyway.server.runtime.NodeSettings;
+import com.nightjar.skyway.server.runtime.RoundTripMatrix;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
@@ -33,7 +34,18 @@ import org.slf4j.helpers.NOPLogger;
  */
 public final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-  private static final WorkloadConfig WORKLOAD = new WorkloadConfig(Profile.RUSH, 10_000, 60, 1);
+
+  /** The rounds' traffic. All of these run unless the time limit ends the warm-up. */
+  private static final List<Profile> PROFILES =
+      List.of(Profile.RUSH, Profile.CONFLICTS, Profile.RUSH, Profile.PERCOLATION, Profile.RUSH);
+
+  /** A round replays 20 s of workload, so that it includes cancellations and constraints. */
+  private static final int WORKLOAD_RATE_PER_SECOND = 200;
+
+  private static final int WORKLOAD_SECONDS = 60;
+
+  /** The last region is this far away, so that plans overlap in flight and wait for each other. */
+  private static final double DISTANT_ROUND_TRIP_MILLIS = 30;
 
   /** Shorter polls would take the compiler's CPU when many nodes start on one machine. */
   private static final long FLUSH_INTERVAL_MICROS = 10_000;
@@ -48,7 +60,7 @@ public final class WarmUp {
   private static final Duration MIN_ROUND_DURATION = Duration.ofSeconds(2);
 
   /** A round with less compilation than this is the last. */
-  private static final long IDLE_COMPILATION_MILLIS = 800;
+  private static final long IDLE_COMPILATION_MILLIS = 1_000;
 
   private final NodeSettings settings;
   private final Path directory;
@@ -83,19 +95,27 @@ public final class WarmUp {
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     long answerCount = 0;
     long startMillis;
+    int round = 0;
     do {
       startMillis = compiler.getTotalCompilationTime();
-      answerCount += runCluster(deadlineNanos);
+      answerCount += runCluster(round++, deadlineNanos);
     } while (deadlineNanos - System.nanoTime() > MIN_ROUND_DURATION.toNanos()
-        && compiler.getTotalCompilationTime() - startMillis > IDLE_COMPILATION_MILLIS);
+        && (round < PROFILES.size()
+            || compiler.getTotalCompilationTime() - startMillis > IDLE_COMPILATION_MILLIS));
     return answerCount;
   }
 
-  private long runCluster(long deadlineNanos)
+  private long runCluster(int round, long deadlineNanos)
       throws IOException, GeneralSecurityException, InterruptedException {
     Directories.deleteTree(directory);
     try {
-      GeneratedWorkload workload = new GeneratedWorkload(WORKLOAD);
+      GeneratedWorkload workload =
+          new GeneratedWorkload(
+              new WorkloadConfig(
+                  PROFILES.get(Math.min(round, PROFILES.size() - 1)),
+                  WORKLOAD_RATE_PER_SECOND,
+                  WORKLOAD_SECONDS,
+                  round));
       Airspace airspace = new Airspace(workload.getAirspace());
       Topology topology = createTopology();
       ClusterDirectory cluster =
@@ -156,7 +176,23 @@ public final class WarmUp {
         FLUSH_INTERVAL_MICROS,
         settings.zonePolicy(),
         false,
-        null,
+        createLinkDelays(cluster.getTopology()),
         NOPLogger.NOP_LOGGER);
+  }
+
+  private static RoundTripMatrix createLinkDelays(Topology topology) {
+    List<String> names = topology.regions().stream().map(Topology.Region::name).toList();
+    String distant = names.getLast();
+    return new RoundTripMatrix(
+        names,
+        names.stream()
+            .map(source ->
+                names.stream()
+                    .map(target ->
+                        source.equals(distant) == target.equals(distant)
+                            ? 0
+                            : DISTANT_ROUND_TRIP_MILLIS)
+                    .toList())
+            .toList());
   }
 }

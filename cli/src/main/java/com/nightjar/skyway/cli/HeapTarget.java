@@ -16,7 +16,10 @@ final class HeapTarget {
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
   /** The garbage of a few seconds at peak, when one node handles every plan. */
-  private static final long SINGLE_SHARD_HEADROOM_BYTES = 1400L << 20;
+  private static final long SINGLE_SHARD_HEADROOM_BYTES = 1200L << 20;
+
+  /** The index of a day's plans, for which room is ready from the start. */
+  private static final long SINGLE_SHARD_INDEX_BYTES = 1000L << 20;
 
   private static final long MIN_HEADROOM_BYTES = 450L << 20;
 
@@ -28,19 +31,21 @@ final class HeapTarget {
   private final boolean isSetByUser =
       options.getVMOption(OPTION_NAME).getOrigin() == VMOption.Origin.VM_CREATION;
   private final long headroomBytes;
+  private final long minLimitBytes;
 
   /** Sets the limit for an empty index. */
   HeapTarget(int shardCount) {
     headroomBytes = Math.max(MIN_HEADROOM_BYTES, SINGLE_SHARD_HEADROOM_BYTES / shardCount);
+    minLimitBytes = headroomBytes + SINGLE_SHARD_INDEX_BYTES / shardCount;
     updateLimit(0);
   }
 
   /**
-   * Makes the kernel back the headroom with memory. On a virtual machine a first touch is so slow
-   * that the rush, which allocates the headroom within seconds, would stall every thread.
+   * Makes the kernel back the heap with memory. On a virtual machine a first touch is so slow
+   * that the rush, which allocates all of it within seconds, would stall every thread.
    */
-  void touchHeadroom() {
-    long byteCount = Math.min(headroomBytes, Runtime.getRuntime().maxMemory() / 2);
+  void touchHeap() {
+    long byteCount = Math.min(minLimitBytes, Runtime.getRuntime().maxMemory() / 2);
     byte[][] blocks = new byte[(int) (byteCount / TOUCH_BLOCK_BYTES)][];
     Arrays.setAll(blocks, _ -> new byte[TOUCH_BLOCK_BYTES]);
     Arrays.fill(blocks, null);
@@ -58,7 +63,7 @@ final class HeapTarget {
 
   private void updateLimit(long indexBytes) {
     if (!isSetByUser) {
-      long limitBytes = Math.min(Runtime.getRuntime().maxMemory(), indexBytes + headroomBytes);
+      long limitBytes = Math.min(Runtime.getRuntime().maxMemory(), Math.max(minLimitBytes, indexBytes + headroomBytes));
       options.setVMOption(OPTION_NAME, Long.toString(limitBytes));
     }
   }

@@ -112,7 +112,7 @@ final class NodeCommand implements Callable<Integer> {
             LoggerFactory.getLogger(NodeRuntime.class));
     HeapTarget heapTarget = new HeapTarget(settings.cluster().getTopology().getShardCount());
     if (!warmUpLimit.isZero()) {
-      Thread.ofPlatform().name("heap-touch").daemon().start(heapTarget::touchHeadroom);
+      Thread.ofPlatform().name("heap-touch").daemon().start(heapTarget::touchHeap);
     }
     NodeRuntime node = NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit));
     heapTarget.followIndex(() -> node.getStatus().engine().indexBytes());

@@ -39,22 +39,22 @@ public final class WarmUp {
   private static final List<Profile> PROFILES =
       List.of(Profile.RUSH, Profile.CONFLICTS, Profile.RUSH, Profile.PERCOLATION, Profile.RUSH);
 
-  /** A round replays 20 s of workload, so that it includes cancellations and constraints. */
-  private static final int WORKLOAD_RATE_PER_SECOND = 200;
+  /** A round replays 25 s of workload, so that it includes cancellations and constraints. */
+  private static final int WORKLOAD_RATE_PER_SECOND = 400;
 
   private static final int WORKLOAD_SECONDS = 60;
 
   /** The last region is this far away, so that plans overlap in flight and wait for each other. */
-  private static final double DISTANT_ROUND_TRIP_MILLIS = 30;
+  private static final double DISTANT_ROUND_TRIP_MILLIS = 16;
 
   /** Shorter polls would take the compiler's CPU when many nodes start on one machine. */
-  private static final long FLUSH_INTERVAL_MICROS = 10_000;
+  private static final long FLUSH_INTERVAL_MICROS = 6_000;
 
   /**
    * Starting and stopping a cluster takes branches that invalidate compiled code. Several short
    * rounds put them into the profiles early, so that the last stop invalidates nothing.
    */
-  private static final int PLANS_PER_ROUND = 4_000;
+  private static final int PLANS_PER_ROUND = 10_000;
 
   /** A round is not started with less time than this. */
   private static final Duration MIN_ROUND_DURATION = Duration.ofSeconds(2);

@@ -1,31 +1,25 @@
 package com.nightjar.skyway.bench.load;
 
-import com.nightjar.skyway.model.Topology;
-import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's HTTP/1.1 connections to one node, each with at most one request. */
-final class ConnectionPool {
+final class ConnectionPool implements NodeTransport {
   private static final int MAX_RESPONSE_BYTES = 1 << 28;
 
   /**
@@ -48,43 +42,20 @@ final class ConnectionPool {
     }
   }
 
-  private final Bootstrap bootstrap;
+  private final NodeConnector connector;
   private final Budget budget;
   private final Deque<Connection> idleConnections = new ArrayDeque<>();
   private final Deque<HttpAttempt> waitingAttempts = new ArrayDeque<>();
   private int connectionCount;
   private int connectingCount;
 
-  ConnectionPool(
-      EventLoop eventLoop, Topology.Node node, @Nullable SslContext sslContext, Budget budget) {
+  ConnectionPool(NodeConnector connector, Budget budget) {
+    this.connector = connector;
     this.budget = budget;
-    bootstrap =
-        new Bootstrap()
-            .group(eventLoop)
-            .channel(EpollSocketChannel.class)
-            .remoteAddress(node.host(), node.apiPort())
-            .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 3000)
-            .handler(
-                new ChannelInitializer<Channel>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    if (sslContext != null) {
-                      channel
-                          .pipeline()
-                          .addLast(
-                              sslContext.newHandler(channel.alloc(), node.host(), node.apiPort()));
-                    }
-                    channel
-                        .pipeline()
-                        .addLast(
-                            new HttpResponseDecoder(),
-                            new HttpObjectAggregator(MAX_RESPONSE_BYTES));
-                  }
-                });
   }
 
-  void sendAttempt(HttpAttempt attempt) {
+  @Override
+  public void sendAttempt(HttpAttempt attempt) {
     waitingAttempts.addLast(attempt);
     dispatchAttempts();
   }
@@ -107,36 +78,42 @@ final class ConnectionPool {
     }
   }
 
-  void openConnection() {
+  @Override
+  public void openConnection() {
     countConnections(1);
     connectingCount++;
-    ChannelFuture connection = bootstrap.connect();
-    var _ =
-        connection.addListener(result -> {
-          SslHandler tls = connection.channel().pipeline().get(SslHandler.class);
-          if (result.isSuccess() && tls != null) {
-            var _ =
-                tls.handshakeFuture()
-                    .addListener(handshake -> finishConnecting(connection.channel(), handshake));
-          } else {
-            finishConnecting(connection.channel(), result);
-          }
-        });
+    connector.connectChannel(this::finishConnecting);
   }
 
   private void finishConnecting(Channel channel, Future<?> result) {
     connectingCount--;
     if (result.isSuccess()) {
       Connection connection = new Connection(channel);
-      channel.pipeline().addLast(connection);
+      channel
+          .pipeline()
+          .addLast(
+              new HttpResponseDecoder(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), connection);
       idleConnections.addLast(connection);
       dispatchAttempts();
     } else {
       countConnections(-1);
-      List<HttpAttempt> attempts = List.copyOf(waitingAttempts);
-      waitingAttempts.clear();
-      attempts.forEach(attempt -> attempt.failAttempt(result.cause().toString()));
+      HttpAttempt.failAttempts(waitingAttempts, result.cause().toString());
     }
+  }
+
+  private ByteBuf encodeRequest(PostRequest request) {
+    StringBuilder head = new StringBuilder(256);
+    head.append("POST ").append(request.target()).append(" HTTP/1.1\r\n");
+    for (Map.Entry<String, String> header : request.headers()) {
+      head.append(header.getKey()).append(": ").append(header.getValue()).append("\r\n");
+    }
+    head.append("Host: ").append(connector.getAuthority());
+    head.append("\r\nContent-Type: application/json\r\nContent-Length: ");
+    head.append(request.body().length).append("\r\n\r\n");
+    return ByteBufAllocator.DEFAULT
+        .directBuffer(head.length() + request.body().length)
+        .writeBytes(head.toString().getBytes(StandardCharsets.ISO_8859_1))
+        .writeBytes(request.body());
   }
 
   private void countConnections(int change) {
@@ -154,7 +131,8 @@ final class ConnectionPool {
 
     void startAttempt(HttpAttempt next) {
       attempt = next;
-      next.writeRequest(channel);
+      next.markSent(channel::close);
+      var _ = channel.writeAndFlush(encodeRequest(next.request), channel.voidPromise());
     }
 
     @Override

@@ -1,9 +1,8 @@
 package com.nightjar.skyway.bench.load;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request to one node. It completes exactly once, on its event loop. */
@@ -21,14 +20,14 @@ final class HttpAttempt {
   }
 
   final long deadlineMicros;
-  private final Supplier<ByteBuf> requestSupplier;
+  final PostRequest request;
   private final Listener listener;
-  private @Nullable Channel channel;
+  private @Nullable Runnable cancellation;
   private boolean isComplete;
 
-  HttpAttempt(long deadlineMicros, Supplier<ByteBuf> requestSupplier, Listener listener) {
+  HttpAttempt(long deadlineMicros, PostRequest request, Listener listener) {
     this.deadlineMicros = deadlineMicros;
-    this.requestSupplier = requestSupplier;
+    this.request = request;
     this.listener = listener;
   }
 
@@ -36,9 +35,16 @@ final class HttpAttempt {
     return isComplete;
   }
 
-  void writeRequest(Channel idleChannel) {
-    channel = idleChannel;
-    var _ = idleChannel.writeAndFlush(requestSupplier.get(), idleChannel.voidPromise());
+  /** Records that the request is written. {@code onAbandoned} must discard any later answer. */
+  void markSent(Runnable onAbandoned) {
+    cancellation = onAbandoned;
+  }
+
+  /** Empties {@code attempts} first, because a listener may add to it. */
+  static void failAttempts(Collection<HttpAttempt> attempts, String reason) {
+    List<HttpAttempt> failedAttempts = List.copyOf(attempts);
+    attempts.clear();
+    failedAttempts.forEach(attempt -> attempt.failAttempt(reason));
   }
 
   void completeAttempt(int status, byte[] body) {
@@ -48,13 +54,13 @@ final class HttpAttempt {
     }
   }
 
-  /** Gives up, and closes the connection so that a late answer reaches no other request. */
+  /** Gives up, and cancels the request so that a late answer reaches no other request. */
   void failAttempt(String reason) {
     if (!isComplete) {
       completeAttempt(
-          channel == null ? NOT_SENT : NO_ANSWER, reason.getBytes(StandardCharsets.UTF_8));
-      if (channel != null) {
-        var _ = channel.close();
+          cancellation == null ? NOT_SENT : NO_ANSWER, reason.getBytes(StandardCharsets.UTF_8));
+      if (cancellation != null) {
+        cancellation.run();
       }
     }
   }

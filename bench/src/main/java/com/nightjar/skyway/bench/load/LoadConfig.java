@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param attemptTimeout the time after which a silent node is abandoned for the next region
  * @param operationTimeout the time after the first attempt at which an operation is not retried
  * @param maxConnectionCount the bound on connections to all nodes together
+ * @param baseOffset added to the times of all plans and reads, so that a run finds unused airspace
  */
 public record LoadConfig(
     @Nullable Instant startTime,
@@ -21,16 +22,38 @@ public record LoadConfig(
     Duration operationTimeout,
     int threadCount,
     int maxConnectionCount,
+    Sending sending,
+    Duration baseOffset,
     @Nullable Path historyFile) {
   public static final int DEFAULT_ATTEMPT_TIMEOUT_MILLIS = 5000;
   public static final int DEFAULT_OPERATION_TIMEOUT_MILLIS = 30_000;
   public static final int DEFAULT_MAX_CONNECTION_COUNT = 16_000;
+
+  /**
+   * How requests share connections and packets.
+   *
+   * @param batchIntervalMicros operations that are due within this interval are sent together. The
+   *     delay counts as latency
+   */
+  public record Sending(boolean usesHttp2, int batchIntervalMicros) {
+    public static final int DEFAULT_BATCH_INTERVAL_MICROS = 200;
+    public static final int MAX_BATCH_INTERVAL_MICROS = 10_000;
+    public static final Sending DEFAULT = new Sending(false, DEFAULT_BATCH_INTERVAL_MICROS);
+
+    /** Checks the range. */
+    public Sending {
+      PlanValidator.requireRange(
+          "batch-interval-us", batchIntervalMicros, 1, MAX_BATCH_INTERVAL_MICROS);
+    }
+  }
 
   /** Checks the ranges. */
   public LoadConfig {
     PlanValidator.requireRange("warm-up-seconds", warmUp.toSeconds(), 0, Integer.MAX_VALUE);
     PlanValidator.requireRange("attempt-timeout-ms", attemptTimeout.toMillis(), 10, 60_000);
     PlanValidator.requireRange("timeout-ms", operationTimeout.toMillis(), 0, 600_000);
+    PlanValidator.requireRange(
+        "offset-hours", baseOffset.toHours(), 0, PlanValidator.MAX_FUTURE_SECONDS / 3600);
     PlanValidator.requireRange("threads", threadCount, 1, 256);
     PlanValidator.requireRange("max-connections", maxConnectionCount, threadCount, 1_000_000);
   }
@@ -45,6 +68,8 @@ public record LoadConfig(
         Duration.ZERO,
         getDefaultThreadCount(),
         DEFAULT_MAX_CONNECTION_COUNT,
+        Sending.DEFAULT,
+        Duration.ZERO,
         historyFile);
   }
 

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,7 @@ final class OperationSender {
   private long readyMicros;
   private long sendMicros;
   private long requestSession;
-  private String headers = "";
-  private byte[] body = new byte[0];
+  private @Nullable PostRequest request;
   private int shard;
   private @Nullable PlanId id;
   private long acknowledgedSession;
@@ -88,37 +88,41 @@ final class OperationSender {
         Plan plan = submit.resolvePlan(context.getBaseSeconds(), targetIds);
         id = PlanCodec.encodePlan(plan, cluster.airspace()).id();
         shard = cluster.shardMap().getHomeShard(id);
-        body = PlanWriter.DEFAULT.formatPlan(plan);
         // The node acknowledges within the attempt timeout, even if the verdict is late.
         long waitMillis = context.getConfig().attemptTimeout().toMillis() * 4 / 5;
-        headers = formatHeaders("/v1/plans?wait_ms=" + waitMillis);
+        request =
+            createRequest("/v1/plans?wait_ms=" + waitMillis, PlanWriter.DEFAULT.formatPlan(plan));
       }
       case Operation.Read read -> {
         shard = cluster.shardMap().getShard(Zones.getCellZone(read.cells().getCell(0)));
-        body =
+        byte[] body =
             new AreaRequest(read.cells(), read.resolveWindow(context.getBaseSeconds()))
                 .formatArea();
-        headers = formatHeaders("/v1/occupancy");
+        request = createRequest("/v1/occupancy", body);
       }
     }
     sendMicros = RunClock.getMicros();
     sendAttempt();
   }
 
-  private String formatHeaders(String target) {
+  private PostRequest createRequest(String target, byte[] body) {
+    List<Map.Entry<String, String>> headers = new ArrayList<>(2);
+    if (requestSession != 0) {
+      headers.add(Map.entry("skyway-session", Positions.formatPosition(requestSession)));
+    }
     String token = scheduled.client().bearerToken();
-    return "POST "
-        + target
-        + " HTTP/1.1\r\n"
-        + (requestSession == 0
-            ? ""
-            : "Skyway-Session: " + Positions.formatPosition(requestSession) + "\r\n")
-        + (token == null ? "" : "Authorization: Bearer " + token + "\r\n");
+    if (token != null) {
+      headers.add(Map.entry("authorization", "Bearer " + token));
+    }
+    return new PostRequest(target, headers, body);
   }
 
   private void sendAttempt() {
     int node = worker.selectNode(scheduled.client().region(), shard, retryCount);
-    worker.sendRequest(node, headers, body, (status, answer) -> handleAnswer(node, status, answer));
+    worker.sendRequest(
+        node,
+        Objects.requireNonNull(request),
+        (status, answer) -> handleAnswer(node, status, answer));
   }
 
   private void handleAnswer(int node, int status, byte[] answer) {

@@ -62,10 +62,10 @@ final class RunContext {
     return startMicros;
   }
 
-  /** Returns the last slot boundary before the start. */
+  /** Returns the last slot boundary before the start plus the offset. */
   long getBaseSeconds() {
     int slotSeconds = cluster.airspace().getConfig().slotSeconds();
-    return startMicros / 1_000_000 / slotSeconds * slotSeconds;
+    return (startMicros / 1_000_000 + config.baseOffset().toSeconds()) / slotSeconds * slotSeconds;
   }
 
   @Nullable SslContext getSslContext() {

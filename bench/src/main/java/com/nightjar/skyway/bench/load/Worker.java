@@ -1,11 +1,9 @@
 package com.nightjar.skyway.bench.load;
 
 import com.nightjar.skyway.model.Topology;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -14,10 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Sends its share of the operations when they are due. All its state belongs to one event loop. */
 final class Worker {
-  /** Operations that are due within this interval share a wake-up. */
-  private static final long MIN_TICK_MICROS = 200;
-
-  private static final long MAX_TICK_MICROS = 10_000;
+  private static final long MAX_TICK_MICROS = LoadConfig.Sending.MAX_BATCH_INTERVAL_MICROS;
   private static final long EMPTY_TICK_MICROS = 1000;
   private static final int MAX_STARTS_PER_TICK = 256;
   private static final int QUEUE_CAPACITY = 8192;
@@ -26,7 +21,7 @@ final class Worker {
   private final RunContext context;
   private final EventLoop eventLoop;
   private final BlockingQueue<ScheduledOperation> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
-  private final List<ConnectionPool> pools;
+  private final List<NodeTransport> transports = new ArrayList<>();
   private final long[] suspicionEndMicros;
 
   /** In the order of their deadlines, because all have the same timeout. */
@@ -39,16 +34,21 @@ final class Worker {
     LoadConfig config = context.getConfig();
     ConnectionPool.Budget budget =
         new ConnectionPool.Budget(config.maxConnectionCount() / config.threadCount(), nodes.size());
-    pools =
-        nodes.stream()
-            .map(node -> new ConnectionPool(eventLoop, node, context.getSslContext(), budget))
-            .toList();
+    for (int node = 0; node < nodes.size(); node++) {
+      NodeConnector connector =
+          new NodeConnector(
+              eventLoop, nodes.get(node), context.getAuthority(node), context.getSslContext());
+      transports.add(
+          config.sending().usesHttp2()
+              ? new MultiplexedConnection(connector)
+              : new ConnectionPool(connector, budget));
+    }
     suspicionEndMicros = new long[nodes.size()];
   }
 
   /** Connects ahead of the first operation, which also loads the classes of the transport. */
   void startTicking() {
-    scheduleTask(() -> pools.forEach(ConnectionPool::openConnection), 0);
+    scheduleTask(() -> transports.forEach(NodeTransport::openConnection), 0);
     scheduleTask(this::runTick, 0);
   }
 
@@ -83,29 +83,16 @@ final class Worker {
     suspicionEndMicros[node] = RunClock.getMicros() + SUSPICION_MICROS;
   }
 
-  /** Posts {@code body} after {@code headers}, which end without the empty line. */
-  void sendRequest(int node, String headers, byte[] body, HttpAttempt.Listener listener) {
+  void sendRequest(int node, PostRequest request, HttpAttempt.Listener listener) {
     long deadlineMicros =
         RunClock.getMicros() + context.getConfig().attemptTimeout().toMillis() * 1000;
     HttpAttempt attempt =
         new HttpAttempt(
             deadlineMicros,
-            () -> encodeRequest(node, headers, body),
+            request,
             (status, answer) -> context.runGuarded(() -> listener.onComplete(status, answer)));
     attempts.addLast(attempt);
-    pools.get(node).sendAttempt(attempt);
-  }
-
-  private ByteBuf encodeRequest(int node, String headers, byte[] body) {
-    String head =
-        headers
-            + "Host: "
-            + context.getAuthority(node)
-            + "\r\nContent-Type: application/json\r\nContent-Length: "
-            + body.length
-            + "\r\n\r\n";
-    ByteBuf request = ByteBufAllocator.DEFAULT.directBuffer(head.length() + body.length);
-    return request.writeBytes(head.getBytes(StandardCharsets.ISO_8859_1)).writeBytes(body);
+    transports.get(node).sendAttempt(attempt);
   }
 
   private void runTick() {
@@ -120,10 +107,11 @@ final class Worker {
       new OperationSender(context, this, queue.remove()).startOperation();
       next = queue.peek();
     }
+    long minTickMicros = context.getConfig().sending().batchIntervalMicros();
     long delayMicros =
         next == null
             ? EMPTY_TICK_MICROS
-            : Math.clamp(next.dueMicros() - RunClock.getMicros(), MIN_TICK_MICROS, MAX_TICK_MICROS);
+            : Math.clamp(next.dueMicros() - RunClock.getMicros(), minTickMicros, MAX_TICK_MICROS);
     scheduleTask(this::runTick, delayMicros);
   }
 }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.bench.workload;
 
 import com.nightjar.skyway.model.AirspaceConfig;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,9 @@ final class Country {
     SplittableRandom random = new SplittableRandom(config.seed());
     layouts =
         Metro.ALL.stream().map(metro -> new MetroLayout(metro, config.regions(), random)).toList();
-    hubs = layouts.stream().flatMap(layout -> layout.getHubs().stream()).toList();
+    Comparator<MetroLayout.Hub> byCell =
+        Comparator.comparingLong(hub -> hub.layout().getGrid().getCell(hub.point()));
+    hubs = layouts.stream().flatMap(layout -> layout.getHubs().stream().sorted(byCell)).toList();
     hubChoice = new WeightedChoice(hubs.stream().mapToDouble(MetroLayout.Hub::share).toArray());
   }
 
@@ -59,6 +62,14 @@ final class Country {
 
   MetroLayout.Hub drawHub(SplittableRandom random) {
     return hubs.get(hubChoice.drawIndex(random));
+  }
+
+  /**
+   * Draws from this part's hubs, which are neighbours, so that a part sends to few nodes as a real
+   * operator does. All parts together have the distribution of {@link #drawHub}.
+   */
+  MetroLayout.Hub drawOriginHub(SplittableRandom random) {
+    return hubs.get(hubChoice.drawIndex(random, config.part()));
   }
 
   /** Draws the sender of a plan. Remote senders follow the regions' shares of traffic. */

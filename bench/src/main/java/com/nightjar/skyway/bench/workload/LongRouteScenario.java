@@ -30,7 +30,7 @@ final class LongRouteScenario implements Scenario {
 
   @Override
   public Operation createOperation(long index, long atMicros) {
-    MetroLayout.Hub origin = country.drawHub(random);
+    MetroLayout.Hub origin = country.drawOriginHub(random);
     MetroLayout.Hub destination = country.drawHub(random);
     while (destination.layout().equals(origin.layout())) {
       destination = country.drawHub(random);

@@ -15,8 +15,14 @@ final class WeightedChoice {
   }
 
   int drawIndex(SplittableRandom random) {
-    double value = random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
+    return drawIndex(random, Part.WHOLE);
+  }
+
+  /** Draws from the part's range of the cumulative weights. The ranges have equal weight. */
+  int drawIndex(SplittableRandom random, Part part) {
+    double partWeight = cumulativeWeights[cumulativeWeights.length - 1] / part.count();
+    double value = part.index() * partWeight + random.nextDouble(partWeight);
     int index = Arrays.binarySearch(cumulativeWeights, value);
-    return index >= 0 ? index + 1 : -index - 1;
+    return Math.min(index >= 0 ? index + 1 : -index - 1, cumulativeWeights.length - 1);
   }
 }

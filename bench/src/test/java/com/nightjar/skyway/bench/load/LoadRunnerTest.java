@@ -156,6 +156,8 @@ final class LoadRunnerTest {
             Duration.ofMillis(timeoutMillis),
             2,
             10,
+            LoadConfig.Sending.DEFAULT,
+            Duration.ZERO,
             directory.resolve("history"));
     try (Workload workload = WorkloadFiles.openWorkload(directory, Part.WHOLE)) {
       return LoadRunner.runWorkload(

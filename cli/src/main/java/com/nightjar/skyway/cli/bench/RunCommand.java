@@ -90,6 +90,28 @@ final class RunCommand implements Callable<Integer> {
       description = "Keep it below 'ulimit -n'. Default: ${DEFAULT-VALUE}.")
   private int maxConnectionCount;
 
+  // Off by default so that results compare with the baseline, which has only HTTP/1.1. It saves two
+  // packets for each request, so use it when nodes are short of CPU. See journal/scaling.md.
+  @Option(
+      names = "--http2",
+      description = "Multiplexes each thread's requests to a node on one HTTP/2 connection.")
+  private boolean usesHttp2;
+
+  @Option(
+      names = "--batch-interval-us",
+      defaultValue = "" + LoadConfig.Sending.DEFAULT_BATCH_INTERVAL_MICROS,
+      description =
+          "Operations due within this interval are sent together; the delay counts as latency."
+              + " Default: ${DEFAULT-VALUE}.")
+  private int batchIntervalMicros;
+
+  @Option(
+      names = "--offset-hours",
+      defaultValue = "0",
+      description =
+          "Books this much later, so that a second run finds unused airspace. Default: ${DEFAULT-VALUE}.")
+  private int offsetHours;
+
   @Option(
       names = "--history",
       paramLabel = "FILE",
@@ -122,6 +144,8 @@ final class RunCommand implements Callable<Integer> {
             Duration.ofMillis(operationTimeoutMillis),
             threadCount,
             maxConnectionCount,
+            new LoadConfig.Sending(usesHttp2, batchIntervalMicros),
+            Duration.ofHours(offsetHours),
             historyFile);
     RunStatistics statistics;
     try (Workload workload = openWorkload(cluster, part)) {

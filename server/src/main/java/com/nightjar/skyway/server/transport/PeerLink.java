@@ -78,7 +78,7 @@ final class PeerLink {
   private boolean isLosingPackets() {
     long nowNanos = System.nanoTime();
     if (lossDetector.isSampleDue(nowNanos)) {
-      lossDetector.addSample(nowNanos, paths[0].readRetransmissionCount());
+      lossDetector.addSample(nowNanos, paths[0].readCostlyRetransmissionCount());
     }
     return paths[0].isConnected() && lossDetector.isLossy(nowNanos);
   }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +15,18 @@ import org.jspecify.annotations.Nullable;
  * lower node opened, so that TCP acknowledgements share packets with data.
  */
 final class PeerPath {
+  /**
+   * Below this round trip a retransmission is cheaper than redundancy, and most are tail-loss
+   * probes that a busy peer answered late. See journal/scaling.md.
+   */
+  private static final long MIN_COSTLY_ROUND_TRIP_MICROS = 15_000;
+
   private final TrafficEndpoint endpoint;
   private final PeerConnector connector;
   private final boolean prefersOutbound;
   private final Queue<ByteBuf> waitingFrames = new ArrayDeque<>();
   private long waitingBytes;
+  private long minRoundTripMicros = Long.MAX_VALUE;
   private @Nullable Channel outboundChannel;
   private @Nullable Channel inboundChannel;
 
@@ -57,6 +65,7 @@ final class PeerPath {
     if (superseded != null) {
       var _ = superseded.close();
     }
+    minRoundTripMicros = Long.MAX_VALUE;
     if (isOutbound) {
       outboundChannel = channel;
     } else {
@@ -68,11 +77,17 @@ final class PeerPath {
     waitingBytes = 0;
   }
 
-  /** Returns the kernel's count of retransmitted segments, or 0 while disconnected. */
-  long readRetransmissionCount() {
-    return selectChannel() instanceof EpollSocketChannel socket
-        ? socket.tcpInfo().totalRetrans()
-        : 0;
+  /**
+   * Returns the kernel's count of retransmitted segments, or 0 while disconnected or if TCP repairs
+   * a loss quickly by itself.
+   */
+  long readCostlyRetransmissionCount() {
+    if (!(selectChannel() instanceof EpollSocketChannel socket)) {
+      return 0;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    minRoundTripMicros = Math.min(minRoundTripMicros, info.rtt());
+    return minRoundTripMicros < MIN_COSTLY_ROUND_TRIP_MICROS ? 0 : info.totalRetrans();
   }
 
   private @Nullable Channel selectChannel() {

@@ -22,6 +22,11 @@ public final class Positions {
     return position >> NODE_BITS;
   }
 
+  /** Returns the index of the node that stamped {@code position}. */
+  public static int getNodeIndex(long position) {
+    return (int) (position & (MAX_NODE_COUNT - 1));
+  }
+
   /** Returns text whose bytewise order is the order of the positions. */
   public static String formatPosition(long position) {
     return HexFormat.of().toHexDigits(position);

@@ -13,10 +13,15 @@ final class MessageBatcher {
   /** The largest message that still fits in a batch that is almost full. */
   static final int MAX_MESSAGE_BYTES = Lane.MAX_MESSAGE_BYTES - 2 * MAX_BATCH_BYTES;
 
+  private static final class Batch {
+    final BinaryWriter writer = new BinaryWriter(512);
+    long dueMicros = Long.MAX_VALUE;
+  }
+
   private final NodeEnvironment environment;
   private final Lane lane;
   private final Consumer<BinaryWriter> writeHeader;
-  private final Map<Integer, BinaryWriter> batchByNode = new LinkedHashMap<>();
+  private final Map<Integer, Batch> batchByNode = new LinkedHashMap<>();
 
   MessageBatcher(NodeEnvironment environment, Lane lane, Consumer<BinaryWriter> writeHeader) {
     this.environment = environment;
@@ -25,28 +30,43 @@ final class MessageBatcher {
   }
 
   /** Starts a message of {@code type}. The caller writes its fields before any other call. */
-  @SuppressWarnings("EnumOrdinal") // The ordinals are the wire format.
   BinaryWriter startMessage(int nodeIndex, Enum<?> type) {
-    BinaryWriter batch = batchByNode.get(nodeIndex);
-    if (batch == null || batch.getByteCount() > MAX_BATCH_BYTES) {
+    return startMessage(nodeIndex, type, Long.MIN_VALUE);
+  }
+
+  /** Starts a message that may wait for another one until the monotonic time {@code dueMicros}. */
+  @SuppressWarnings("EnumOrdinal") // The ordinals are the wire format.
+  BinaryWriter startMessage(int nodeIndex, Enum<?> type, long dueMicros) {
+    Batch batch = batchByNode.get(nodeIndex);
+    if (batch == null || batch.writer.getByteCount() > MAX_BATCH_BYTES) {
       if (batch != null) {
         sendBatch(nodeIndex, batch);
       }
-      batch = new BinaryWriter(512);
-      writeHeader.accept(batch);
+      batch = new Batch();
+      writeHeader.accept(batch.writer);
       batchByNode.put(nodeIndex, batch);
     }
-    return batch.writeVarint(type.ordinal());
+    batch.dueMicros = Math.min(batch.dueMicros, dueMicros);
+    return batch.writer.writeVarint(type.ordinal());
   }
 
   void flushBatches() {
-    if (!batchByNode.isEmpty()) {
-      batchByNode.forEach(this::sendBatch);
-      batchByNode.clear();
+    if (batchByNode.isEmpty()) {
+      return;
     }
+    long nowMicros = environment.getMonotonicMicros();
+    batchByNode
+        .entrySet()
+        .removeIf(entry -> {
+          boolean isDue = entry.getValue().dueMicros <= nowMicros;
+          if (isDue) {
+            sendBatch(entry.getKey(), entry.getValue());
+          }
+          return isDue;
+        });
   }
 
-  private void sendBatch(int nodeIndex, BinaryWriter batch) {
-    environment.sendMessage(nodeIndex, lane, ByteBuffer.wrap(batch.toByteArray()));
+  private void sendBatch(int nodeIndex, Batch batch) {
+    environment.sendMessage(nodeIndex, lane, ByteBuffer.wrap(batch.writer.toByteArray()));
   }
 }

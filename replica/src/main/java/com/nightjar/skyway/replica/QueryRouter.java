@@ -8,6 +8,8 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -50,6 +52,12 @@ final class QueryRouter {
 
   private <T> void readSnapshot(
       Query<T> query, int[] shards, long position, ResponseHandler<ReadResult<T>> handler) {
+    if (query instanceof Query.Listing listing) {
+      @SuppressWarnings("unchecked") // It is the type argument of Query.Listing.
+      var pageHandler = (ResponseHandler<ReadResult<List<DecidedPlan>>>) (Object) handler;
+      new ListingRead(shards, position, listing.limit(), pageHandler).readRound(listing.after());
+      return;
+    }
     readShards(
         shards,
         new ShardRequest.Read<>(query, position, true),
@@ -84,6 +92,65 @@ final class QueryRouter {
     long highest = probes.stream().mapToLong(ReadResult::through).max().orElseThrow();
     long retained = highest - Positions.createPosition(Engine.READ_RETENTION_MICROS / 2, 0);
     return Math.max(session, Math.max(lowest, retained));
+  }
+
+  /**
+   * Fills a page of the listing in rounds. Each shard is asked for about its share of the page, not
+   * for all of it, so the cost of a page does not grow with the shard count.
+   */
+  private final class ListingRead {
+    private final int[] shards;
+    private final long position;
+    private final int limit;
+    private final ResponseHandler<ReadResult<List<DecidedPlan>>> handler;
+    private final List<DecidedPlan> plans = new ArrayList<>();
+    private int shardLimit;
+    private long byteCount;
+
+    ListingRead(
+        int[] shards,
+        long position,
+        int limit,
+        ResponseHandler<ReadResult<List<DecidedPlan>>> handler) {
+      this.shards = shards;
+      this.position = position;
+      this.limit = limit;
+      this.handler = handler;
+      shardLimit = Math.ceilDiv(limit, shards.length);
+    }
+
+    void readRound(long after) {
+      shardLimit = (int) Math.min(2L * shardLimit, limit - plans.size());
+      Query.Listing query = new Query.Listing(after, shardLimit);
+      readShards(shards, new ShardRequest.Read<>(query, position, true), this::addRound, handler);
+    }
+
+    private void addRound(List<ReadResult<List<DecidedPlan>>> pages) {
+      long completeThrough = pages.stream().mapToLong(this::getCompleteThrough).min().orElseThrow();
+      pages.stream()
+          .flatMap(page -> page.value().stream())
+          .filter(plan -> plan.position() <= completeThrough)
+          .sorted(Comparator.comparingLong(DecidedPlan::position))
+          .limit(limit - plans.size())
+          .forEachOrdered(plan -> {
+            plans.add(plan);
+            byteCount += plan.plan().content().length;
+          });
+      if (plans.size() == limit || completeThrough == position) {
+        handler.onResult(new ReadResult<>(position, plans));
+      } else if (byteCount >= ShardReader.MAX_PLAN_LIST_BYTES) {
+        handler.onResult(new ReadResult<>(completeThrough, plans));
+      } else {
+        readRound(completeThrough);
+      }
+    }
+
+    /** Returns the position up to which {@code page} has every plan of its shard. */
+    private long getCompleteThrough(ReadResult<List<DecidedPlan>> page) {
+      return page.value().isEmpty() || page.value().size() < shardLimit
+          ? page.through()
+          : page.value().getLast().position();
+    }
   }
 
   private void validateAge(Query<?> query) {

@@ -25,7 +25,7 @@ final class ShardReader {
   private static final long SLOW_READ_MICROS = 150_000;
 
   private static final long SLOW_RETRY_INTERVAL_MICROS = 20_000;
-  private static final int MAX_PLAN_LIST_BYTES = Lane.MAX_MESSAGE_BYTES / 2;
+  static final int MAX_PLAN_LIST_BYTES = Lane.MAX_MESSAGE_BYTES / 2;
 
   private static final long ID_BYTES = 3L * Long.BYTES;
 

@@ -10,6 +10,7 @@ import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.replica.VoteMessage.AttemptKey;
+import com.nightjar.skyway.replication.Replicators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -66,6 +67,7 @@ final class VoteExchange {
 
   private final ReplicaConfig config;
   private final Topology topology;
+  private final long deferralMicros;
   private final Engine engine;
   private final PlanHistory history;
   private final NodeCondition condition;
@@ -85,6 +87,7 @@ final class VoteExchange {
   VoteExchange(ExecutorContext context, Consumer<Attempt> onAllCommitted) {
     config = context.config();
     topology = config.topology();
+    deferralMicros = Replicators.getDeferralMicros(config.flushIntervalMicros());
     engine = context.engine();
     history = context.store();
     condition = context.condition();
@@ -330,7 +333,24 @@ final class VoteExchange {
             shared.isFinal ? shared.finalVerdict : shared.ownVote,
             shared.combinedEvidence,
             isRequest)
-        .writeTo(batcher.startMessage(node, ExecutorMessageType.VOTE));
+        .writeTo(
+            batcher.startMessage(
+                node,
+                ExecutorMessageType.VOTE,
+                isRequest || isAwaited(node, shared)
+                    ? Long.MIN_VALUE
+                    : condition.getMonotonicMicros() + deferralMicros));
+  }
+
+  /**
+   * Returns whether a client may be waiting for this state at {@code node}: it stamped the attempt,
+   * or it asked, or other plans conflict with this one.
+   */
+  private boolean isAwaited(int node, SharedAttempt shared) {
+    return node == Positions.getNodeIndex(shared.key.position())
+        || shared.subscriberNodes.contains(node)
+        || shared.isDoomed
+        || shared.combinedEvidence.path() != Evidence.Path.CERTIFIED;
   }
 
   /** Answers for an attempt at or below {@code through}: it is stored unless it was dropped. */

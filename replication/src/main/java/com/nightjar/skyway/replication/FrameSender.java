@@ -21,6 +21,7 @@ final class FrameSender {
     long sentAtMicros = Timing.DISTANT_PAST_MICROS;
     long sentChangeCount;
     boolean hasSentEarlyVote;
+    boolean isVotePending;
   }
 
   private final ReplicationEnvironment environment;
@@ -64,28 +65,39 @@ final class FrameSender {
   /** Sends a frame to each peer that has something new to learn or is due a heartbeat. */
   void sendDueFrames() {
     SharedFields shared = createSharedFields();
-    // The last flush within the interval sends the heartbeat.
-    long idleMicros = Timing.HEARTBEAT_INTERVAL_MICROS - member.flushIntervalMicros / 2;
     for (PeerLink link : peers.getLinks()) {
       if (link.peer == member.memberIndex) {
         continue;
       }
       Outbox outbox = outboxes.get(link.peer);
       outbox.hasSentEarlyVote = false;
-      if (updateCursors(link, outbox)
-          || !outbox.requests.isEmpty()
-          || outbox.sentChangeCount != member.changeCount
-          || clock.getNowMicros() - outbox.sentAtMicros >= idleMicros) {
+      if (isFrameDue(link, outbox)) {
         sendLiveFrame(link, outbox, shared);
       }
     }
+  }
+
+  private boolean isFrameDue(PeerLink link, Outbox outbox) {
+    boolean hasUpdate = updateCursors(link, outbox);
+    // The last flush within an interval sends the frame.
+    long gapMicros = clock.getNowMicros() - outbox.sentAtMicros + member.flushIntervalMicros / 2;
+    if (!outbox.requests.isEmpty()
+        || gapMicros >= Math.max(Timing.HEARTBEAT_INTERVAL_MICROS, member.deferralMicros)) {
+      return true;
+    }
+    if (member.deferralMicros == 0) {
+      return hasUpdate || outbox.sentChangeCount != member.changeCount;
+    }
+    return outbox.isVotePending || (hasUpdate && gapMicros >= peers.getSlackMicros(link.peer));
   }
 
   /** Sends a vote ahead of the flush, once in an interval, if it completes the peer's majority. */
   void sendEarlyVote(int peer) {
     PeerLink link = peers.getLink(peer);
     Outbox outbox = outboxes.get(peer);
+    outbox.isVotePending = true;
     if (member.isVoting && link.getReport().isVoteUrgent() && !outbox.hasSentEarlyVote) {
+      outbox.isVotePending = false;
       outbox.hasSentEarlyVote = true;
       outbox.sentChangeCount = member.changeCount;
       Frame frame = createFrame(link, createSharedFields(), false, List.of(), List.of(), List.of());
@@ -155,6 +167,7 @@ final class FrameSender {
     Frame frame = createFrame(link, shared, false, segments, outbox.requests, List.of());
     environment.sendFrame(link.peer, codec.encodeFrame(frame));
     outbox.requests.clear();
+    outbox.isVotePending = false;
     outbox.sentAtMicros = clock.getNowMicros();
     outbox.sentChangeCount = member.changeCount;
   }

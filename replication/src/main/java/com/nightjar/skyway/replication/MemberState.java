@@ -9,6 +9,9 @@ final class MemberState {
   final int majority;
   final long flushIntervalMicros;
 
+  /** See {@link Replicators#getDeferralMicros}. */
+  final long deferralMicros;
+
   /** The highest known incarnation of each member: a counter above the bits of a start nonce. */
   final long[] incarnations;
 
@@ -40,6 +43,7 @@ final class MemberState {
     memberIndex = config.memberIndex();
     majority = memberCount / 2 + 1;
     flushIntervalMicros = config.flushIntervalMicros();
+    deferralMicros = Replicators.getDeferralMicros(flushIntervalMicros);
     incarnations = new long[memberCount];
     durableIncarnations = new long[memberCount];
     nonce = (config.startNonce() ^ (config.startNonce() >>> NONCE_BITS)) & ((1L << NONCE_BITS) - 1);

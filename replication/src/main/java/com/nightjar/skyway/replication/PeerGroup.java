@@ -60,7 +60,10 @@ final class PeerGroup {
     int voterCount = 0;
     for (PeerLink link : links) {
       long latenessMicros = link.getLatenessMicros(now);
-      if (latenessMicros <= Timing.RELAY_LATENESS_MICROS + 2 * member.flushIntervalMicros) {
+      if (latenessMicros
+          <= Timing.RELAY_LATENESS_MICROS
+              + 2 * member.flushIntervalMicros
+              + member.deferralMicros) {
         promptMask = MemberMasks.addMember(promptMask, link.peer);
       }
       if (link.getReport().isVoting()) {
@@ -108,13 +111,23 @@ final class PeerGroup {
     return quorumRoundTripMicros;
   }
 
+  /**
+   * Returns how long new entries for {@code peer} can wait without delaying a commit. A nearer peer
+   * has time to spare, half of which is left for its vote. A farther one is only a substitute.
+   */
+  long getSlackMicros(int peer) {
+    long spareMicros = quorumRoundTripMicros - links.get(peer).delay.getMinRoundTripMicros();
+    return spareMicros >= 0 ? spareMicros / 2 : -spareMicros;
+  }
+
   /** Returns how old a frame or watermark from {@code peer} may be before it counts as missing. */
   long getAllowedLagMicros(int peer) {
     PeerLink link = links.get(peer);
     long maxDelayMicros = Math.max(ACCEPTED_DELAY_MICROS, quorumRoundTripMicros);
     return Math.min(link.delay.getMinRoundTripMicros() / 2, maxDelayMicros)
         + link.getSuspicionTimeoutMicros()
-        + member.flushIntervalMicros;
+        + member.flushIntervalMicros
+        + member.deferralMicros;
   }
 
   /** Returns the nearest reachable peer in {@code candidateMask}, or -1. */

@@ -10,6 +10,16 @@ public final class Replicators {
 
   private Replicators() {}
 
+  /**
+   * Returns how long a message that no commit waits for may be held to share a packet with others.
+   * It is 0 unless the flush interval is long, which says that packets are costly on this machine.
+   */
+  public static long getDeferralMicros(long flushIntervalMicros) {
+    return flushIntervalMicros < Timing.MIN_SPARSE_FLUSH_INTERVAL_MICROS
+        ? 0
+        : Math.min(4 * flushIntervalMicros, Timing.MAX_DEFERRAL_MICROS);
+  }
+
   /** Returns a member with an empty log. {@code listener} may call back into the member. */
   public static <H> Replicator createReplicator(
       ReplicationConfig config,

@@ -7,6 +7,12 @@ final class Timing {
   /** The longest gap between two frames to a peer. It bounds the age of an idle watermark. */
   static final long HEARTBEAT_INTERVAL_MICROS = 10_000;
 
+  /** From this flush interval on, only frames that a commit waits for are sent at each flush. */
+  static final long MIN_SPARSE_FLUSH_INTERVAL_MICROS = 3_000;
+
+  /** The longest gap between sparse frames. With a one-way delay it still fits in a round trip. */
+  static final long MAX_DEFERRAL_MICROS = 24_000;
+
   /** A link that is this late is bypassed through a relay. */
   static final long RELAY_LATENESS_MICROS = 25_000;
 

@@ -19,14 +19,14 @@ final class HttpAttempt {
     void onComplete(int status, byte[] body);
   }
 
-  final long deadlineMicros;
+  private final AttemptTimeouts timeouts;
   final PostRequest request;
   private final Listener listener;
   private @Nullable Runnable cancellation;
   private boolean isComplete;
 
-  HttpAttempt(long deadlineMicros, PostRequest request, Listener listener) {
-    this.deadlineMicros = deadlineMicros;
+  HttpAttempt(AttemptTimeouts timeouts, PostRequest request, Listener listener) {
+    this.timeouts = timeouts;
     this.request = request;
     this.listener = listener;
   }
@@ -38,6 +38,11 @@ final class HttpAttempt {
   /** Records that the request is written. {@code onAbandoned} must discard any later answer. */
   void markSent(Runnable onAbandoned) {
     cancellation = onAbandoned;
+    timeouts.startTimer(this);
+  }
+
+  boolean isSent() {
+    return cancellation != null;
   }
 
   /** Empties {@code attempts} first, because a listener may add to it. */

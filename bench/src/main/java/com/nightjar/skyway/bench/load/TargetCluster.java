@@ -24,9 +24,14 @@ public record TargetCluster(
 
   /** Returns the settings of a client of {@code operator} that prefers {@code region}. */
   public ClientConfig createClientConfig(int region, String operator) {
+    return createClientConfig(region, 0, operator);
+  }
+
+  /** Returns the settings of such a client that starts with the nodes of {@code shard}. */
+  public ClientConfig createClientConfig(int region, int shard, String operator) {
     List<URI> endpoints =
         topology.listRegionsByDistance(region).stream()
-            .map(other -> getEndpoint(topology.getNodeIndex(0, other)))
+            .map(other -> getEndpoint(topology.getNodeIndex(shard, other)))
             .toList();
     return addCredentials(ClientConfig.of(endpoints), operator);
   }

@@ -2,9 +2,7 @@ package com.nightjar.skyway.bench.load;
 
 import com.nightjar.skyway.model.Topology;
 import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -23,9 +21,7 @@ final class Worker {
   private final BlockingQueue<ScheduledOperation> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
   private final List<NodeTransport> transports = new ArrayList<>();
   private final long[] suspicionEndMicros;
-
-  /** In the order of their deadlines, because all have the same timeout. */
-  private final Deque<HttpAttempt> attempts = new ArrayDeque<>();
+  private final AttemptTimeouts timeouts;
 
   Worker(RunContext context, EventLoop eventLoop) {
     this.context = context;
@@ -43,6 +39,7 @@ final class Worker {
               ? new MultiplexedConnection(connector)
               : new ConnectionPool(connector, budget));
     }
+    timeouts = new AttemptTimeouts(config.attemptTimeout().toMillis() * 1000);
     suspicionEndMicros = new long[nodes.size()];
   }
 
@@ -84,23 +81,18 @@ final class Worker {
   }
 
   void sendRequest(int node, PostRequest request, HttpAttempt.Listener listener) {
-    long deadlineMicros =
-        RunClock.getMicros() + context.getConfig().attemptTimeout().toMillis() * 1000;
     HttpAttempt attempt =
         new HttpAttempt(
-            deadlineMicros,
+            timeouts,
             request,
             (status, answer) -> context.runGuarded(() -> listener.onComplete(status, answer)));
-    attempts.addLast(attempt);
+    timeouts.startTimer(attempt);
     transports.get(node).sendAttempt(attempt);
   }
 
   private void runTick() {
     long nowMicros = RunClock.getMicros();
-    while (!attempts.isEmpty()
-        && (attempts.getFirst().isComplete() || attempts.getFirst().deadlineMicros <= nowMicros)) {
-      attempts.removeFirst().failAttempt("no answer within the attempt timeout");
-    }
+    timeouts.failExpiredAttempts(nowMicros);
     ScheduledOperation next = queue.peek();
     int startCount = 0;
     while (next != null && next.dueMicros() <= nowMicros && startCount++ < MAX_STARTS_PER_TICK) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.bench.verify;
 
-import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.bench.history.HistoryEntry;
 import com.nightjar.skyway.bench.load.TargetCluster;
@@ -10,11 +9,9 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -24,11 +21,8 @@ import java.util.function.Consumer;
  * @param stateByNode the answers to {@code /v1/state}, none above the last of {@code plans}
  */
 public record ClusterRecord(List<DecidedPlan> plans, Map<String, StateAnswer> stateByNode) {
-  private static final int PAGE_SIZE = 5000;
-  private static final long PROGRESS_INTERVAL_COUNT = 100_000;
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Duration STATE_TIMEOUT = Duration.ofSeconds(10);
-  private static final String OPERATOR = "verifier";
+  static final String OPERATOR = "verifier";
 
   /** Reads a record that reflects every plan and read of {@code history}. */
   public static ClusterRecord readCluster(
@@ -44,31 +38,11 @@ public record ClusterRecord(List<DecidedPlan> plans, Map<String, StateAnswer> st
                 .max()
                 .orElse(Positions.ORIGIN));
     Map<String, StateAnswer> states = readStates(cluster, session, progress);
-    List<DecidedPlan> plans = new ArrayList<>();
-    try (SkywayClient client =
-        SkywayClient.connect(
-            cluster.createClientConfig(0, OPERATOR).withTimeouts(TIMEOUT, TIMEOUT.dividedBy(3)))) {
-      client.getSession().advanceToken(session);
-      states
-          .values()
-          .forEach(state -> client.getSession().advanceToken(state.appliedSet().through()));
-      ListingAnswer page = client.listPlans(null, PAGE_SIZE, true);
-      while (!page.plans().isEmpty()) {
-        String after = page.plans().getLast().position();
-        CompletableFuture<ListingAnswer> nextPage =
-            client.callAsync(() -> client.listPlans(after, PAGE_SIZE, true));
-        long previousCount = plans.size();
-        plans.addAll(
-            page.plans().parallelStream()
-                .map(plan -> plan.toDecidedPlan(cluster.airspace()))
-                .toList());
-        if (plans.size() / PROGRESS_INTERVAL_COUNT > previousCount / PROGRESS_INTERVAL_COUNT) {
-          progress.accept("listed %d plans".formatted(plans.size()));
-        }
-        page = nextPage.join();
-      }
-    }
-    return new ClusterRecord(plans, states);
+    long through =
+        states.values().stream()
+            .mapToLong(state -> Positions.parsePosition("through", state.appliedSet().through()))
+            .reduce(Positions.parsePosition("session", session), Math::max);
+    return new ClusterRecord(new ListingReader(cluster, through, progress).readPlans(), states);
   }
 
   /** A region that is down is reported and left out, because a minority may be. */

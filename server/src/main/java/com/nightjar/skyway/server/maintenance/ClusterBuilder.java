@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ShardBalancer;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Topology;
@@ -26,9 +27,7 @@ import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -95,17 +94,13 @@ public record ClusterBuilder(
     }
     long minMicros =
         Positions.getMicros(history.getThrough()) - TimeUnit.MICROSECONDS.convert(BALANCING_PERIOD);
-    Map<Integer, Double> weightByZone = new HashMap<>();
+    ShardBalancer balancer = new ShardBalancer(airspace);
     history.scanPlans(plan -> {
       if (Positions.getMicros(plan.position()) >= minMicros) {
-        int[] zones =
-            Zones.listPlanZones(plan.getId(), plan.plan().decodePlan(), List.of(), airspace);
-        for (int zone : zones) {
-          weightByZone.merge(zone, 1.0 / zones.length, Double::sum);
-        }
+        balancer.addPlan(plan.getId(), plan.plan().decodePlan());
       }
     });
-    return ShardMap.createBalanced(topology.getShardCount(), airspace, weightByZone);
+    return balancer.createShardMap(topology.getShardCount());
   }
 
   private void inheritKeys(SecurityFiles files) throws IOException, GeneralSecurityException {

@@ -25,7 +25,16 @@ import picocli.CommandLine.Option;
       "The command is the same for a first start, a restart and an empty or old data directory. SIGTERM hands the node's stream to a peer and then stops it."
     })
 final class NodeCommand implements Callable<Integer> {
+  private static final boolean IS_SINGLE_CORE = Runtime.getRuntime().availableProcessors() == 1;
+  private static final long FLUSH_INTERVAL_MICROS = 2_000;
+
+  /** The shorter interval's packets alone take most of one core. See journal/scaling.md. */
+  private static final long SINGLE_CORE_FLUSH_INTERVAL_MICROS = 6_000;
+
   private static final Duration FIRST_WARM_UP_LIMIT = Duration.ofSeconds(90);
+
+  /** One processor runs only the fast compiler, which has finished by then. */
+  private static final Duration SINGLE_CORE_WARM_UP_LIMIT = Duration.ofSeconds(20);
 
   /** Shorter, because the cluster tolerates one failure less until the node returns. */
   private static final Duration RESTART_WARM_UP_LIMIT = Duration.ofSeconds(5);
@@ -54,10 +63,10 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--flush-interval-us",
       paramLabel = "N",
-      defaultValue = "${env:SKYWAY_FLUSH_INTERVAL_US:-2000}",
+      defaultValue = "${env:SKYWAY_FLUSH_INTERVAL_US}",
       description =
-          "Microseconds between frames to each peer, from 500 to 20000. A longer interval saves CPU and adds latency. Default: $$SKYWAY_FLUSH_INTERVAL_US, or 2000.")
-  private long flushIntervalMicros;
+          "Microseconds between frames to each peer, from 500 to 20000. A longer interval saves CPU and adds latency. Default: $$SKYWAY_FLUSH_INTERVAL_US, or 2000, or 6000 with one processor.")
+  private @Nullable Long flushIntervalMicros;
 
   @Option(
       names = "--zone-policy",
@@ -98,20 +107,19 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
     Duration warmUpLimit = selectWarmUpLimit();
     NodeSettings settings =
         new NodeSettings(
             ClusterDirectory.open(clusterDirectory),
             nodeName,
             dataDirectory,
-            flushIntervalMicros,
+            selectFlushIntervalMicros(),
             zonePolicy,
             isRecoveryForced,
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));
     HeapTarget heapTarget = new HeapTarget(settings.cluster().getTopology().getShardCount());
-    if (!warmUpLimit.isZero()) {
+    if (!warmUpLimit.isZero() && !IS_SINGLE_CORE) {
       Thread.ofPlatform().name("heap-touch").daemon().start(heapTarget::touchHeap);
     }
     NodeRuntime node = NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit));
@@ -123,11 +131,20 @@ final class NodeCommand implements Callable<Integer> {
     throw node.waitForFailure();
   }
 
+  private long selectFlushIntervalMicros() {
+    if (flushIntervalMicros == null) {
+      return IS_SINGLE_CORE ? SINGLE_CORE_FLUSH_INTERVAL_MICROS : FLUSH_INTERVAL_MICROS;
+    }
+    PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
+    return flushIntervalMicros;
+  }
+
   private Duration selectWarmUpLimit() {
     if (warmUpSeconds == null) {
-      return DataDirectory.isInitialized(dataDirectory)
-          ? RESTART_WARM_UP_LIMIT
-          : FIRST_WARM_UP_LIMIT;
+      if (DataDirectory.isInitialized(dataDirectory)) {
+        return RESTART_WARM_UP_LIMIT;
+      }
+      return IS_SINGLE_CORE ? SINGLE_CORE_WARM_UP_LIMIT : FIRST_WARM_UP_LIMIT;
     }
     PlanValidator.requireRange("--warm-up-seconds", warmUpSeconds, 0, 600);
     return Duration.ofSeconds(warmUpSeconds);

@@ -19,6 +19,13 @@ import java.util.List;
 
 /** Moves attempts through the steps that {@link TrackedAttempt} lists, up to their verdicts. */
 final class AttemptScheduler implements ZoneSweep.Visitor {
+  /**
+   * A pass ends after this many woken shared attempts had to wait again. Each vote from another
+   * shard wakes all waiters of a full cell, although only the lowest can advance; evaluating the
+   * rest would delay the next vote. See journal/scaling.md.
+   */
+  private static final int MAX_BLOCKED_SHARED_COUNT = 24;
+
   private final EngineState state;
   private final EngineListener listener;
   private final Retention retention;
@@ -130,7 +137,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     }
   }
 
-  /** Runs every step that earlier steps have enabled. */
+  /** Runs the steps that earlier steps have enabled. Some may be left for the next call. */
   void runPendingSteps() {
     while (!duplicateAttempts.isEmpty()) {
       TrackedAttempt attempt = duplicateAttempts.removeFirst();
@@ -138,7 +145,8 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
         dropAttempt(attempt);
       }
     }
-    while (!readyAttempts.isEmpty() || !wokenAttempts.isEmpty()) {
+    int blockedCount = 0;
+    while (!readyAttempts.isEmpty() || (!wokenAttempts.isEmpty() && blockedCount < MAX_BLOCKED_SHARED_COUNT)) {
       if (!readyAttempts.isEmpty()) {
         finishAttempt(readyAttempts.removeFirst());
       } else {
@@ -146,6 +154,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
         attempt.isQueued = false;
         if (attempt.isUndecided() && attempt.vote == null) {
           evaluateAttempt(attempt);
+          blockedCount += attempt.isShared && attempt.vote == null ? 1 : 0;
         }
       }
     }

@@ -65,7 +65,10 @@ public interface Engine {
    */
   void addQuietPromise(int stream, long position, int[] activeCoarseZones);
 
-  /** Decides whatever the calls so far allow, and advances {@link #getThrough}. */
+  /**
+   * Decides whatever the calls so far allow, and advances {@link #getThrough}. Behind many shared
+   * attempts that wait for votes, some work is left for the next call.
+   */
   void evaluateAttempts();
 
   /** Returns the position at or below which every plan is decided and applied. */

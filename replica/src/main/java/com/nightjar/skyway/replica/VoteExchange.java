@@ -32,6 +32,9 @@ final class VoteExchange {
 
   private static final long REQUEST_INTERVAL_MICROS = 150_000;
 
+  /** The lowest attempts are asked for first. Asking for a whole backlog would keep it growing. */
+  private static final int MAX_REQUESTS_PER_INTERVAL = 256;
+
   /** A vote on an unseen part this far above its stream's watermark is requested later instead. */
   private static final long MAX_VOTE_LEAD_MICROS = 2_000_000;
 
@@ -216,10 +219,18 @@ final class VoteExchange {
       attempts.pollFirstEntry();
     }
     if (timer.pollExpiry(nowMicros)) {
-      for (SharedAttempt shared : attempts.values()) {
-        if (!shared.isFinal && shared.attempt != null && nowMicros >= shared.nextRequestMicros) {
-          shared.nextRequestMicros = nowMicros + REQUEST_INTERVAL_MICROS;
-          requestMissingVotes(shared, true);
+      requestLateVotes(nowMicros);
+    }
+  }
+
+  private void requestLateVotes(long nowMicros) {
+    int requestCount = 0;
+    for (SharedAttempt shared : attempts.values()) {
+      if (!shared.isFinal && shared.attempt != null && nowMicros >= shared.nextRequestMicros) {
+        shared.nextRequestMicros = nowMicros + REQUEST_INTERVAL_MICROS;
+        requestMissingVotes(shared, true);
+        if (++requestCount == MAX_REQUESTS_PER_INTERVAL) {
+          return;
         }
       }
     }

@@ -24,7 +24,8 @@ public final class SampleBalancer {
         if (operation == null) {
           break;
         }
-        if (operation instanceof Operation.Submit submit) {
+        if (operation instanceof Operation.Submit submit
+            && submit.plan().findEnclosingWindow() != null) {
           balancer.addPlan(PlanCodec.encodePlan(submit.plan(), airspace).id(), submit.plan());
         }
       }

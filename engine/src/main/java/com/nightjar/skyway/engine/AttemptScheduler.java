@@ -112,6 +112,11 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       prefetchSum += state.tileTable.prefetchArea(batchAreas.get(index));
     }
     state.reservations.prefetchAreas(batchAreas, state.airspace.getConfig().defaultCapacity() - 1L);
+    for (int index = 0; index < batchAreas.size(); index++) {
+      if (state.reservations.isPrefetchedBucketLarge(index)) {
+        prefetchSum += state.tileTable.prefetchTile(batchAreas.get(index));
+      }
+    }
     batchAreas.clear();
   }
 

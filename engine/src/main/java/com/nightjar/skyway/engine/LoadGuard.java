@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.TileTable;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.Lanes;
@@ -56,10 +57,28 @@ final class LoadGuard {
    * @param maxUnits an upper bound on the units in each resource of the area
    */
   void checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
-    if (isCapacityOrdered || maxUnits > state.tileTable.getSafeUnits(area)) {
+    long safeUnits = isCapacityOrdered ? TileTable.NO_SAFE_UNITS : state.tileTable.getSafeUnits(area);
+    if (safeUnits == TileTable.NO_SAFE_UNITS) {
       checkRules(attempt, footprint, area);
+    } else if (maxUnits > safeUnits) {
+      checkCapacities(attempt, area, safeUnits);
     } else if (!Tiles.isCorridorTile(area.getTile())) {
       attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, maxUnits);
+    }
+  }
+
+  /** Checks an area without constraints, and reads its tile only above {@code safeUnits}. */
+  private void checkCapacities(TrackedAttempt attempt, Area area, long safeUnits) {
+    SlicedCounters counters = state.reservations.readCounters(area);
+    clearSuspects();
+    peakUnits = counters.findMaximum(area);
+    if (peakUnits > safeUnits) {
+      addCapacitySuspects(counters, area, state.tileTable.getTile(area.getTile()), List.of(), 0);
+    }
+    if (hasSuspect) {
+      attempt.suspectRuleMask |= getRuleBit(Rule.CAPACITY);
+    } else {
+      attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, peakUnits);
     }
   }
 
@@ -165,12 +184,17 @@ final class LoadGuard {
       List<TileConstraint> constraints,
       long extraUnits) {
     peakUnits = counters.findMaximum(area) + extraUnits;
+    addCapacitySuspects(counters, area, tile, constraints, extraUnits);
+  }
+
+  /** Adds the suspects of an area whose highest load is {@link #peakUnits}. */
+  private void addCapacitySuspects(SlicedCounters counters, Area area, Tile tile, List<TileConstraint> constraints, long extraUnits) {
     if (peakUnits > tile.getDefaultCapacity()) {
       addOverloads(counters, area, ~tile.getClassMask(), tile.getDefaultCapacity() - extraUnits);
     }
     if (peakUnits > tile.getMinClassCapacity()) {
-      for (Tile.CapacityClass cells : tile.listCapacityClasses()) {
-        addOverloads(counters, area, cells.mask(), cells.capacity() - extraUnits);
+      for (int index = 0; index < tile.getClassCount() && tile.getClassCapacity(index) < peakUnits; index++) {
+        addOverloads(counters, area, tile.getClassMask(index), tile.getClassCapacity(index) - extraUnits);
       }
     }
     for (int capIndex = 0; capIndex < constraints.size(); capIndex++) {
@@ -196,9 +220,8 @@ final class LoadGuard {
   }
 
   private void addOverloads(SlicedCounters counters, Area area, long mask, long limit) {
-    for (int index = 0; index < area.getLaneCount(); index++) {
-      addSuspects(
-          index, counters.findAbove(area.getLane(index), mask & area.getMask(index), limit));
+    for (int index = 0; (mask & area.getUnionMask()) != 0 && index < area.getLaneCount(); index++) {
+      addSuspects(index, counters.findAbove(area.getLane(index), mask & area.getMask(index), limit));
     }
   }
 

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.engine;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
@@ -22,7 +24,8 @@ final class PlanView {
   private final EngineState state;
   private final PlanTable plans;
   private final long endPosition;
-  private @Nullable IntHashSet ignoredHandles;
+  private List<PlanId> ignoredIds = List.of();
+ private @Nullable IntHashSet ignoredHandles;
   private @Nullable TrackedAttempt blocker;
   private boolean hasUsedRelease;
 
@@ -33,14 +36,12 @@ final class PlanView {
     this.endPosition = endPosition;
   }
 
-  /** Makes every attempt of {@code id} absent. */
+  /** Makes every attempt of {@code id} absent. It precedes {@link #getPresence}. */
   void ignorePlan(PlanId id) {
-    if (ignoredHandles == null) {
-      ignoredHandles = new IntHashSet();
+    if (ignoredIds.isEmpty()) {
+      ignoredIds = new ArrayList<>(2);
     }
-    for (int handle : plans.listHandles(id)) {
-      ignoredHandles.add(handle);
-    }
+    ignoredIds.add(id);
   }
 
   /** Returns whether the row, and so each later entry of its bucket, is above the view. */
@@ -52,7 +53,7 @@ final class PlanView {
     if (isAbove(handle)
         || plans.hasFlag(handle, PlanTable.Flag.REMOVED)
         || plans.getReplacementPosition(handle) < endPosition
-        || (ignoredHandles != null && ignoredHandles.contains(handle))) {
+        || isIgnored(handle)) {
       return Presence.ABSENT;
     }
     Presence presence =
@@ -99,6 +100,22 @@ final class PlanView {
   /** Returns whether a plan was absent because of a release above {@code through}. */
   boolean hasUsedRelease() {
     return hasUsedRelease;
+  }
+
+  /** Finds the handles only now, because most replacements have no suspect resource. */
+  private boolean isIgnored(int handle) {
+    if (ignoredIds.isEmpty()) {
+      return false;
+    }
+    if (ignoredHandles == null) {
+      ignoredHandles = new IntHashSet();
+      for (PlanId id : ignoredIds) {
+        for (int ignoredHandle : plans.listHandles(id)) {
+          ignoredHandles.add(ignoredHandle);
+        }
+      }
+    }
+    return ignoredHandles.contains(handle);
   }
 
   private Presence getPresenceAfterReplacers(PlanId id) {

@@ -35,6 +35,10 @@ public final class BinaryReader {
   }
 
   public long readVarint() {
+    return offset < endOffset && bytes[offset] >= 0 ? bytes[offset++] : readLongVarint();
+  }
+
+  private long readLongVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && offset < endOffset; shift += 7) {
       byte next = bytes[offset++];

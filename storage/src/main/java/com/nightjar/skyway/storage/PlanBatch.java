@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import org.agrona.collections.LongArrayList;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -24,7 +25,11 @@ final class PlanBatch {
   private final int shard;
   private final StateSummary baseSummary;
   private final List<Entry> entries;
-  private final IdTable ids;
+  
+ /** The position of each entry, so that a search reads no objects. */
+ private final LongArrayList positions;
+
+ private final IdTable ids;
   private final Map<PlanId, Replacement> replacementByTarget = new HashMap<>();
   private final Map<PlanId, Long> positionHints = new HashMap<>();
   private long lastPosition;
@@ -40,7 +45,8 @@ final class PlanBatch {
   private PlanBatch(
       ShardMap shardMap, int shard, long after, StateSummary baseSummary, int expectedCount) {
     this.entries = new ArrayList<>(expectedCount + expectedCount / 4);
-    this.ids = new IdTable(expectedCount);
+    this.positions = new LongArrayList(expectedCount + expectedCount / 4, Long.MIN_VALUE);
+ this.ids = new IdTable(expectedCount);
     this.shardMap = shardMap;
     this.shard = shard;
     this.lastPosition = after;
@@ -59,7 +65,8 @@ final class PlanBatch {
       summary = summary.addPlan(plan, targets);
     }
     entries.add(new Entry(plan, PlanCodec.decodeLatestEndSeconds(plan.plan().content()), summary));
-    ids.addId(plan.getId());
+    positions.addLong(plan.position());
+ ids.addId(plan.getId());
     if (!targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : targets) {
         replacementByTarget.put(target, new Replacement(plan.getId(), plan.position()));
@@ -118,7 +125,7 @@ final class PlanBatch {
   }
 
   boolean hasPlanThrough(long position) {
-    return !entries.isEmpty() && entries.getFirst().plan().position() <= position;
+    return !entries.isEmpty() && positions.getLong(0) <= position;
   }
 
   @Nullable DecidedPlan findPlanById(PlanId id) {
@@ -181,6 +188,6 @@ final class PlanBatch {
   private int countPlansThrough(long position) {
     return (int)
         BinarySearch.findFirstIndex(
-            entries.size(), index -> entries.get((int) index).plan().position() > position);
+            entries.size(), index -> positions.getLong((int) index) > position);
   }
 }

@@ -42,6 +42,36 @@ final class BlockChain {
     return block;
   }
 
+  /** Appends an entry, whose lane words are [startOffset, endOffset) of {@code words}. */
+  static int appendEntry(WordArena arena, int lastBlock, long header, long[] words, int startOffset, int endOffset) {
+    long[] chunk = arena.getChunk(lastBlock);
+    int blockOffset = WordArena.getOffset(lastBlock);
+    long link = chunk[blockOffset];
+    int entrySize = 1 + endOffset - startOffset;
+    if (HEADER_SIZE + getSize(link) + entrySize > getCapacity(link)) {
+      int block = appendWord(arena, lastBlock, header);
+      for (int offset = startOffset; offset < endOffset; offset++) {
+        block = appendWord(arena, block, words[offset]);
+      }
+      return block;
+    }
+    int targetOffset = blockOffset + HEADER_SIZE + getSize(link);
+    long lanes = 0;
+    chunk[targetOffset] = header;
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      chunk[++targetOffset] = words[offset];
+      lanes |= 1L << Lanes.getWordLane(words[offset]);
+    }
+    chunk[blockOffset] = link + entrySize;
+    chunk[blockOffset + LANES] |= lanes;
+    return lastBlock;
+  }
+
+  /** Returns the address of the last word that is in use in {@code block}. */
+  static int getLastAddress(WordArena arena, int block) {
+    return block + HEADER_SIZE + getSize(arena.getWord(block)) - 1;
+  }
+
   /** Appends {@code word} after {@code lastBlock}'s words, and returns the new last block. */
   static int appendWord(WordArena arena, int lastBlock, long word) {
     long link = arena.getWord(lastBlock);

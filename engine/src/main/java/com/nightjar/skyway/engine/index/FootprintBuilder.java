@@ -47,8 +47,16 @@ public final class FootprintBuilder {
     public void finishReservation(long layerMask, long startSeconds, long endSeconds) {
       long startSlot = airspace.getStartSlot(startSeconds);
       long endSlot = airspace.getEndSlot(endSeconds);
-      for (int index = 0; index < wordCount; index += 2) {
-        addResources(words[index], words[index + 1], layerMask, startSlot, endSlot);
+      int firstBand = Lanes.getBand(Long.numberOfTrailingZeros(layerMask));
+      int lastBand = Lanes.getBand(Long.SIZE - 1 - Long.numberOfLeadingZeros(layerMask));
+      for (long period = Tiles.getPeriod(startSlot); Tiles.getStartSlot(period) < endSlot; period++) {
+        int slotMask = Tiles.getSlotMask(period, startSlot, endSlot);
+        for (int band = firstBand; band <= lastBand; band++) {
+          long lanes = Lanes.createLaneSet(band, layerMask, slotMask);
+          for (int index = 0; lanes != 0 && index < wordCount; index += 2) {
+            getOrStartBuilder(words[index], band, period).addLanes(words[index + 1], lanes);
+          }
+        }
       }
       wordCount = 0;
     }
@@ -104,18 +112,6 @@ public final class FootprintBuilder {
         plan.units(), plan.noiseDb(), plan.isEmergency(), areas, constraints, plan.replaces());
   }
 
-  private void addResources(long tile, long mask, long layerMask, long startSlot, long endSlot) {
-    int lastBand = Lanes.getBand(Long.SIZE - 1 - Long.numberOfLeadingZeros(layerMask));
-    for (long period = Tiles.getPeriod(startSlot); Tiles.getStartSlot(period) < endSlot; period++) {
-      for (int band = Lanes.getBand(Long.numberOfTrailingZeros(layerMask));
-          band <= lastBand;
-          band++) {
-        if (Lanes.createLaneSet(band, layerMask, 1) != 0) {
-          getOrStartBuilder(tile, band, period).addResources(mask, layerMask, startSlot, endSlot);
-        }
-      }
-    }
-  }
 
   /** Adds the corridors that contain cells of {@code areas}, which may be another shard's. */
   private void addCorridors(List<Area> areas) {

@@ -12,6 +12,11 @@ public final class Lanes {
   private static final int LANE_SHIFT = 57;
   private static final long ALL_RESOURCES = (1L << LANE_SHIFT) - 1;
 
+  /** The lane of each layer's first slot, and the factor that moves the bit of a layer there. */
+  private static final long FIRST_LANES = 1 | 1L << 16 | 1L << 32 | 1L << 48;
+
+  private static final long LAYER_MULTIPLIER = 1 | 1L << 15 | 1L << 30 | 1L << 45;
+
   private Lanes() {}
 
   public static int getBand(int layer) {
@@ -36,12 +41,8 @@ public final class Lanes {
 
   /** Returns the lanes of {@code band} in the layers of {@code layerMask} and the given slots. */
   public static long createLaneSet(int band, long layerMask, int slotMask) {
-    long layers = layerMask >>> (band * BAND_LAYER_COUNT);
-    long firstLanes = 0;
-    for (int layer = 0; layer < BAND_LAYER_COUNT; layer++) {
-      firstLanes |= (layers >>> layer & 1) << (layer * Tiles.PERIOD_SLOT_COUNT);
-    }
-    return firstLanes * slotMask;
+    long layers = layerMask >>> (band * BAND_LAYER_COUNT) & ((1 << BAND_LAYER_COUNT) - 1);
+    return (layers * LAYER_MULTIPLIER & FIRST_LANES) * slotMask;
   }
 
   /** Returns one bit for each slot offset that one of {@code lanes} has. */

@@ -20,6 +20,10 @@ final class LargeBucket {
   private int planeCount;
   private int firstBlock;
   private int lastBlock;
+
+ /** Where the last append ended. Only prefetches use it. */
+ private int lastAddress;
+
   private long wordCount;
   private long energy;
   private long debt;
@@ -47,7 +51,7 @@ final class LargeBucket {
 
   /** Reads the words that adding {@code area} reads. */
   long prefetchArea(Area area) {
-    long sum = arena.getWord(lastBlock);
+    long sum = arena.getWord(lastBlock) + arena.getWord(lastAddress);
     for (int index = 0; planeCount > 0 && index < area.getLaneCount(); index++) {
       sum += counterWords[area.getLane(index) * planeCount];
     }
@@ -68,7 +72,8 @@ final class LargeBucket {
     int units = Entries.getUnits(header);
     long peakUnits = 0;
     wrapCounters(counters);
-    lastBlock = BlockChain.appendWord(arena, lastBlock, header);
+    lastBlock = BlockChain.appendEntry(arena, lastBlock, header, words, startOffset, endOffset);
+ lastAddress = BlockChain.getLastAddress(arena, lastBlock);
     for (int offset = startOffset; offset < endOffset; offset++) {
       int lane = Lanes.getWordLane(words[offset]);
       long mask = Lanes.getWordMask(words[offset]);
@@ -79,7 +84,7 @@ final class LargeBucket {
       }
       peakUnits = Math.max(peakUnits, maximum);
       counters.addValue(lane, mask, units);
-      lastBlock = BlockChain.appendWord(arena, lastBlock, words[offset]);
+      
     }
     wordCount += 1 + endOffset - startOffset;
     energy += Entries.getEnergy(header);

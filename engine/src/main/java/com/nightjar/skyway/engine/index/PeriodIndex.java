@@ -29,6 +29,7 @@ final class PeriodIndex {
 
   private static final int MIN_GROWTH_STEP = 2 * WordArena.SIZE_STEP;
   private static final int BAND_BITS = 4;
+ private static final int SLOTS_FREED_PER_CALL = 256;
 
   /** The offset of the lane sums in a row, after the bucket's word. */
   private static final int LANE_SUMS = 1;
@@ -39,6 +40,7 @@ final class PeriodIndex {
   private final IntPredicate isRemoved;
   private final Buffers buffers;
   private long largeByteCount;
+ private int freedSlotCount;
 
   PeriodIndex(WordArena arena, IntPredicate isRemoved, Buffers buffers) {
     this.arena = arena;
@@ -51,8 +53,7 @@ final class PeriodIndex {
   }
 
   void visitBuckets(ReservationIndex.BucketVisitor visitor) {
-    table.visitRows(row ->
-        visitor.visitBucket(
+    table.visitRows(0, table.getSlotCount(), row -> visitor.visitBucket(
             table.getKey(row) >>> BAND_BITS, (int) table.getKey(row) & ((1 << BAND_BITS) - 1)));
   }
 
@@ -60,16 +61,17 @@ final class PeriodIndex {
     return table.getByteCount() + largeByteCount;
   }
 
-  /** Returns the memory of all buckets to the arena. The period is not used again. */
-  void freeBuckets() {
-    table.visitRows(row -> {
+  /** Returns the memory of a few buckets of an evicted period, and whether they were the last. */
+  boolean freeBuckets() {
+    int startSlot = freedSlotCount;
+    freedSlotCount = Math.min(startSlot + SLOTS_FREED_PER_CALL, table.getSlotCount());
+    table.visitRows(startSlot, freedSlotCount, row -> {
       long bucket = table.getWord(row);
       if (isLarge(bucket)) {
         BlockChain.freeChain(arena, getLarge(bucket).getFirstBlock());
       } else {
-        arena.freeRun(getAddress(bucket), getCapacity(bucket));
-      }
-    });
+        arena.freeRun(getAddress(bucket), getCapacity(bucket)); } });
+ return freedSlotCount == table.getSlotCount();
   }
 
   /** Returns the word of a bucket. A missing bucket is a small one without entries, and is 0. */
@@ -209,7 +211,7 @@ final class PeriodIndex {
     return tile << BAND_BITS | band;
   }
 
-  private static boolean isLarge(long bucket) {
+  static boolean isLarge(long bucket) {
     return bucket < 0;
   }
 

@@ -99,8 +99,11 @@ public final class PlanTable {
 
   /** Returns the decided row of {@code id}, or {@link #NO_HANDLE}. */
   public int findDecidedHandle(PlanId id) {
-    for (int handle : listHandles(id)) {
-      if (hasFlag(handle, Flag.DECIDED)) {
+    foundHandles.clear();
+    idTable.collectHandles(id.hashHigh(), foundHandles);
+    for (int index = 0; index < foundHandles.size(); index++) {
+      int handle = foundHandles.getInt(index);
+      if (hasId(handle, id) && hasFlag(handle, Flag.DECIDED)) {
         return handle;
       }
     }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
@@ -19,12 +20,13 @@ public final class ReservationIndex {
   /** The argument of {@link #prefetchAreas} for callers that scan every bucket. */
   public static final long SCAN_ALL = -1;
 
-  private static final int PREFETCH_BATCH_SIZE = 256;
+  private static final int PREFETCH_BATCH_SIZE = 384;
 
   private final WordArena arena = new WordArena();
   private final int bandCount;
   private final SortedLongMap<PeriodIndex> periods;
   private final PeriodIndex emptyPeriod;
+ private final ArrayDeque<PeriodIndex> evictedPeriods = new ArrayDeque<>();
   private long firstLivePeriod = Long.MIN_VALUE;
   private final PeriodIndex[] prefetchPeriods = new PeriodIndex[PREFETCH_BATCH_SIZE];
   private final long[] prefetchBuckets = new long[PREFETCH_BATCH_SIZE];
@@ -70,6 +72,11 @@ public final class ReservationIndex {
       sum += prefetchPeriods[index].prefetchRest(prefetchBuckets[index], areas.get(index));
     }
     prefetchSum = sum;
+  }
+
+  /** Returns whether the area at {@code index} of the last prefetch lies in a large bucket. */
+  public boolean isPrefetchedBucketLarge(int index) {
+    return index < PREFETCH_BATCH_SIZE && PeriodIndex.isLarge(prefetchBuckets[index]);
   }
 
   /**
@@ -142,11 +149,13 @@ public final class ReservationIndex {
     }
   }
 
-  /** Drops the periods that end at or before {@code slot}. */
+  /** Drops the periods that end at or before {@code slot}. Each call frees a little of their memory. */
   public void evictBefore(long slot) {
     firstLivePeriod = Math.max(firstLivePeriod, Tiles.getPeriod(slot));
     while (periods.getFirstKey() < firstLivePeriod) {
-      periods.removeFirst().freeBuckets();
+      evictedPeriods.add(periods.removeFirst()); }
+    if (!evictedPeriods.isEmpty() && evictedPeriods.getFirst().freeBuckets()) {
+      evictedPeriods.removeFirst();
     }
   }
 

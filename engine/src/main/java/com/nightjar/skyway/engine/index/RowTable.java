@@ -85,8 +85,13 @@ final class RowTable {
     return (long) words.length * Long.BYTES;
   }
 
-  void visitRows(IntConsumer visitor) {
-    for (int keyOffset = 0; keyOffset < words.length; keyOffset += slotSize) {
+  int getSlotCount() {
+    return slotMask + 1;
+  }
+
+  /** Visits the rows in the slots [startSlot, endSlot). */
+  void visitRows(int startSlot, int endSlot, IntConsumer visitor) {
+    for (int keyOffset = startSlot * slotSize; keyOffset < endSlot * slotSize; keyOffset += slotSize) {
       if (words[keyOffset] != 0) {
         visitor.accept(keyOffset + 1);
       }

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.SortedSet;
@@ -8,8 +11,14 @@ import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A map with hash lookups and ordered keys, for keys that are read often and added rarely. */
+/** A map with ordered keys, for nearly consecutive keys that are read often and added rarely. */
 final class SortedLongMap<T> {
+  private static final int CACHE_SIZE = 256;
+
+  /** The last value that was found for each remainder of a key, which saves hashing and probing. */
+  private final List<@Nullable T> cachedValues = new ArrayList<>(Collections.nCopies(CACHE_SIZE, null));
+
+  private final long[] cachedKeys = new long[CACHE_SIZE];
   private final Long2ObjectHashMap<T> valueByKey = new Long2ObjectHashMap<>();
   private final TreeSet<Long> keys = new TreeSet<>();
   private final Supplier<T> createValue;
@@ -20,12 +29,18 @@ final class SortedLongMap<T> {
   }
 
   @Nullable T findValue(long key) {
-    return valueByKey.get(key);
+    int index = (int) key & (CACHE_SIZE - 1);
+    T value = cachedValues.get(index);
+    if (cachedKeys[index] != key || value == null) {
+      value = valueByKey.get(key);
+      cachedKeys[index] = key;
+      cachedValues.set(index, value);
+    }
+    return value;
   }
 
   T getOrCreateValue(long key) {
-    T value = valueByKey.get(key);
-    if (value == null) {
+    T value = findValue(key); if (value == null) {
       value = createValue.get();
       valueByKey.put(key, value);
       keys.add(key);
@@ -40,7 +55,8 @@ final class SortedLongMap<T> {
   }
 
   T removeFirst() {
-    T value = Objects.requireNonNull(valueByKey.remove((long) keys.removeFirst()));
+    cachedValues.set((int) firstKey & (CACHE_SIZE - 1), null);
+ T value = Objects.requireNonNull(valueByKey.remove((long) keys.removeFirst()));
     firstKey = keys.isEmpty() ? Long.MAX_VALUE : keys.first();
     return value;
   }

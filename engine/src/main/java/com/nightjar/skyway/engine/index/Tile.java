@@ -1,5 +1,8 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.stream.LongStream;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -7,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The capacities and indexed constraints of one tile. */
 public final class Tile {
-  /** The cells of the tile that have one capacity. */
-  public record CapacityClass(long mask, long capacity) {}
+  
 
   private final long defaultCapacity;
-  private List<CapacityClass> capacityClasses = List.of();
+  
+  /** For each capacity class, by rising capacity: its capacity, and the mask of its cells. */
+  private long[] classWords = {};
 
   /** The cells of the capacity classes, and the lowest capacity among them. */
   private long classMask;
@@ -40,9 +44,17 @@ public final class Tile {
     return minClassCapacity;
   }
 
-  /** Returns classes that partition {@link #getClassMask}. */
-  public List<CapacityClass> listCapacityClasses() {
-    return capacityClasses;
+  /** Returns the number of classes, which partition {@link #getClassMask} by rising capacity. */
+  public int getClassCount() {
+    return classWords.length / 2;
+  }
+
+  public long getClassCapacity(int index) {
+    return classWords[2 * index];
+  }
+
+  public long getClassMask(int index) {
+    return classWords[2 * index + 1];
   }
 
   /** Adds to {@code output} the constraints on {@code mask} in the slots [startSlot, endSlot). */
@@ -75,17 +87,11 @@ public final class Tile {
   }
 
   void setCapacity(long mask, long capacity) {
-    long mergedMask = mask;
-    List<CapacityClass> classes = new ArrayList<>();
-    for (CapacityClass other : capacityClasses) {
-      if (other.capacity() == capacity) {
-        mergedMask |= other.mask();
-      } else {
-        classes.add(other);
-      }
+    TreeMap<Long, Long> maskByCapacity = new TreeMap<>(Map.of(capacity, mask));
+    for (int index = 0; index < getClassCount(); index++) {
+      maskByCapacity.merge(getClassCapacity(index), getClassMask(index), (a, b) -> a | b);
     }
-    classes.add(new CapacityClass(mergedMask, capacity));
-    capacityClasses = List.copyOf(classes);
+    classWords = maskByCapacity.entrySet().stream().flatMapToLong(entry -> LongStream.of(entry.getKey(), entry.getValue())).toArray();
     classMask |= mask;
     minClassCapacity = Math.min(minClassCapacity, capacity);
   }

@@ -46,6 +46,11 @@ public final class TileTable {
     return rows.prefetchRow(area.getTile());
   }
 
+  /** Reads the objects with which the guard checks an area above its {@link #getSafeUnits}. */
+  public long prefetchTile(Area area) {
+    return getTile(area.getTile()).getClassCount();
+  }
+
   /** Returns a load in units under which every rule holds in all of {@code area}. */
   public long getSafeUnits(Area area) {
     int row = rows.findRow(area.getTile());

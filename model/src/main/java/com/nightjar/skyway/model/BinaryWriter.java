@@ -44,6 +44,15 @@ public final class BinaryWriter {
     return this;
   }
 
+  /** Writes a value after its length, which is a big-endian int. */
+  public <T> BinaryWriter writeSized(T value, BiConsumer<T, BinaryWriter> writeValue) {
+    reserveBytes(Integer.BYTES);
+    int startOffset = buffer.putInt(0).position();
+    writeValue.accept(value, this);
+    buffer.putInt(startOffset - Integer.BYTES, buffer.position() - startOffset);
+    return this;
+  }
+
   public BinaryWriter writeBytes(byte[] value) {
     writeVarint(value.length);
     reserveBytes(value.length);

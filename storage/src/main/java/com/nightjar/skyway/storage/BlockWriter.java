@@ -14,18 +14,17 @@ final class BlockWriter implements Closeable {
   static final String DATA_FILE_NAME = "plans.blocks";
   static final String DESCRIPTOR_FILE_NAME = "plans.descriptors";
 
-  /** A lookup reads and checks a whole block, so blocks are small. */
-  private static final int BLOCK_BYTES = 2048;
+  
 
   /** Each chunk is synced by itself, so that the log never waits behind a large write. */
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final FileChannel dataChannel;
   private final FileChannel descriptorChannel;
-  private final BinaryWriter encoder = new BinaryWriter(BLOCK_BYTES);
+  
   private final ByteBuffer descriptors =
-      ByteBuffer.allocateDirect((CHUNK_BYTES / BLOCK_BYTES + 1) * BlockDescriptor.BYTES);
-  private ByteBuffer chunk = ByteBuffer.allocateDirect(CHUNK_BYTES + 2 * BLOCK_BYTES);
+      ByteBuffer.allocateDirect((CHUNK_BYTES / PlanBatch.BLOCK_BYTES + 1) * BlockDescriptor.BYTES);
+  private ByteBuffer chunk = ByteBuffer.allocateDirect(CHUNK_BYTES + 2 * PlanBatch.BLOCK_BYTES);
   private long blockCount;
   private long dataByteCount;
   private long maxEndSeconds;
@@ -46,18 +45,18 @@ final class BlockWriter implements Closeable {
 
   /** Writes {@code batch} durably, and returns the checkpoint that includes it. */
   Checkpoint writeBatch(PlanBatch batch, long through) throws IOException {
-    int planCount = batch.getEntries().size();
-    for (int index = 0; index < planCount; ) {
-      index = encodeBlock(batch, index);
-      if (chunk.position() >= CHUNK_BYTES || index == planCount) {
+    List<PlanBatch.Block> blocks = batch.getBlocks();
+    for (int index = 0; index < blocks.size(); index++) {
+      addBlock(blocks.get(index));
+      if (chunk.position() >= CHUNK_BYTES || index == blocks.size() - 1) {
         writeChunk();
       }
     }
-    if (planCount > 0) {
+    if (!blocks.isEmpty()) {
       descriptorChannel.force(false);
     }
     return new Checkpoint(
-        through, blockCount, dataByteCount, maxEndSeconds, batch.getSummaryBefore(planCount));
+        through, blockCount, dataByteCount, maxEndSeconds, batch.getSummary(through));
   }
 
   @Override
@@ -77,44 +76,24 @@ final class BlockWriter implements Closeable {
     }
   }
 
-  /** Encodes one block from {@code firstIndex}, and returns the index after its last plan. */
-  private int encodeBlock(PlanBatch batch, int firstIndex) {
-    List<PlanBatch.Entry> entries = batch.getEntries();
-    int startOffset = chunk.position();
-    batch.getSummaryBefore(firstIndex).writeTo(encoder);
-    moveEncodedBytes(false);
-    long latestEndSeconds = 0;
-    int index = firstIndex;
-    while (index < entries.size() && chunk.position() - startOffset < BLOCK_BYTES) {
-      PlanBatch.Entry entry = entries.get(index++);
-      entry.plan().writeTo(encoder);
-      moveEncodedBytes(true);
-      latestEndSeconds = Math.max(latestEndSeconds, entry.latestEndSeconds());
+  private void addBlock(PlanBatch.Block block) {
+    byte[] bytes = block.plans().getBytes();
+    if (chunk.remaining() < bytes.length) {
+      chunk = ByteBuffer.allocateDirect(chunk.capacity() + bytes.length).put(chunk.flip());
     }
-    maxEndSeconds = Math.max(maxEndSeconds, latestEndSeconds);
-    int byteCount = chunk.position() - startOffset;
+    int startOffset = chunk.position();
+    chunk.put(bytes);
+    maxEndSeconds = Math.max(maxEndSeconds, block.latestEndSeconds());
     new BlockDescriptor(
-            entries.get(index - 1).plan().position(),
+            block.lastPosition(),
             maxEndSeconds,
-            latestEndSeconds,
+            block.latestEndSeconds(),
             dataByteCount + startOffset,
-            byteCount,
-            DurableFiles.computeChecksum(chunk, startOffset, byteCount))
+            bytes.length,
+            DurableFiles.computeChecksum(chunk, startOffset, bytes.length))
         .writeTo(descriptors);
-    return index;
   }
 
-  private void moveEncodedBytes(boolean hasLengthPrefix) {
-    int requiredBytes = Integer.BYTES + encoder.getByteCount();
-    if (chunk.remaining() < requiredBytes) {
-      chunk = ByteBuffer.allocateDirect(chunk.capacity() + requiredBytes).put(chunk.flip());
-    }
-    if (hasLengthPrefix) {
-      chunk.putInt(encoder.getByteCount());
-    }
-    chunk.put(encoder.toByteArray());
-    encoder.clear();
-  }
 
   private void writeChunk() throws IOException {
     DurableFiles.writeFully(dataChannel, chunk.flip(), dataByteCount);

@@ -37,8 +37,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   /** A batch of this size starts a checkpoint without {@link #requestCheckpoint}. */
   private static final long MAX_BATCH_BYTES = 64 << 20;
 
-  /** An estimate of the heap that a plan in a batch takes besides its content. */
-  private static final long PLAN_OVERHEAD_BYTES = 256;
+  /** An estimate of the heap that a plan in a batch takes besides its encoding. */
+ private static final long PLAN_OVERHEAD_BYTES = 192;
 
   private record PendingCheckpoint(PlanBatch batch, Future<Checkpoint> result) {}
 
@@ -120,7 +120,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     through = Math.max(through, position);
     openBatch.excludeThrough(through);
     long batchBytes =
-        openBatch.getContentByteCount() + PLAN_OVERHEAD_BYTES * openBatch.getEntries().size();
+        openBatch.getByteCount() + PLAN_OVERHEAD_BYTES * openBatch.getPlanCount();
     boolean isBatchFull = batchBytes >= MAX_BATCH_BYTES;
     completeCheckpoint(isBatchFull);
     if (isBatchFull) {
@@ -267,9 +267,10 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (pending != null || requestedThrough <= durableThrough) {
       return;
     }
-    PlanBatch batch = openBatch;
     long batchThrough = through;
-    openBatch = batch.splitAfter(batchThrough);
+ PlanBatch.Split split = openBatch.splitAt(batchThrough);
+ PlanBatch batch = split.lower();
+ openBatch = split.upper();
     pending =
         new PendingCheckpoint(batch, worker.submitTask(() -> writeCheckpoint(batch, batchThrough)));
   }
@@ -306,8 +307,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (blockIndex == blocks.getBlockCount()) {
       return null;
     }
-    List<DecidedPlan> plans = blocks.readBlock(blockIndex).listPlans(position - 1, position);
-    return plans.isEmpty() ? null : plans.getFirst();
+    return blocks.readBlock(blockIndex).findPlan(position);
   }
 
   private boolean scanBlocks(long after, long through, Predicate<DecidedPlan> visitor) {
@@ -328,10 +328,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (blockIndex == blocks.getBlockCount()) {
       return blockSummary;
     }
-    PlanBlock block = blocks.readBlock(blockIndex);
-    PlanBatch batch = new PlanBatch(shardMap, shard, Positions.ORIGIN, block.getBaseSummary());
-    block.listPlans(Positions.ORIGIN, position).forEach(batch::appendPlan);
-    return batch.getSummary(position);
+    return blocks.readBlock(blockIndex).getSummary(position, id -> shardMap.getHomeShard(id) == shard);
   }
 
   private <T extends @Nullable Object> T readChecked(Supplier<T> read) {

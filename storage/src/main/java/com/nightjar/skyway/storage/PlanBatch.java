@@ -1,5 +1,7 @@
 package com.nightjar.skyway.storage;
 
+import java.util.Objects;
+import com.nightjar.skyway.model.BinaryWriter;
 import org.agrona.collections.LongArrayList;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -16,91 +18,117 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Consecutive decided plans in memory, with their indexes and cumulative summaries. */
+/**
+ * Consecutive decided plans in memory, with their indexes. They are encoded in blocks as they
+ * arrive, so that the garbage collector does not trace and copy several objects for each.
+ */
 final class PlanBatch {
-  /** A plan, and the summary of the store's home plans up to and including it. */
-  record Entry(DecidedPlan plan, long latestEndSeconds, StateSummary summary) {}
+  /** A block, with the last position and the latest window end of its plans. */
+  record Block(PlanBlock plans, long lastPosition, long latestEndSeconds) {}
 
-  private final ShardMap shardMap;
-  private final int shard;
+  /** The plans at or below a position, which are read-only, and those above it. */
+  record Split(PlanBatch lower, PlanBatch upper) {}
+
+  /** A lookup reads and checks a whole block, so a block ends once it has this size. */
+  static final int BLOCK_BYTES = 2048;
+
+  private final Predicate<PlanId> isHomePlan;
   private final StateSummary baseSummary;
-  private final List<Entry> entries;
-  
- /** The position of each entry, so that a search reads no objects. */
- private final LongArrayList positions;
+  private final List<Block> blocks = new ArrayList<>();
 
- private final IdTable ids;
-  private final Map<PlanId, Replacement> replacementByTarget = new HashMap<>();
-  private final Map<PlanId, Long> positionHints = new HashMap<>();
-  private long lastPosition;
-  private long contentByteCount;
+  /** The last position of each block, so that a search reads no objects. */
+  private final LongArrayList blockPositions = new LongArrayList();
+
+  /** The block after {@link #blocks}. It is empty until it has a plan. */
+  private final BinaryWriter openBlock = new BinaryWriter(2 * BLOCK_BYTES);
+
+  private final LongArrayList planPositions;
+  private final IdTable ids;
+  private final Map<PlanId, Replacement> replacementByTarget;
+  private final Map<PlanId, Long> positionHints;
+  private StateSummary summary;
+  private long openLatestEndSeconds;
+  private long lastPlanPosition = Long.MIN_VALUE;
+  private long excludedPosition;
+  private long byteCount;
 
   /**
    * Creates an empty batch for plans above {@code after}, where the summary is {@code baseSummary}.
    */
   PlanBatch(ShardMap shardMap, int shard, long after, StateSummary baseSummary) {
-    this(shardMap, shard, after, baseSummary, 0);
+    this(id -> shardMap.getHomeShard(id) == shard, after, baseSummary, 0, 0);
   }
 
-  private PlanBatch(
-      ShardMap shardMap, int shard, long after, StateSummary baseSummary, int expectedCount) {
-    this.entries = new ArrayList<>(expectedCount + expectedCount / 4);
-    this.positions = new LongArrayList(expectedCount + expectedCount / 4, Long.MIN_VALUE);
- this.ids = new IdTable(expectedCount);
-    this.shardMap = shardMap;
-    this.shard = shard;
-    this.lastPosition = after;
+  private PlanBatch(Predicate<PlanId> isHomePlan, long after, StateSummary baseSummary, int expectedPlanCount, int expectedTargetCount) {
+    this.isHomePlan = isHomePlan;
     this.baseSummary = baseSummary;
+    summary = baseSummary;
+    excludedPosition = after;
+    planPositions = new LongArrayList(expectedPlanCount + expectedPlanCount / 4, Long.MIN_VALUE);
+    ids = new IdTable(expectedPlanCount);
+    replacementByTarget = HashMap.newHashMap(expectedTargetCount);
+    positionHints = HashMap.newHashMap(expectedTargetCount);
   }
 
   void appendPlan(DecidedPlan plan) {
-    if (plan.position() <= lastPosition) {
+    if (plan.position() <= excludedPosition) {
       throw new IllegalArgumentException(
-          "plan position is %016x, expected one above %016x"
-              .formatted(plan.position(), lastPosition));
+          "plan position is %016x, expected one above %016x".formatted(plan.position(), excludedPosition));
     }
-    List<PlanId> targets = PlanCodec.decodeReplaces(plan.plan().content());
-    StateSummary summary = getSummaryBefore(entries.size());
-    if (shardMap.getHomeShard(plan.getId()) == shard) {
+    if (openBlock.getByteCount() == 0) {
+      summary.writeTo(openBlock);
+    }
+    openBlock.writeSized(plan, DecidedPlan::writeTo);
+    byte[] content = plan.plan().content();
+    openLatestEndSeconds = Math.max(openLatestEndSeconds, PlanCodec.decodeLatestEndSeconds(content));
+    List<PlanId> targets = PlanCodec.decodeReplaces(content);
+    if (isHomePlan.test(plan.getId())) {
       summary = summary.addPlan(plan, targets);
     }
-    entries.add(new Entry(plan, PlanCodec.decodeLatestEndSeconds(plan.plan().content()), summary));
-    positions.addLong(plan.position());
- ids.addId(plan.getId());
     if (!targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : targets) {
         replacementByTarget.put(target, new Replacement(plan.getId(), plan.position()));
       }
     }
-    lastPosition = plan.position();
-    contentByteCount += plan.plan().content().length;
+    planPositions.addLong(plan.position());
+    ids.addId(plan.getId());
+    lastPlanPosition = plan.position();
+    excludedPosition = plan.position();
+    if (openBlock.getByteCount() >= BLOCK_BYTES) {
+      closeBlock();
+    }
   }
 
   /** Makes {@link #appendPlan} reject positions at or below {@code position}. */
   void excludeThrough(long position) {
-    lastPosition = Math.max(lastPosition, position);
+    excludedPosition = Math.max(excludedPosition, position);
   }
 
-  /**
-   * Moves the plans above {@code position} into a new batch, and returns that. This one is then
-   * read-only.
-   */
-  PlanBatch splitAfter(long position) {
-    PlanBatch remainder =
-        new PlanBatch(shardMap, shard, position, getSummary(position), entries.size());
-    List<Entry> movedEntries = entries.subList(countPlansThrough(position), entries.size());
-    for (Entry entry : movedEntries) {
-      remainder.appendPlan(entry.plan());
+  /** Splits the batch at {@code position}. This object is not used again, except as a result. */
+  Split splitAt(long position) {
+    PlanBatch upper = new PlanBatch(isHomePlan, position, getSummary(position), getPlanCount(), replacementByTarget.size());
+    PlanBatch lower = this;
+    if (lastPlanPosition > position) {
+      lower = new PlanBatch(isHomePlan, Long.MIN_VALUE, baseSummary, 0, 0);
+      copyPlans(Long.MIN_VALUE, position, lower);
+      copyPlans(position, Long.MAX_VALUE, upper);
     }
-    movedEntries.clear();
-    remainder.replacementByTarget.keySet().forEach(replacementByTarget::remove);
-    lastPosition = position;
-    contentByteCount -= remainder.contentByteCount;
-    return remainder;
+    lower.closeBlock();
+    return new Split(lower, upper);
   }
 
-  List<Entry> getEntries() {
-    return entries;
+  /** Returns the closed blocks, which after a split hold all plans. */
+  List<Block> getBlocks() {
+    return blocks;
+  }
+
+  int getPlanCount() {
+    return planPositions.size();
+  }
+
+  /** Returns the size of the closed blocks. */
+  long getByteCount() {
+    return byteCount;
   }
 
   /** Returns the replacements by this batch's plans, also of targets that the store lacks. */
@@ -120,48 +148,47 @@ final class PlanBatch {
     return plan == null ? position : Long.valueOf(plan.position());
   }
 
-  long getContentByteCount() {
-    return contentByteCount;
-  }
-
   boolean hasPlanThrough(long position) {
-    return !entries.isEmpty() && positions.getLong(0) <= position;
+    return !planPositions.isEmpty() && planPositions.getLong(0) <= position;
   }
 
   @Nullable DecidedPlan findPlanById(PlanId id) {
-    // The table still holds the ids that splitAfter moved.
-    int index =
-        ids.findIndex(
-            id,
-            candidate ->
-                candidate < entries.size() && entries.get(candidate).plan().getId().equals(id));
-    return index == IdTable.NO_INDEX ? null : entries.get(index).plan();
+    int index = ids.findIndex(id, candidate -> getPlan(candidate).getId().equals(id));
+    return index == IdTable.NO_INDEX ? null : getPlan(index);
   }
 
   @Nullable DecidedPlan findPlanAtPosition(long position) {
-    if (!hasPlanThrough(position)) {
-      return null;
-    }
-    DecidedPlan plan = entries.get(countPlansThrough(position) - 1).plan();
-    return plan.position() == position ? plan : null;
+    return hasPlanThrough(position) && position <= lastPlanPosition
+        ? getBlock(findBlockIndex(position)).plans().findPlan(position)
+        : null;
   }
 
   /** Visits the plans in (after, through], and returns false if {@code visitor} did. */
   boolean scanPlans(long after, long through, Predicate<DecidedPlan> visitor) {
-    int endIndex = countPlansThrough(through);
-    for (int index = countPlansThrough(after); index < endIndex; index++) {
-      if (!visitor.test(entries.get(index).plan())) {
+    for (int index = findBlockIndex(after); after < lastPlanPosition && index < getBlockCount(); index++) {
+      Block block = getBlock(index);
+      if (!block.plans().scanPlans(after, through, visitor)) {
         return false;
+      }
+      if (block.lastPosition() >= through) {
+        break;
       }
     }
     return true;
   }
 
   void scanLivePlans(long minEndSeconds, Consumer<DecidedPlan> visitor) {
-    for (Entry entry : entries) {
-      if (entry.latestEndSeconds() >= minEndSeconds) {
-        visitor.accept(entry.plan());
+    scanPlans(Long.MIN_VALUE, Long.MAX_VALUE, plan -> {
+      if (PlanCodec.decodeLatestEndSeconds(plan.plan().content()) >= minEndSeconds) {
+        visitor.accept(plan);
       }
+      return true;
+    });
+  }
+
+  void visitIds(PlanBlock.IdVisitor visitor) {
+    for (int index = 0; index < getBlockCount(); index++) {
+      getBlock(index).plans().visitIds(visitor);
     }
   }
 
@@ -169,25 +196,51 @@ final class PlanBatch {
   List<DecidedPlan> listCandidates(PlanLabel label) {
     long referenceHash = label.computeHash();
     List<DecidedPlan> candidates = new ArrayList<>();
-    for (Entry entry : entries) {
-      if ((entry.plan().getId().prefix() & PlanId.REFERENCE_MASK) == referenceHash) {
-        candidates.add(entry.plan());
+    visitIds((position, id) -> {
+      if ((id.prefix() & PlanId.REFERENCE_MASK) == referenceHash) {
+        candidates.add(Objects.requireNonNull(findPlanAtPosition(position)));
       }
-    }
+    });
     return candidates;
   }
 
   StateSummary getSummary(long position) {
-    return getSummaryBefore(countPlansThrough(position));
+    return position >= lastPlanPosition ? summary : getBlock(findBlockIndex(position)).plans().getSummary(position, isHomePlan);
   }
 
-  StateSummary getSummaryBefore(int index) {
-    return index == 0 ? baseSummary : entries.get(index - 1).summary();
+  private void copyPlans(long after, long through, PlanBatch target) {
+    scanPlans(after, through, plan -> {
+      target.appendPlan(plan);
+      return true;
+    });
   }
 
-  private int countPlansThrough(long position) {
-    return (int)
-        BinarySearch.findFirstIndex(
-            entries.size(), index -> positions.getLong((int) index) > position);
+  private DecidedPlan getPlan(int planIndex) {
+    return Objects.requireNonNull(findPlanAtPosition(planPositions.getLong(planIndex)));
+  }
+
+  private int getBlockCount() {
+    return blocks.size() + Integer.signum(openBlock.getByteCount());
+  }
+
+  private Block getBlock(int index) {
+    return index < blocks.size()
+        ? blocks.get(index)
+        : new Block(new PlanBlock(openBlock.toByteArray()), lastPlanPosition, openLatestEndSeconds);
+  }
+
+  /** Returns the first closed block that ends at or above {@code position}, or else the open one. */
+  private int findBlockIndex(long position) {
+    return (int) BinarySearch.findFirstIndex(blocks.size(), index -> blockPositions.getLong((int) index) >= position);
+  }
+
+  private void closeBlock() {
+    if (openBlock.getByteCount() > 0) {
+      blocks.add(getBlock(blocks.size()));
+      blockPositions.addLong(lastPlanPosition);
+      byteCount += openBlock.getByteCount();
+      openBlock.clear();
+      openLatestEndSeconds = 0;
+    }
   }
 }

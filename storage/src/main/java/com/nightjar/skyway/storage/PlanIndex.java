@@ -194,8 +194,8 @@ final class PlanIndex implements AutoCloseable {
   private static void writeIds(PlanBatch batch, SstFileWriter table) throws RocksDBException {
     ByteBuffer key = ByteBuffer.allocateDirect(1 + ID_BYTES);
     ByteBuffer value = ByteBuffer.allocateDirect(Long.BYTES);
-    SortedIds ids = new SortedIds(batch.getEntries());
-    for (int rank = 0; rank < batch.getEntries().size(); rank++) {
+    SortedIds ids = new SortedIds(batch);
+    for (int rank = 0; rank < batch.getPlanCount(); rank++) {
       putId(key.clear().put(ID_TAG), ids.getId(rank));
       table.put(key.flip(), value.clear().putLong(0, ids.getPosition(rank)));
     }

@@ -21,20 +21,13 @@ final class SortedIds {
 
   private final long indexMask;
 
-  SortedIds(List<PlanBatch.Entry> entries) {
-    fields = new long[FIELD_COUNT * entries.size()];
-    sortKeys = new long[entries.size()];
-    indexMask = 2L * Integer.highestOneBit(entries.size()) - 1;
-    for (int index = 0; index < entries.size(); index++) {
-      DecidedPlan plan = entries.get(index).plan();
-      PlanId id = plan.getId();
-      fields[FIELD_COUNT * index] = id.prefix();
-      fields[FIELD_COUNT * index + 1] = id.hashHigh();
-      fields[FIELD_COUNT * index + 2] = id.hashLow();
-      fields[FIELD_COUNT * index + 3] = plan.position();
-      // Inverting the sign bit makes the signed order of the keys the unsigned order of the ids.
-      sortKeys[index] = ((id.prefix() ^ Long.MIN_VALUE) & ~indexMask) | index;
-    }
+  private int addedCount;
+
+  SortedIds(PlanBatch batch) {
+    fields = new long[FIELD_COUNT * batch.getPlanCount()];
+    sortKeys = new long[batch.getPlanCount()];
+    indexMask = 2L * Integer.highestOneBit(batch.getPlanCount()) - 1;
+    batch.visitIds(this::addId);
     Arrays.sort(sortKeys);
     for (int startRank = 0, rank = 1; rank <= sortKeys.length; rank++) {
       if (rank == sortKeys.length || ((sortKeys[rank] ^ sortKeys[startRank]) & ~indexMask) != 0) {
@@ -50,6 +43,16 @@ final class SortedIds {
 
   long getPosition(int rank) {
     return fields[getFieldOffset(sortKeys[rank]) + 3];
+  }
+
+  private void addId(long position, PlanId id) {
+    int index = addedCount++;
+    fields[FIELD_COUNT * index] = id.prefix();
+    fields[FIELD_COUNT * index + 1] = id.hashHigh();
+    fields[FIELD_COUNT * index + 2] = id.hashLow();
+    fields[FIELD_COUNT * index + 3] = position;
+    // Inverting the sign bit makes the signed order of the keys the unsigned order of the ids.
+    sortKeys[index] = ((id.prefix() ^ Long.MIN_VALUE) & ~indexMask) | index;
   }
 
   /** Orders ids with equal leading bits, such as those with one operator and reference. */

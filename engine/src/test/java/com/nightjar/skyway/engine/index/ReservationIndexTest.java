@@ -33,7 +33,8 @@ class ReservationIndexTest {
           createArea(
               0, 1 + random.nextLong(ALL_CELLS), 1 + random.nextInt(15), startSlot, startSlot + 3);
       footprints.put(handle, createFootprint(1 + random.nextInt(seed % 2 == 0 ? 3 : 1000), area));
-      index.addEntry(area, handle, footprints.get(handle));
+      long maxUnits = index.addEntry(area, handle, footprints.get(handle));
+ assertThat(maxUnits).isGreaterThanOrEqualTo(index.readCounters(area).findMaximum(area));
       while (!footprints.isEmpty() && random.nextInt(10) < (handle < 300 ? 2 : 7)) {
         int target = List.copyOf(footprints.keySet()).get(random.nextInt(footprints.size()));
         TileFootprint footprint = footprints.remove(target);

@@ -1,0 +1,44 @@
+package com.nightjar.skyway.engine.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class RowTableTest {
+  @Test
+  void keepsRowsEqualToMapUnderGrowthAndRemoval() {
+    Random random = new Random(1);
+    RowTable table = new RowTable(2);
+    Map<Long, Long> expected = new HashMap<>();
+    for (int step = 0; step < 20_000; step++) {
+      long key = random.nextInt(1 + step / 50);
+      assertThat(table.findRow(key) != RowTable.MISSING).isEqualTo(expected.containsKey(key));
+      if (expected.containsKey(key) && random.nextBoolean()) {
+        table.removeRow(key);
+        expected.remove(key);
+      } else {
+        int row = table.getOrCreateRow(key);
+        table.setWord(row + 1, table.getWord(row + 1) + step);
+        assertThat(table.getWord(row + 1)).isEqualTo(expected.merge(key, (long) step, Long::sum));
+      }
+    }
+    assertThat(table.getRowCount()).isEqualTo(expected.size());
+  }
+
+  @Test
+  void keepsLaneSumUnboundedOnceItIsSaturated() {
+    RowTable table = new RowTable(LaneSums.WORD_COUNT);
+    int row = table.getOrCreateRow(0);
+    LaneSums.addUnits(table, row, 0b11, 9);
+    LaneSums.addUnits(table, row, 0b10, 8);
+    assertThat(LaneSums.findMaximum(table, row, 0b01)).isEqualTo(9);
+
+    LaneSums.subtractUnits(table, row, 0b11, 9);
+
+    assertThat(LaneSums.findMaximum(table, row, 0b01)).isZero();
+    assertThat(LaneSums.findMaximum(table, row, 0b10)).isEqualTo(LaneSums.UNBOUNDED);
+  }
+}

@@ -80,3 +80,5 @@ Memory is within the budget. Time and load time are not, on the overloaded machi
 flat: the guard 23%, decoding and building the footprint 17% (a third of it tile lookups), prefetching 15%, id lookups 7%,
 appending 6%, releases 5%. Not tried: deferring the id lookups of arriving attempts so that they overlap, an open-addressing
 table of tiles, and huge pages for the arena.
+
+[executor-cost.md](executor-cost.md) continues from here, with a benchmark that has a node's conditions.

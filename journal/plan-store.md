@@ -41,6 +41,8 @@ The remaining profile is flat: cache misses, allocating page-cache pages, and JN
 - `SstFileWriter` evicts its file from the page cache (`fincore`: 0.5 of 4.1 MB resident), and Java has no option against that.
   The executor would have read filters from a busy disk. The store thread now reads the file once before ingesting it.
 
+The remembered position later proved useless in a node, and plans are now encoded on arrival: see [executor-cost.md](executor-cost.md).
+
 ## Not tried
 
 An own index of sorted runs with 8-byte keys would save most of the JNI, compaction and lookup time, at the price of writing

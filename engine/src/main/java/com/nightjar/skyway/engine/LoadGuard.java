@@ -1,6 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.TileTable;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.Lanes;
@@ -8,6 +7,7 @@ import com.nightjar.skyway.engine.index.SlicedCounters;
 import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.engine.index.TileTable;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.engine.index.UnitCounter;
 import com.nightjar.skyway.model.Rule;
@@ -57,7 +57,8 @@ final class LoadGuard {
    * @param maxUnits an upper bound on the units in each resource of the area
    */
   void checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
-    long safeUnits = isCapacityOrdered ? TileTable.NO_SAFE_UNITS : state.tileTable.getSafeUnits(area);
+    long safeUnits =
+        isCapacityOrdered ? TileTable.NO_SAFE_UNITS : state.tileTable.getSafeUnits(area);
     if (safeUnits == TileTable.NO_SAFE_UNITS) {
       checkRules(attempt, footprint, area);
     } else if (maxUnits > safeUnits) {
@@ -188,13 +189,21 @@ final class LoadGuard {
   }
 
   /** Adds the suspects of an area whose highest load is {@link #peakUnits}. */
-  private void addCapacitySuspects(SlicedCounters counters, Area area, Tile tile, List<TileConstraint> constraints, long extraUnits) {
+  private void addCapacitySuspects(
+      SlicedCounters counters,
+      Area area,
+      Tile tile,
+      List<TileConstraint> constraints,
+      long extraUnits) {
     if (peakUnits > tile.getDefaultCapacity()) {
       addOverloads(counters, area, ~tile.getClassMask(), tile.getDefaultCapacity() - extraUnits);
     }
     if (peakUnits > tile.getMinClassCapacity()) {
-      for (int index = 0; index < tile.getClassCount() && tile.getClassCapacity(index) < peakUnits; index++) {
-        addOverloads(counters, area, tile.getClassMask(index), tile.getClassCapacity(index) - extraUnits);
+      for (int index = 0;
+          index < tile.getClassCount() && tile.getClassCapacity(index) < peakUnits;
+          index++) {
+        addOverloads(
+            counters, area, tile.getClassMask(index), tile.getClassCapacity(index) - extraUnits);
       }
     }
     for (int capIndex = 0; capIndex < constraints.size(); capIndex++) {
@@ -221,7 +230,8 @@ final class LoadGuard {
 
   private void addOverloads(SlicedCounters counters, Area area, long mask, long limit) {
     for (int index = 0; (mask & area.getUnionMask()) != 0 && index < area.getLaneCount(); index++) {
-      addSuspects(index, counters.findAbove(area.getLane(index), mask & area.getMask(index), limit));
+      addSuspects(
+          index, counters.findAbove(area.getLane(index), mask & area.getMask(index), limit));
     }
   }
 

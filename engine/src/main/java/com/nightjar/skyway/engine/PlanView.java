@@ -1,12 +1,12 @@
 package com.nightjar.skyway.engine;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Status;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ final class PlanView {
   private final PlanTable plans;
   private final long endPosition;
   private List<PlanId> ignoredIds = List.of();
- private @Nullable IntHashSet ignoredHandles;
+  private @Nullable IntHashSet ignoredHandles;
   private @Nullable TrackedAttempt blocker;
   private boolean hasUsedRelease;
 

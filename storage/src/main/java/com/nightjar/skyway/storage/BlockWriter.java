@@ -1,6 +1,5 @@
 package com.nightjar.skyway.storage;
 
-import com.nightjar.skyway.model.BinaryWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,14 +13,12 @@ final class BlockWriter implements Closeable {
   static final String DATA_FILE_NAME = "plans.blocks";
   static final String DESCRIPTOR_FILE_NAME = "plans.descriptors";
 
-  
-
   /** Each chunk is synced by itself, so that the log never waits behind a large write. */
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final FileChannel dataChannel;
   private final FileChannel descriptorChannel;
-  
+
   private final ByteBuffer descriptors =
       ByteBuffer.allocateDirect((CHUNK_BYTES / PlanBatch.BLOCK_BYTES + 1) * BlockDescriptor.BYTES);
   private ByteBuffer chunk = ByteBuffer.allocateDirect(CHUNK_BYTES + 2 * PlanBatch.BLOCK_BYTES);
@@ -93,7 +90,6 @@ final class BlockWriter implements Closeable {
             DurableFiles.computeChecksum(chunk, startOffset, bytes.length))
         .writeTo(descriptors);
   }
-
 
   private void writeChunk() throws IOException {
     DurableFiles.writeFully(dataChannel, chunk.flip(), dataByteCount);

@@ -2,7 +2,6 @@ package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
@@ -38,7 +37,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private static final long MAX_BATCH_BYTES = 64 << 20;
 
   /** An estimate of the heap that a plan in a batch takes besides its encoding. */
- private static final long PLAN_OVERHEAD_BYTES = 192;
+  private static final long PLAN_OVERHEAD_BYTES = 192;
 
   private record PendingCheckpoint(PlanBatch batch, Future<Checkpoint> result) {}
 
@@ -119,8 +118,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   public void advanceThrough(long position) {
     through = Math.max(through, position);
     openBatch.excludeThrough(through);
-    long batchBytes =
-        openBatch.getByteCount() + PLAN_OVERHEAD_BYTES * openBatch.getPlanCount();
+    long batchBytes = openBatch.getByteCount() + PLAN_OVERHEAD_BYTES * openBatch.getPlanCount();
     boolean isBatchFull = batchBytes >= MAX_BATCH_BYTES;
     completeCheckpoint(isBatchFull);
     if (isBatchFull) {
@@ -268,9 +266,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       return;
     }
     long batchThrough = through;
- PlanBatch.Split split = openBatch.splitAt(batchThrough);
- PlanBatch batch = split.lower();
- openBatch = split.upper();
+    PlanBatch.Split split = openBatch.splitAt(batchThrough);
+    PlanBatch batch = split.lower();
+    openBatch = split.upper();
     pending =
         new PendingCheckpoint(batch, worker.submitTask(() -> writeCheckpoint(batch, batchThrough)));
   }
@@ -328,7 +326,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (blockIndex == blocks.getBlockCount()) {
       return blockSummary;
     }
-    return blocks.readBlock(blockIndex).getSummary(position, id -> shardMap.getHomeShard(id) == shard);
+    return blocks
+        .readBlock(blockIndex)
+        .getSummary(position, id -> shardMap.getHomeShard(id) == shard);
   }
 
   private <T extends @Nullable Object> T readChecked(Supplier<T> read) {

@@ -1,8 +1,6 @@
 package com.nightjar.skyway.storage;
 
-import java.util.Objects;
 import com.nightjar.skyway.model.BinaryWriter;
-import org.agrona.collections.LongArrayList;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -14,8 +12,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,12 @@ final class PlanBatch {
     this(id -> shardMap.getHomeShard(id) == shard, after, baseSummary, 0, 0);
   }
 
-  private PlanBatch(Predicate<PlanId> isHomePlan, long after, StateSummary baseSummary, int expectedPlanCount, int expectedTargetCount) {
+  private PlanBatch(
+      Predicate<PlanId> isHomePlan,
+      long after,
+      StateSummary baseSummary,
+      int expectedPlanCount,
+      int expectedTargetCount) {
     this.isHomePlan = isHomePlan;
     this.baseSummary = baseSummary;
     summary = baseSummary;
@@ -73,14 +78,16 @@ final class PlanBatch {
   void appendPlan(DecidedPlan plan) {
     if (plan.position() <= excludedPosition) {
       throw new IllegalArgumentException(
-          "plan position is %016x, expected one above %016x".formatted(plan.position(), excludedPosition));
+          "plan position is %016x, expected one above %016x"
+              .formatted(plan.position(), excludedPosition));
     }
     if (openBlock.getByteCount() == 0) {
       summary.writeTo(openBlock);
     }
     openBlock.writeSized(plan, DecidedPlan::writeTo);
     byte[] content = plan.plan().content();
-    openLatestEndSeconds = Math.max(openLatestEndSeconds, PlanCodec.decodeLatestEndSeconds(content));
+    openLatestEndSeconds =
+        Math.max(openLatestEndSeconds, PlanCodec.decodeLatestEndSeconds(content));
     List<PlanId> targets = PlanCodec.decodeReplaces(content);
     if (isHomePlan.test(plan.getId())) {
       summary = summary.addPlan(plan, targets);
@@ -106,7 +113,9 @@ final class PlanBatch {
 
   /** Splits the batch at {@code position}. This object is not used again, except as a result. */
   Split splitAt(long position) {
-    PlanBatch upper = new PlanBatch(isHomePlan, position, getSummary(position), getPlanCount(), replacementByTarget.size());
+    PlanBatch upper =
+        new PlanBatch(
+            isHomePlan, position, getSummary(position), getPlanCount(), replacementByTarget.size());
     PlanBatch lower = this;
     if (lastPlanPosition > position) {
       lower = new PlanBatch(isHomePlan, Long.MIN_VALUE, baseSummary, 0, 0);
@@ -165,7 +174,9 @@ final class PlanBatch {
 
   /** Visits the plans in (after, through], and returns false if {@code visitor} did. */
   boolean scanPlans(long after, long through, Predicate<DecidedPlan> visitor) {
-    for (int index = findBlockIndex(after); after < lastPlanPosition && index < getBlockCount(); index++) {
+    for (int index = findBlockIndex(after);
+        after < lastPlanPosition && index < getBlockCount();
+        index++) {
       Block block = getBlock(index);
       if (!block.plans().scanPlans(after, through, visitor)) {
         return false;
@@ -178,12 +189,15 @@ final class PlanBatch {
   }
 
   void scanLivePlans(long minEndSeconds, Consumer<DecidedPlan> visitor) {
-    scanPlans(Long.MIN_VALUE, Long.MAX_VALUE, plan -> {
-      if (PlanCodec.decodeLatestEndSeconds(plan.plan().content()) >= minEndSeconds) {
-        visitor.accept(plan);
-      }
-      return true;
-    });
+    scanPlans(
+        Long.MIN_VALUE,
+        Long.MAX_VALUE,
+        plan -> {
+          if (PlanCodec.decodeLatestEndSeconds(plan.plan().content()) >= minEndSeconds) {
+            visitor.accept(plan);
+          }
+          return true;
+        });
   }
 
   void visitIds(PlanBlock.IdVisitor visitor) {
@@ -205,14 +219,19 @@ final class PlanBatch {
   }
 
   StateSummary getSummary(long position) {
-    return position >= lastPlanPosition ? summary : getBlock(findBlockIndex(position)).plans().getSummary(position, isHomePlan);
+    return position >= lastPlanPosition
+        ? summary
+        : getBlock(findBlockIndex(position)).plans().getSummary(position, isHomePlan);
   }
 
   private void copyPlans(long after, long through, PlanBatch target) {
-    scanPlans(after, through, plan -> {
-      target.appendPlan(plan);
-      return true;
-    });
+    scanPlans(
+        after,
+        through,
+        plan -> {
+          target.appendPlan(plan);
+          return true;
+        });
   }
 
   private DecidedPlan getPlan(int planIndex) {
@@ -229,9 +248,13 @@ final class PlanBatch {
         : new Block(new PlanBlock(openBlock.toByteArray()), lastPlanPosition, openLatestEndSeconds);
   }
 
-  /** Returns the first closed block that ends at or above {@code position}, or else the open one. */
+  /**
+   * Returns the first closed block that ends at or above {@code position}, or else the open one.
+   */
   private int findBlockIndex(long position) {
-    return (int) BinarySearch.findFirstIndex(blocks.size(), index -> blockPositions.getLong((int) index) >= position);
+    return (int)
+        BinarySearch.findFirstIndex(
+            blocks.size(), index -> blockPositions.getLong((int) index) >= position);
   }
 
   private void closeBlock() {

@@ -1,15 +1,15 @@
 package com.nightjar.skyway.storage;
 
-import org.jspecify.annotations.Nullable;
-import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.StateSummary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of a few consecutive plans: the summary before the first, then each plan as a 4-byte
@@ -55,7 +55,8 @@ final class PlanBlock {
       if (position > through) {
         break;
       }
-      if (position > after && !visitor.test(DecidedPlan.readFrom(new BinaryReader(bytes, startOffset, offset)))) {
+      if (position > after
+          && !visitor.test(DecidedPlan.readFrom(new BinaryReader(bytes, startOffset, offset)))) {
         return false;
       }
     }

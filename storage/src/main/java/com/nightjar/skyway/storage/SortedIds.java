@@ -1,10 +1,8 @@
 package com.nightjar.skyway.storage;
 
-import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
 
 /**
  * The ids and positions of a batch in id order. It sorts primitive keys, because a sort that

@@ -43,7 +43,8 @@ final class BlockChain {
   }
 
   /** Appends an entry, whose lane words are [startOffset, endOffset) of {@code words}. */
-  static int appendEntry(WordArena arena, int lastBlock, long header, long[] words, int startOffset, int endOffset) {
+  static int appendEntry(
+      WordArena arena, int lastBlock, long header, long[] words, int startOffset, int endOffset) {
     long[] chunk = arena.getChunk(lastBlock);
     int blockOffset = WordArena.getOffset(lastBlock);
     long link = chunk[blockOffset];

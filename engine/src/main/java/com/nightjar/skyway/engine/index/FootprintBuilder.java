@@ -49,7 +49,9 @@ public final class FootprintBuilder {
       long endSlot = airspace.getEndSlot(endSeconds);
       int firstBand = Lanes.getBand(Long.numberOfTrailingZeros(layerMask));
       int lastBand = Lanes.getBand(Long.SIZE - 1 - Long.numberOfLeadingZeros(layerMask));
-      for (long period = Tiles.getPeriod(startSlot); Tiles.getStartSlot(period) < endSlot; period++) {
+      for (long period = Tiles.getPeriod(startSlot);
+          Tiles.getStartSlot(period) < endSlot;
+          period++) {
         int slotMask = Tiles.getSlotMask(period, startSlot, endSlot);
         for (int band = firstBand; band <= lastBand; band++) {
           long lanes = Lanes.createLaneSet(band, layerMask, slotMask);
@@ -111,7 +113,6 @@ public final class FootprintBuilder {
     return new TileFootprint(
         plan.units(), plan.noiseDb(), plan.isEmergency(), areas, constraints, plan.replaces());
   }
-
 
   /** Adds the corridors that contain cells of {@code areas}, which may be another shard's. */
   private void addCorridors(List<Area> areas) {

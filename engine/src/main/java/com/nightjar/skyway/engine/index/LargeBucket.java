@@ -21,8 +21,8 @@ final class LargeBucket {
   private int firstBlock;
   private int lastBlock;
 
- /** Where the last append ended. Only prefetches use it. */
- private int lastAddress;
+  /** Where the last append ended. Only prefetches use it. */
+  private int lastAddress;
 
   private long wordCount;
   private long energy;
@@ -73,7 +73,7 @@ final class LargeBucket {
     long peakUnits = 0;
     wrapCounters(counters);
     lastBlock = BlockChain.appendEntry(arena, lastBlock, header, words, startOffset, endOffset);
- lastAddress = BlockChain.getLastAddress(arena, lastBlock);
+    lastAddress = BlockChain.getLastAddress(arena, lastBlock);
     for (int offset = startOffset; offset < endOffset; offset++) {
       int lane = Lanes.getWordLane(words[offset]);
       long mask = Lanes.getWordMask(words[offset]);
@@ -84,7 +84,6 @@ final class LargeBucket {
       }
       peakUnits = Math.max(peakUnits, maximum);
       counters.addValue(lane, mask, units);
-      
     }
     wordCount += 1 + endOffset - startOffset;
     energy += Entries.getEnergy(header);

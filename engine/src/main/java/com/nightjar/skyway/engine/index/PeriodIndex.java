@@ -29,7 +29,7 @@ final class PeriodIndex {
 
   private static final int MIN_GROWTH_STEP = 2 * WordArena.SIZE_STEP;
   private static final int BAND_BITS = 4;
- private static final int SLOTS_FREED_PER_CALL = 256;
+  private static final int SLOTS_FREED_PER_CALL = 256;
 
   /** The offset of the lane sums in a row, after the bucket's word. */
   private static final int LANE_SUMS = 1;
@@ -40,7 +40,7 @@ final class PeriodIndex {
   private final IntPredicate isRemoved;
   private final Buffers buffers;
   private long largeByteCount;
- private int freedSlotCount;
+  private int freedSlotCount;
 
   PeriodIndex(WordArena arena, IntPredicate isRemoved, Buffers buffers) {
     this.arena = arena;
@@ -53,8 +53,12 @@ final class PeriodIndex {
   }
 
   void visitBuckets(ReservationIndex.BucketVisitor visitor) {
-    table.visitRows(0, table.getSlotCount(), row -> visitor.visitBucket(
-            table.getKey(row) >>> BAND_BITS, (int) table.getKey(row) & ((1 << BAND_BITS) - 1)));
+    table.visitRows(
+        0,
+        table.getSlotCount(),
+        row ->
+            visitor.visitBucket(
+                table.getKey(row) >>> BAND_BITS, (int) table.getKey(row) & ((1 << BAND_BITS) - 1)));
   }
 
   long getByteCount() {
@@ -65,13 +69,18 @@ final class PeriodIndex {
   boolean freeBuckets() {
     int startSlot = freedSlotCount;
     freedSlotCount = Math.min(startSlot + SLOTS_FREED_PER_CALL, table.getSlotCount());
-    table.visitRows(startSlot, freedSlotCount, row -> {
-      long bucket = table.getWord(row);
-      if (isLarge(bucket)) {
-        BlockChain.freeChain(arena, getLarge(bucket).getFirstBlock());
-      } else {
-        arena.freeRun(getAddress(bucket), getCapacity(bucket)); } });
- return freedSlotCount == table.getSlotCount();
+    table.visitRows(
+        startSlot,
+        freedSlotCount,
+        row -> {
+          long bucket = table.getWord(row);
+          if (isLarge(bucket)) {
+            BlockChain.freeChain(arena, getLarge(bucket).getFirstBlock());
+          } else {
+            arena.freeRun(getAddress(bucket), getCapacity(bucket));
+          }
+        });
+    return freedSlotCount == table.getSlotCount();
   }
 
   /** Returns the word of a bucket. A missing bucket is a small one without entries, and is 0. */

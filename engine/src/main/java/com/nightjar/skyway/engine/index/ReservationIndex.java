@@ -26,7 +26,7 @@ public final class ReservationIndex {
   private final int bandCount;
   private final SortedLongMap<PeriodIndex> periods;
   private final PeriodIndex emptyPeriod;
- private final ArrayDeque<PeriodIndex> evictedPeriods = new ArrayDeque<>();
+  private final ArrayDeque<PeriodIndex> evictedPeriods = new ArrayDeque<>();
   private long firstLivePeriod = Long.MIN_VALUE;
   private final PeriodIndex[] prefetchPeriods = new PeriodIndex[PREFETCH_BATCH_SIZE];
   private final long[] prefetchBuckets = new long[PREFETCH_BATCH_SIZE];
@@ -149,11 +149,14 @@ public final class ReservationIndex {
     }
   }
 
-  /** Drops the periods that end at or before {@code slot}. Each call frees a little of their memory. */
+  /**
+   * Drops the periods that end at or before {@code slot}. Each call frees a little of their memory.
+   */
   public void evictBefore(long slot) {
     firstLivePeriod = Math.max(firstLivePeriod, Tiles.getPeriod(slot));
     while (periods.getFirstKey() < firstLivePeriod) {
-      evictedPeriods.add(periods.removeFirst()); }
+      evictedPeriods.add(periods.removeFirst());
+    }
     if (!evictedPeriods.isEmpty() && evictedPeriods.getFirst().freeBuckets()) {
       evictedPeriods.removeFirst();
     }

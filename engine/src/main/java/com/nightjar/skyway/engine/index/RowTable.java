@@ -91,7 +91,9 @@ final class RowTable {
 
   /** Visits the rows in the slots [startSlot, endSlot). */
   void visitRows(int startSlot, int endSlot, IntConsumer visitor) {
-    for (int keyOffset = startSlot * slotSize; keyOffset < endSlot * slotSize; keyOffset += slotSize) {
+    for (int keyOffset = startSlot * slotSize;
+        keyOffset < endSlot * slotSize;
+        keyOffset += slotSize) {
       if (words[keyOffset] != 0) {
         visitor.accept(keyOffset + 1);
       }

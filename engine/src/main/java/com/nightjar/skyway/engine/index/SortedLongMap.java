@@ -1,9 +1,9 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.Collections;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -16,7 +16,8 @@ final class SortedLongMap<T> {
   private static final int CACHE_SIZE = 256;
 
   /** The last value that was found for each remainder of a key, which saves hashing and probing. */
-  private final List<@Nullable T> cachedValues = new ArrayList<>(Collections.nCopies(CACHE_SIZE, null));
+  private final List<@Nullable T> cachedValues =
+      new ArrayList<@Nullable T>(Collections.<@Nullable T>nCopies(CACHE_SIZE, null));
 
   private final long[] cachedKeys = new long[CACHE_SIZE];
   private final Long2ObjectHashMap<T> valueByKey = new Long2ObjectHashMap<>();
@@ -40,7 +41,8 @@ final class SortedLongMap<T> {
   }
 
   T getOrCreateValue(long key) {
-    T value = findValue(key); if (value == null) {
+    T value = findValue(key);
+    if (value == null) {
       value = createValue.get();
       valueByKey.put(key, value);
       keys.add(key);
@@ -56,7 +58,7 @@ final class SortedLongMap<T> {
 
   T removeFirst() {
     cachedValues.set((int) firstKey & (CACHE_SIZE - 1), null);
- T value = Objects.requireNonNull(valueByKey.remove((long) keys.removeFirst()));
+    T value = Objects.requireNonNull(valueByKey.remove((long) keys.removeFirst()));
     firstKey = keys.isEmpty() ? Long.MAX_VALUE : keys.first();
     return value;
   }

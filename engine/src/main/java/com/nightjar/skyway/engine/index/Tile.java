@@ -1,19 +1,17 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The capacities and indexed constraints of one tile. */
 public final class Tile {
-  
 
   private final long defaultCapacity;
-  
+
   /** For each capacity class, by rising capacity: its capacity, and the mask of its cells. */
   private long[] classWords = {};
 
@@ -91,7 +89,10 @@ public final class Tile {
     for (int index = 0; index < getClassCount(); index++) {
       maskByCapacity.merge(getClassCapacity(index), getClassMask(index), (a, b) -> a | b);
     }
-    classWords = maskByCapacity.entrySet().stream().flatMapToLong(entry -> LongStream.of(entry.getKey(), entry.getValue())).toArray();
+    classWords =
+        maskByCapacity.entrySet().stream()
+            .flatMapToLong(entry -> LongStream.of(entry.getKey(), entry.getValue()))
+            .toArray();
     classMask |= mask;
     minClassCapacity = Math.min(minClassCapacity, capacity);
   }

@@ -34,7 +34,7 @@ class ReservationIndexTest {
               0, 1 + random.nextLong(ALL_CELLS), 1 + random.nextInt(15), startSlot, startSlot + 3);
       footprints.put(handle, createFootprint(1 + random.nextInt(seed % 2 == 0 ? 3 : 1000), area));
       long maxUnits = index.addEntry(area, handle, footprints.get(handle));
- assertThat(maxUnits).isGreaterThanOrEqualTo(index.readCounters(area).findMaximum(area));
+      assertThat(maxUnits).isGreaterThanOrEqualTo(index.readCounters(area).findMaximum(area));
       while (!footprints.isEmpty() && random.nextInt(10) < (handle < 300 ? 2 : 7)) {
         int target = List.copyOf(footprints.keySet()).get(random.nextInt(footprints.size()));
         TileFootprint footprint = footprints.remove(target);

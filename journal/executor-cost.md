@@ -1,0 +1,82 @@
+# The cost of a plan on the executor thread
+
+## Problem
+
+In a 12-node run the executor thread took 28 µs for each plan at 20,000 operations/s and 19 µs at 40,000, where its queue
+set the p99. The budget was about 8 µs. `skyway bench engine` said 11 µs, because it had one stream, no store and warm caches.
+
+The goal was to halve the time and the allocation. **Both are missed**: the time fell by about a quarter, the allocation by a sixth.
+
+## Method
+
+The `rush` case now has twelve streams with their own delays and quiet promises, the disk store, batches of 40 plans, and
+2 MiB of unrelated writes before each batch. Its profile then matched a real node's within a few points for each phase.
+
+Figures are thread CPU time, on eight virtual cores that other builds kept overloaded. The same code varied from 12.6 to
+16.5 µs, so only runs made at the same time are compared, and those still differ by about 7%. Gains below that are read
+from the shares in the profile. Every run of one input gave the same digest of verdicts.
+
+## What a plan of the rush touches
+
+| for each plan, over the first 1.2 million | |
+|---|---|
+| content | 119 bytes, 7.7 reservations, 27 cells |
+| coarse zones | 1.3 of 107 |
+| areas of cells | 4.1, with 24 lanes in all |
+| areas in small buckets | 3.7, whose buckets hold 239 words in all |
+| of those, areas whose lane sums stay within the default capacity | 3.3 |
+| areas in large buckets | 0.4 of cells, 0.3 of corridors |
+| targets | 0.12 |
+| evaluations with a suspect resource | 0.02 |
+
+## Changes
+
+| run at the same time, µs for each plan | before | after |
+|---|---|---|
+| changes 1 to 7, Shenandoah with huge pages | 15.5 | 11.6 |
+| changes 1 to 7, ZGC | 16.5 | 13.0 |
+| change 8, ZGC | 13.7 | 13.1 |
+| change 9, ZGC | 13.1 | 14.1 |
+
+| change | its part, before and after |
+|---|---|
+| 1. lane sums in the bucket's row, and a row of words for each tile | guard 18% to 9% of the profile; 49 more bytes for each plan, with coarser run sizes |
+| 2. a running total of the index's bytes | statistics 4.9% to under 1% |
+| 3. decoding without labels or windows; corridor lookups only for plans with a network zone | 300 bytes less; corridor lookups 4.5% to 2% |
+| 4. prefetching the ids of a batch of entries | id lookups 4.8% to 2.2% |
+| 5. applying in a prefetched batch; expiry lists through the rows; ids enter the store's table in groups | applying 9.6% to 6.1%, and 1 point more for adding a row |
+| 6. a sweep skips zones whose slowest stream has not moved | no gain in the benchmark, where every stream moves in every batch |
+| 7. releases in batches of 32 | none measurable: the read of the target dominates |
+| 8. the guard reads a tile's objects only above its lowest capacity; shorter footprint loops; whole-entry appends | guard 12% to 8%, footprints 13% to 11% |
+| 9. the store encodes blocks on arrival instead of keeping seven objects for each plan | applying 2 points more; store thread 1.8 to 1.3 µs, collector 1.8 to 1.5 µs |
+
+Change 9 moves work to the busiest thread. It is kept because the node's total falls, and its heap holds bytes instead of a
+million objects. In its run the unchanged load phase was also 8% slower, so most of the 1 µs above is noise.
+
+## Loading
+
+The store's three scan threads now build the footprints. The engine's thread went from 6.4 to 3.5 s and from 5.2 to 3.0 s
+for 1.2 million plans. What remains is appending to buckets, which is bound by cache misses.
+
+## Stalls
+
+No growth of a table showed in the batch times. Batches above 5 ms were about 15 in 25,000, at no common index, and the
+longest (20 to 60 ms) lay at the first use of a code path; we attribute them to class loading and to the overloaded cores,
+but did not prove it. Three possible stalls were removed by reasoning: the 256 partitions of the id table doubled within the same
+few batches, an evicted period freed all its buckets in one call, and a store batch grew its maps from empty.
+
+## Wrong guesses
+
+- Skipping four in five scans was expected to remove most of the prefetch time. It did not: an append still needs the
+  bucket's row and the end of its run, each on its own page, and 30% of appends move the run. Prefetching stays at 15 to 17%.
+- The store remembered a target's position when the engine read the target. The engine does that 5 s after the replacement,
+  when the checkpoint is usually written, so the store thread looked most targets up in RocksDB. The engine now passes the position.
+- A heap of attempts that moves only primitives was expected to save the collector's barriers. The heaps' share went from 5.4%
+  to 5.8%, so it was not kept.
+
+## Not tried
+
+- Leaving released entries in the index until a guard fails there. It would save most of the 8% of releases, but large buckets
+  would need their counters rebuilt, and a plan that is replaced often would hold memory.
+- Index memory outside the heap, on huge pages. ZGC's heap has none here. The same code was 6 to 11% faster under Shenandoah with them.
+- Building footprints on another thread (11%). It shortens this thread but not the node's total.

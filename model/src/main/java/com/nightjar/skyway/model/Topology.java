@@ -2,6 +2,7 @@ package com.nightjar.skyway.model;
 
 import com.uber.h3core.LengthUnit;
 import com.uber.h3core.util.LatLng;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -113,7 +114,7 @@ public record Topology(List<Region> regions, List<Node> nodes) {
 
   /** Returns all region indexes by rising distance from {@code region}, which comes first. */
   public List<Integer> listRegionsByDistance(int region) {
-    Region origin = regions.get(region);
+    LatLng origin = new LatLng(regions.get(region).latitude(), regions.get(region).longitude());
     return IntStream.range(0, regions.size())
         .boxed()
         .sorted(
@@ -122,11 +123,16 @@ public record Topology(List<Region> regions, List<Node> nodes) {
         .toList();
   }
 
-  private static double getDistanceKm(Region first, Region second) {
+  /** Returns the index of the region nearest to {@code point}, the lowest of equally near ones. */
+  public int findNearestRegion(LatLng point) {
+    List<Double> distancesKm =
+        regions.stream().map(region -> getDistanceKm(point, region)).toList();
+    return distancesKm.indexOf(Collections.min(distancesKm));
+  }
+
+  private static double getDistanceKm(LatLng point, Region region) {
     return Cells.H3.greatCircleDistance(
-        new LatLng(first.latitude(), first.longitude()),
-        new LatLng(second.latitude(), second.longitude()),
-        LengthUnit.km);
+        point, new LatLng(region.latitude(), region.longitude()), LengthUnit.km);
   }
 
   private static void requireDistinct(String description, List<String> values) {

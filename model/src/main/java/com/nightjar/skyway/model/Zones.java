@@ -15,7 +15,7 @@ public final class Zones {
   private static final int ZONE_RESOLUTION = 6;
 
   /** The resolution of a coarse zone: about 12,000 square kilometres. */
-  private static final int COARSE_RESOLUTION = 3;
+  public static final int COARSE_RESOLUTION = 3;
 
   /** A zone is at least this many resolutions above its cells, unless it is a base cell. */
   private static final int MIN_ZONE_DEPTH = 3;

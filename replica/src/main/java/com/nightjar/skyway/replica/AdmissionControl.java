@@ -18,9 +18,18 @@ final class AdmissionControl {
   private static final long TARGET_DELAY_MICROS = 40_000;
 
   /**
-   * Limiting starts after this many intervals above the target, which a mere burst does not last.
+   * Limiting starts after this many intervals above the target, once the delay has reached
+   * START_DELAY_MICROS and still rises. The backlog of a takeover or a rejoin drains before that.
    */
-  private static final int START_INTERVAL_COUNT = 8;
+  private static final int START_INTERVAL_COUNT = 20;
+
+  private static final long START_DELAY_MICROS = 400_000;
+
+  /**
+   * A cut leaves room for the plans decided in this many intervals. The delay reacts late to a cut,
+   * so the limit would otherwise fall far below capacity while a long backlog drains.
+   */
+  private static final int MIN_INTERVAL_COUNT = 2;
 
   /** Limiting ends after this many intervals without a refusal or a delay above the target. */
   private static final int END_INTERVAL_COUNT = 10;
@@ -32,6 +41,7 @@ final class AdmissionControl {
   private final Map<Integer, Integer> countByZone = new HashMap<>();
   private int limit = MAX_LIMIT;
   private int waitingCount;
+  private int releasedCount;
   private long minQueueDelayMicros = Long.MAX_VALUE;
   private long previousDelayMicros;
   private int congestedIntervalCount;
@@ -58,7 +68,8 @@ final class AdmissionControl {
     congestedIntervalCount = isCongested ? congestedIntervalCount + 1 : 0;
     idleIntervalCount = isCongested ? 0 : idleIntervalCount + 1;
     if (limit == MAX_LIMIT) {
-      if (congestedIntervalCount >= START_INTERVAL_COUNT && delayMicros >= previousDelayMicros) {
+      if (congestedIntervalCount >= START_INTERVAL_COUNT
+          && delayMicros >= Math.max(START_DELAY_MICROS, previousDelayMicros)) {
         limit =
             Math.clamp(Math.max(waitingCount, groupBacklog.getAsLong()), MIN_LIMIT, MAX_LIMIT - 1);
       }
@@ -68,9 +79,11 @@ final class AdmissionControl {
       limit = Math.min(MAX_LIMIT, limit + limit / 16 + 1);
     } else if (delayMicros > previousDelayMicros * 0.9) {
       // A delay that is already falling needs no further cut.
-      limit = Math.max(MIN_LIMIT, limit - limit / 5);
+      int minLimit = Math.min(limit, Math.max(MIN_LIMIT, MIN_INTERVAL_COUNT * releasedCount));
+      limit = Math.max(minLimit, limit - limit / 5);
     }
     previousDelayMicros = delayMicros;
+    releasedCount = 0;
     minQueueDelayMicros = Long.MAX_VALUE;
   }
 
@@ -90,6 +103,7 @@ final class AdmissionControl {
 
   void releasePlan(String operator, int zone) {
     waitingCount--;
+    releasedCount++;
     countByOperator.computeIfPresent(operator, (_, count) -> count == 1 ? null : count - 1);
     countByZone.computeIfPresent(zone, (_, count) -> count == 1 ? null : count - 1);
   }

@@ -196,7 +196,9 @@ public final class Executor {
   }
 
   void receiveEvents(List<StreamEvent> events, long postedMicros) {
-    admission.recordQueueDelay(condition.getMonotonicMicros() - postedMicros);
+    long delayMicros = condition.getMonotonicMicros() - postedMicros;
+    admission.recordQueueDelay(delayMicros);
+    condition.recordQueueDelay(delayMicros);
     unacknowledgedEventCount += events.size();
     Iterator<EntryPayload> payloads = decoder.decodePayloads(events).iterator();
     for (StreamEvent event : events) {

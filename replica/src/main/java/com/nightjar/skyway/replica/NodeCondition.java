@@ -1,6 +1,5 @@
 package com.nightjar.skyway.replica;
 
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replication.ReplicationStatus;
@@ -12,10 +11,19 @@ final class NodeCondition {
   /** A node whose slowest watermark is older than this is behind the cluster. */
   private static final long MAX_LAG_MICROS = 1_500_000;
 
+  /**
+   * A starting node serves only after its executor's queue delay has stayed below
+   * MAX_START_DELAY_MICROS for this long. Until then its clients are faster at another region.
+   */
+  private static final long MIN_PROMPT_DURATION_MICROS = 300_000;
+
+  private static final long MAX_START_DELAY_MICROS = 100_000;
+
   private final NodeEnvironment environment;
   private final long[] watermarks;
   private final UnappliedBacklog backlog = new UnappliedBacklog();
   private SequencerReport report;
+  private long promptAtMicros = Long.MIN_VALUE;
   private boolean hasCaughtUp;
   private String failure = "";
 
@@ -48,7 +56,15 @@ final class NodeCondition {
 
   void updateReport(SequencerReport newReport) {
     report = newReport;
-    hasCaughtUp |= report.replication().isVoting() && isCurrent();
+    hasCaughtUp |=
+        report.replication().isVoting() && isCurrent() && getMonotonicMicros() >= promptAtMicros;
+  }
+
+  /** Records how long a batch of events waited for the executor. */
+  void recordQueueDelay(long delayMicros) {
+    if (delayMicros > MAX_START_DELAY_MICROS) {
+      promptAtMicros = getMonotonicMicros() + MIN_PROMPT_DURATION_MICROS;
+    }
   }
 
   long getWatermark(int stream) {
@@ -94,7 +110,7 @@ final class NodeCondition {
   /** Raises {@link RequestException} unless the node serves. */
   void requireServing() {
     if (!isServing()) {
-      throw new RequestException(ErrorCode.UNAVAILABLE, "the node does not serve; " + getDetail());
+      throw NodeStatus.createNotServingError(getDetail());
     }
   }
 

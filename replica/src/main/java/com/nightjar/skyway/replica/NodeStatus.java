@@ -1,6 +1,8 @@
 package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.engine.EngineStatistics;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.Map;
 
@@ -17,4 +19,9 @@ public record NodeStatus(
     int waitingRequestCount,
     ReplicationStatus replication,
     EngineStatistics engine,
-    Map<String, Long> counters) {}
+    Map<String, Long> counters) {
+  /** Creates the refusal of a node that does not serve, for the reason {@code detail}. */
+  public static RequestException createNotServingError(String detail) {
+    return new RequestException(ErrorCode.UNAVAILABLE, "the node does not serve; " + detail);
+  }
+}

@@ -62,14 +62,18 @@ final class Proposer {
     this.counters = counters;
     batcher = new MessageBatcher(environment, Lane.PROPOSAL, _ -> {});
     allocator = new PositionAllocator(config.nodeIndex());
-    activity = new ZoneActivity(config.zonePolicy(), config.getRegionCount());
+    activity =
+        new ZoneActivity(
+            config.zonePolicy(),
+            config.getRegionCount(),
+            HomeZones.listHomeZones(config.topology(), config.getRegion(), config.airspace()));
     regionsByDistance = config.topology().listRegionsByDistance(config.getRegion());
     promisesByStream = Stream.generate(QuietPromises::new).limit(config.getRegionCount()).toList();
     status = new ReplicationStatus(false, false, 0, "", List.of());
   }
 
   /** Returns false only if nothing was appended or sent, so that the attempt is never saved. */
-  boolean proposePlan(Proposal proposal) {
+  boolean proposePlan(Proposal proposal, boolean isForwarded) {
     int[] coarseZones = listOwnCoarseZones(proposal.payload().zones());
     long nowMicros = replicator.getClockMicros();
     if (!canAppend()) {
@@ -78,7 +82,7 @@ final class Proposer {
           && (forwardProposal(proposal, coarseZones, nowMicros)
               || forwardProposal(proposal, new int[0], nowMicros));
     }
-    long bound = useZones(coarseZones, nowMicros);
+    long bound = useZones(coarseZones, isForwarded, nowMicros);
     if (Positions.getMicros(bound) > nowMicros + MAX_DEFERRAL_MICROS) {
       if (proposal.remainingForwardCount() > 0
           && forwardProposal(proposal, coarseZones, nowMicros)) {
@@ -92,7 +96,7 @@ final class Proposer {
   void receiveBatch(int senderNode, BinaryReader reader) {
     while (reader.hasRemaining()) {
       switch (reader.readElement(MESSAGE_TYPES)) {
-        case FORWARD -> proposePlan(Proposal.readFrom(reader));
+        case FORWARD -> proposePlan(Proposal.readFrom(reader), /* isForwarded= */ true);
         case PART -> receivePart(senderNode, reader.readLong(), reader.readBytes());
         case PART_REJECTION -> receiveRejection(reader.readLong(), reader.readLong());
       }
@@ -119,7 +123,8 @@ final class Proposer {
   }
 
   byte[] createHorizonAnnotation(long position) {
-    int[] activeZones = activity.listActiveZones(environment.getMonotonicMicros());
+    int[] activeZones =
+        activity.listActiveZones(environment.getMonotonicMicros(), this::isUsedByPeer);
     if (activeZones == null) {
       return QuietPromises.NO_PROMISE;
     }
@@ -149,11 +154,23 @@ final class Proposer {
     return !isBacklogFull && replicator.canAppend();
   }
 
+  private boolean isUsedByPeer(int coarseZone) {
+    for (int stream = 0; stream < promisesByStream.size(); stream++) {
+      if (stream != config.getRegion() && promisesByStream.get(stream).isListedActive(coarseZone)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Lets the promises for {@code coarseZones} lapse, and returns the bound for an entry there. */
-  private long useZones(int[] coarseZones, long nowMicros) {
+  private long useZones(int[] coarseZones, boolean isForwarded, long nowMicros) {
     long promised = promisesByStream.get(config.getRegion()).getPromisedPosition(coarseZones);
     activity.recordUse(
-        coarseZones, Positions.getMicros(promised) > nowMicros, environment.getMonotonicMicros());
+        coarseZones,
+        Positions.getMicros(promised) > nowMicros,
+        isForwarded,
+        environment.getMonotonicMicros());
     return Math.max(promised, replicator.getLowestAppendPosition() - 1);
   }
 
@@ -225,7 +242,7 @@ final class Proposer {
       return;
     }
     int[] zones = EntryPayload.readFrom(new BinaryReader(payloadBytes)).zones();
-    long bound = useZones(listOwnCoarseZones(zones), replicator.getClockMicros());
+    long bound = useZones(listOwnCoarseZones(zones), false, replicator.getClockMicros());
     if (position > bound) {
       replicator.appendEntry(position, payloadBytes);
     } else {
@@ -247,7 +264,8 @@ final class Proposer {
       long latenessMicros = Positions.getMicros(partBound - position);
       extraPartLeadMicros = Math.min(MAX_PART_LEAD_MICROS, extraPartLeadMicros + latenessMicros);
     }
-    long bound = useZones(listOwnCoarseZones(attempt.proposal().payload().zones()), nowMicros);
+    long bound =
+        useZones(listOwnCoarseZones(attempt.proposal().payload().zones()), false, nowMicros);
     stampProposal(
         new SentAttempt(attempt.proposal(), attempt.restampCount() + 1),
         Math.max(bound, partBound),

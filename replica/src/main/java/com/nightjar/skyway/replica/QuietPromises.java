@@ -38,6 +38,12 @@ final class QuietPromises {
     }
   }
 
+  /** Returns whether the latest promise names {@code coarseZone} as active. */
+  boolean isListedActive(int coarseZone) {
+    return !promises.isEmpty()
+        && Arrays.binarySearch(promises.getLast().activeCoarseZones(), coarseZone) >= 0;
+  }
+
   /** Returns the position above which an entry in all of {@code coarseZones} must lie. */
   long getPromisedPosition(int[] coarseZones) {
     long position = Positions.ORIGIN;

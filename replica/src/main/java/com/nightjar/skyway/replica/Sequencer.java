@@ -123,7 +123,7 @@ public final class Sequencer {
    * sent.
    */
   void proposePlan(Proposal proposal, Runnable onRefused) {
-    if (!proposer.proposePlan(proposal)) {
+    if (!proposer.proposePlan(proposal, /* isForwarded= */ false)) {
       environment.postToExecutor(_ -> onRefused.run());
     }
   }

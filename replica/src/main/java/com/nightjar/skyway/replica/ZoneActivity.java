@@ -1,7 +1,10 @@
 package com.nightjar.skyway.replica;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides in which coarse zones this node's stream stays active. See journal/quiet-zones.md. */
@@ -9,13 +12,16 @@ final class ZoneActivity {
   /** A zone stays active for this long after its last plan. */
   private static final long IDLE_TIMEOUT_MICROS = 600_000_000;
 
+  /** A forwarded plan keeps a zone active only until its sender's own promises have lapsed. */
+  private static final long FORWARDED_TIMEOUT_MICROS = 800_000;
+
   /** More active zones than this make the annotation too large to be worth sending. */
   private static final int MAX_ACTIVE_ZONE_COUNT = 2000;
 
   /**
-   * A miss is a plan for a zone that is not active. The adaptive policy promises only while the
-   * last MISS_HISTORY_LENGTH misses span this many entries of the group for each stream, so that
-   * about 0.1% of plans at most are forwarded.
+   * A miss is a plan for a zone that is neither used nor a home zone. The adaptive policy promises
+   * only while the last MISS_HISTORY_LENGTH misses span this many entries of the group for each
+   * stream, so that about 0.1% of plans at most are forwarded.
    */
   private static final long MIN_ENTRY_COUNT_PER_STREAM = 2000;
 
@@ -23,12 +29,14 @@ final class ZoneActivity {
 
   private final ZonePolicy policy;
   private final long minEntryCount;
-  private final Map<Integer, long[]> lastUseMicrosByZone = new HashMap<>();
+  private final int[] homeZones;
+  private final Map<Integer, long[]> expiryMicrosByZone = new HashMap<>();
   private final long[] entryCountsAtMisses = new long[MISS_HISTORY_LENGTH];
   private int oldestMissIndex;
   private long entryCount;
 
-  ZoneActivity(ZonePolicy policy, int streamCount) {
+  ZoneActivity(ZonePolicy policy, int streamCount, int[] homeZones) {
+    this.homeZones = homeZones;
     this.policy = policy;
     this.minEntryCount = MIN_ENTRY_COUNT_PER_STREAM * streamCount;
   }
@@ -39,15 +47,17 @@ final class ZoneActivity {
   }
 
   /** Records a plan for {@code coarseZones}; {@code isPromised} if a promise is in its way. */
-  void recordUse(int[] coarseZones, boolean isPromised, long nowMicros) {
+  void recordUse(int[] coarseZones, boolean isPromised, boolean isForwarded, long nowMicros) {
+    long newExpiryMicros =
+        nowMicros + (isForwarded ? FORWARDED_TIMEOUT_MICROS : IDLE_TIMEOUT_MICROS);
     boolean isMiss = isPromised;
     for (int zone : coarseZones) {
-      long[] lastUseMicros = lastUseMicrosByZone.get(zone);
-      if (lastUseMicros == null) {
-        lastUseMicrosByZone.put(zone, new long[] {nowMicros});
-        isMiss = true;
+      long[] expiryMicros = expiryMicrosByZone.get(zone);
+      if (expiryMicros == null) {
+        expiryMicrosByZone.put(zone, new long[] {newExpiryMicros});
+        isMiss |= Arrays.binarySearch(homeZones, zone) < 0;
       } else {
-        lastUseMicros[0] = nowMicros;
+        expiryMicros[0] = Math.max(expiryMicros[0], newExpiryMicros);
       }
     }
     if (isMiss) {
@@ -56,17 +66,27 @@ final class ZoneActivity {
     }
   }
 
-  /** Returns the sorted active zones for the next promise, or null to promise nothing. */
-  int @Nullable [] listActiveZones(long nowMicros) {
-    lastUseMicrosByZone.values().removeIf(micros -> nowMicros - micros[0] > IDLE_TIMEOUT_MICROS);
+  /**
+   * Returns the sorted active zones for the next promise, or null to promise nothing. An unused
+   * home zone is active unless {@code isUsedByPeer}, so that each zone has a stream that takes its
+   * plans at once, and a zone that only one region uses depends on no other.
+   */
+  int @Nullable [] listActiveZones(long nowMicros, IntPredicate isUsedByPeer) {
+    expiryMicrosByZone.values().removeIf(micros -> nowMicros > micros[0]);
     boolean isQuiet =
         switch (policy) {
           case ALWAYS_ACTIVE -> false;
           case ALWAYS_QUIET -> true;
           case ADAPTIVE -> entryCount - entryCountsAtMisses[oldestMissIndex] >= minEntryCount;
         };
-    return isQuiet && lastUseMicrosByZone.size() <= MAX_ACTIVE_ZONE_COUNT
-        ? lastUseMicrosByZone.keySet().stream().mapToInt(Integer::intValue).sorted().toArray()
-        : null;
+    if (!isQuiet || expiryMicrosByZone.size() > MAX_ACTIVE_ZONE_COUNT) {
+      return null;
+    }
+    return IntStream.concat(
+            expiryMicrosByZone.keySet().stream().mapToInt(Integer::intValue),
+            Arrays.stream(homeZones).filter(isUsedByPeer.negate()))
+        .sorted()
+        .distinct()
+        .toArray();
   }
 }

@@ -78,6 +78,15 @@ final class AdmissionControlTest {
     assertThat(maxLatencyMillis).isGreaterThan(600);
   }
 
+  @Test
+  void refusesNothingWhileSlowdownOfOneSecondDrains() {
+    runFor(1000, true, () -> offerPlans(CAPACITY_PER_MILLI * 13 / 10, ""));
+    runFor(2000, true, () -> offerPlans(CAPACITY_PER_MILLI / 2, ""));
+
+    assertThat(refusalCountByOperator).isEmpty();
+    assertThat(maxLatencyMillis).isGreaterThan(300);
+  }
+
   private void runFor(int durationMillis, boolean isDeciding, Runnable offer) {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
       offer.run();

@@ -42,7 +42,8 @@ final class ReplicaScheduleTest {
 
   @Test
   void stampsCancellationAboveTargetThatIsStampedAhead() {
-    // No stream is active in the zone yet, so the target is stamped above a promise.
+    // The zone has no home and no active stream, so the target is stamped above a promise.
+    long distantCell = Cells.H3.latLngToCell(0, 90, 9);
     Acknowledgement target =
         script.awaitResult(
             script
@@ -50,7 +51,7 @@ final class ReplicaScheduleTest {
                 .getHistory()
                 .submitPlan(
                     script.getNode(0, 0),
-                    script.createFlight(1, cell),
+                    script.createFlight(1, distantCell),
                     Positions.ORIGIN,
                     0,
                     _ -> {}));
@@ -95,6 +96,21 @@ final class ReplicaScheduleTest {
 
     assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
     assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(135_000);
+    script.checkPromises();
+  }
+
+  @Test
+  void decidesFirstPlanInUnusedZoneThroughItsHome() {
+    script.loop.runFor(SECOND_MICROS);
+
+    History.Exchange<Submission, Acknowledgement> exchange =
+        script.sendPlan(script.getNode(0, 0), script.createFlight(1, cell));
+
+    assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
+    assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(250_000);
+    assertThat(script.cluster.getNodes())
+        .map(node -> node.getProcess().getStatus().counters().getOrDefault("deferred_stamps", 0L))
+        .containsOnly(0L);
     script.checkPromises();
   }
 

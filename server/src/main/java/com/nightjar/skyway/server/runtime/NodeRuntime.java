@@ -52,8 +52,7 @@ public final class NodeRuntime {
     transport = new PeerTransport(configs.createTransportConfig());
     dataDirectory = DataDirectory.open(settings.dataDirectory(), configs.createIdentity());
     CompletableFuture<Void> prepared =
-        CompletableFuture.runAsync(
-            preparation, task -> Thread.ofPlatform().name("preparation").daemon().start(task));
+        CompletableFuture.runAsync(preparation, NodeRuntime::startLowPriorityThread);
     replica = LoadedReplica.load(config, dataDirectory, transport, failure);
     prepared.join();
     executorLoop = new ExecutorLoop(replica, failure);
@@ -138,6 +137,13 @@ public final class NodeRuntime {
       }
       logger.info("stopped");
     }
+  }
+
+  /** The thread's descendants share its group, so they too yield to nodes that already serve. */
+  private static void startLowPriorityThread(Runnable task) {
+    ThreadGroup group = new ThreadGroup("preparation");
+    group.setMaxPriority(Thread.MIN_PRIORITY);
+    Thread.ofPlatform().group(group).name("preparation").daemon().start(task);
   }
 
   private void startReplica() throws IOException {

@@ -55,8 +55,12 @@ final class QueuedReplicaService implements ReplicaService {
   }
 
   private void queueRequest(Consumer<Executor> request, ResponseHandler<?> handler) {
+    NodeStatus status = executorLoop.getStatus();
     if (isShuttingDown) {
       handler.onError(new RequestException(ErrorCode.UNAVAILABLE, SHUTDOWN_DETAIL));
+    } else if (!status.isServing()) {
+      // An executor that is catching up would take up to seconds to give the same answer.
+      handler.onError(NodeStatus.createNotServingError(status.detail()));
     } else if (!executorLoop.offerRequest(request)) {
       handler.onError(
           new RequestException(

@@ -151,7 +151,8 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       }
     }
     int blockedCount = 0;
-    while (!readyAttempts.isEmpty() || (!wokenAttempts.isEmpty() && blockedCount < MAX_BLOCKED_SHARED_COUNT)) {
+    while (!readyAttempts.isEmpty()
+        || (!wokenAttempts.isEmpty() && blockedCount < MAX_BLOCKED_SHARED_COUNT)) {
       if (!readyAttempts.isEmpty()) {
         finishAttempt(readyAttempts.removeFirst());
       } else {

@@ -24,6 +24,7 @@ import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -201,7 +202,10 @@ final class SnapshotReader {
     long startSlot = state.airspace.getStartSlot(window);
     long endSlot = state.airspace.getEndSlot(window);
     Long2LongHashMap maskByTile = state.tiles.groupCells(cells);
-    long[] sortedTiles = cells.stream().map(state.tiles::getTile).distinct().toArray();
+    long[] sortedTiles = new long[maskByTile.size()];
+    Long2LongHashMap.KeyIterator tiles = maskByTile.keySet().iterator();
+    Arrays.setAll(sortedTiles, _ -> tiles.nextValue());
+    Arrays.sort(sortedTiles);
     List<Area> areas = new ArrayList<>();
     for (long period : state.reservations.listPeriods(startSlot, endSlot)) {
       state.reservations.visitBuckets(

@@ -13,6 +13,12 @@ final class Watermarks {
   final class ZonePromises {
     private final int coarseZone;
     private final long[] positions = new long[watermarks.length];
+
+    /**
+     * By stream, whether its latest promise covers the zone, which holds until its zones change.
+     */
+    private final boolean[] isQuiet = new boolean[watermarks.length];
+
     private long cachedVersion;
 
     private ZonePromises(int coarseZone) {
@@ -24,7 +30,7 @@ final class Watermarks {
       int slowestStream = 0;
       long closedPosition = Long.MAX_VALUE;
       for (int stream = 0; stream < watermarks.length; stream++) {
-        if (cachedVersion < promiseVersions[stream]) {
+        if (cachedVersion < zoneVersions[stream]) {
           updatePosition(stream);
         }
         if (getClosedPosition(stream) < closedPosition) {
@@ -38,7 +44,8 @@ final class Watermarks {
 
     /** Returns the closed position of one stream, as of the last {@link #findSlowestStream}. */
     long getClosedPosition(int stream) {
-      return Math.max(watermarks[stream], positions[stream]);
+      long position = Math.max(watermarks[stream], positions[stream]);
+      return isQuiet[stream] ? Math.max(position, latestPositions[stream]) : position;
     }
 
     long getClosedPosition() {
@@ -47,16 +54,16 @@ final class Watermarks {
 
     private void updatePosition(int stream) {
       for (Promise promise : promisesByStream.get(stream)) {
-        if (promise.position > positions[stream]
-            && Arrays.binarySearch(promise.activeCoarseZones, coarseZone) < 0) {
-          positions[stream] = promise.position;
+        isQuiet[stream] = Arrays.binarySearch(promise.activeCoarseZones, coarseZone) < 0;
+        if (isQuiet[stream]) {
+          positions[stream] = Math.max(positions[stream], promise.position);
         }
       }
     }
   }
 
   private static final class Promise {
-    final long position;
+    long position;
     final int[] activeCoarseZones;
 
     Promise(long position, int[] activeCoarseZones) {
@@ -71,11 +78,20 @@ final class Watermarks {
   private long promiseVersion;
 
   private final long[] promiseVersions;
+
+  /** By stream, the version of the last promise that changed the active zones. */
+  private final long[] zoneVersions;
+
+  /** By stream, the position of the last of its promises. */
+  private final long[] latestPositions;
+
   private final List<List<Promise>> promisesByStream = new ArrayList<>();
 
   Watermarks(int streamCount) {
     watermarks = new long[streamCount];
     promiseVersions = new long[streamCount];
+    zoneVersions = new long[streamCount];
+    latestPositions = new long[streamCount];
     for (int stream = 0; stream < streamCount; stream++) {
       promisesByStream.add(new ArrayList<>());
     }
@@ -94,12 +110,20 @@ final class Watermarks {
   /** Adds a promise, and forgets those that it or the watermark makes redundant. */
   void addPromise(int stream, long position, int[] activeCoarseZones) {
     List<Promise> promises = promisesByStream.get(stream);
+    promiseVersions[stream] = ++promiseVersion;
+    if (!promises.isEmpty()
+        && Arrays.equals(promises.getLast().activeCoarseZones, activeCoarseZones)) {
+      latestPositions[stream] = Math.max(latestPositions[stream], position);
+      promises.getLast().position = latestPositions[stream];
+      return;
+    }
     promises.removeIf(promise ->
         promise.position <= watermarks[stream]
             || (promise.position <= position
                 && Arrays.equals(promise.activeCoarseZones, activeCoarseZones)));
     promises.add(new Promise(position, activeCoarseZones.clone()));
-    promiseVersions[stream] = ++promiseVersion;
+    latestPositions[stream] = position;
+    zoneVersions[stream] = promiseVersion;
   }
 
   long getPromiseVersion() {

@@ -5,7 +5,7 @@
 In a 12-node run the executor thread took 28 µs for each plan at 20,000 operations/s and 19 µs at 40,000, where its queue
 set the p99. The budget was about 8 µs. `skyway bench engine` said 11 µs, because it had one stream, no store and warm caches.
 
-The goal was to halve the time and the allocation. **Both are missed**: the time fell by about a quarter, the allocation by a sixth.
+The goal was to halve the time and the allocation. **Both are missed**: in the benchmark the time fell by a third, the allocation by a seventh.
 
 ## Method
 
@@ -37,6 +37,8 @@ from the shares in the profile. Every run of one input gave the same digest of v
 | changes 1 to 7, ZGC | 16.5 | 13.0 |
 | change 8, ZGC | 13.7 | 13.1 |
 | change 9, ZGC | 13.1 | 14.1 |
+| all changes, 2.2 million plans, ZGC, three pairs | 17.9, 18.2, 15.3 | 11.4, 12.2, 10.8 |
+| the same, bytes allocated | 3,246 to 3,291 | 2,752 to 2,813 |
 
 | change | its part, before and after |
 |---|---|
@@ -49,20 +51,32 @@ from the shares in the profile. Every run of one input gave the same digest of v
 | 7. releases in batches of 32 | none measurable: the read of the target dominates |
 | 8. the guard reads a tile's objects only above its lowest capacity; shorter footprint loops; whole-entry appends | guard 12% to 8%, footprints 13% to 11% |
 | 9. the store encodes blocks on arrival instead of keeping seven objects for each plan | applying 2 points more; store thread 1.8 to 1.3 µs, collector 1.8 to 1.5 µs |
+| 10. a promise with unchanged zones only moves a position | not measured alone; the searches were 2% of a real node's profile |
+
+The other profiles, with warm caches and no store, in one pair of runs:
+
+| µs for each plan | `conflicts` | `percolation` | `incident` | `long-routes` | `hot-hub` | `hot-pair` | `chain` |
+|---|---|---|---|---|---|---|---|
+| before | 6.7 | 15.1 | 8.8 | 9.1 | 4.2 | 5.6 | 8.2 |
+| after | 6.2 | 12.1 | 4.5 | 7.6 | 4.3 | 5.8 | 5.3 |
+
+Change 1 makes `worstCaseUnits` in a certificate a looser bound: it may count plans in other cells of the tile.
 
 Change 9 moves work to the busiest thread. It is kept because the node's total falls, and its heap holds bytes instead of a
-million objects. In its run the unchanged load phase was also 8% slower, so most of the 1 µs above is noise.
+million objects. In its run the unchanged load phase was also 8% slower, so we take most of the 1 µs above for noise.
 
 ## Loading
 
-The store's three scan threads now build the footprints. The engine's thread went from 6.4 to 3.5 s and from 5.2 to 3.0 s
-for 1.2 million plans. What remains is appending to buckets, which is bound by cache misses.
+The store's three scan threads now build the footprints. Loading 2.2 million plans went from 11.2 to 13.1 s to 5.7 to 6.9 s
+(the earlier benchmark read its last plans from memory). **The goal of 4 s for 2 million is missed.** The engine's thread
+spends half of what remains waiting for buckets. Only an index that several threads can fill would shorten that.
 
 ## Stalls
 
-No growth of a table showed in the batch times. Batches above 5 ms were about 15 in 25,000, at no common index, and the
-longest (20 to 60 ms) lay at the first use of a code path; we attribute them to class loading and to the overloaded cores,
-but did not prove it. Three possible stalls were removed by reasoning: the 256 partitions of the id table doubled within the same
+The batches' p99.9 went from 6.6 to 9.6 ms to 2.0 to 2.1 ms. **The limit of 5 ms for every step is not shown**: p99.99 is 11 to 13 ms
+and the maximum 26 to 30 ms. In one listed run, 11 of 25,000 batches took 7 ms or more, five of them among the first 500. We suspect
+class loading, recompilation and the overloaded cores, but did not find the cause. The benchmark is too short to evict a period.
+Three possible stalls were removed by reasoning: the 256 partitions of the id table doubled within the same
 few batches, an evicted period freed all its buckets in one call, and a store batch grew its maps from empty.
 
 ## Wrong guesses
@@ -78,5 +92,6 @@ few batches, an evicted period freed all its buckets in one call, and a store ba
 
 - Leaving released entries in the index until a guard fails there. It would save most of the 8% of releases, but large buckets
   would need their counters rebuilt, and a plan that is replaced often would hold memory.
-- Index memory outside the heap, on huge pages. ZGC's heap has none here. The same code was 6 to 11% faster under Shenandoah with them.
+- Index memory outside the heap, on huge pages. ZGC's heap has none here. The same code was 6 to 11% faster under Shenandoah with them,
+  in runs at different times, but a 12-node run gained nothing from that collector.
 - Building footprints on another thread (11%). It shortens this thread but not the node's total.

@@ -125,13 +125,14 @@ public final class EngineBenchmark {
       int count = log.getPlanCount();
       printLine(
           "rush, %d plans: %.2f us/plan, %d bytes allocated/plan, index %d bytes/plan,"
-              + " %.1f%% certified, digest %s",
+              + " %.1f%% admitted, %.1f%% certified, digest %s",
           count,
           driver.getTotalNanos() / 1e3 / count,
           allocatedBytes / count,
           statistics.indexBytes() / statistics.livePlanCount(),
+          100.0 * driver.getSummary().admittedCount() / count,
           100.0 * statistics.certifiedCount() / count,
-          driver.formatDigest());
+          driver.getSummary().formatDigest());
       printLine(
           "  batches: p99.9 %.1f ms, p99.99 %.1f ms, maximum %.1f ms",
           driver.getBatchNanos().getValueAtPercentile(99.9) / 1e6,

@@ -10,6 +10,7 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.storage.DiskPlanStore;
@@ -98,9 +99,9 @@ final class ReplicaDriver implements EngineListener, Closeable {
     return batchNanos;
   }
 
-  /** Returns the digest of all verdicts, conflicts included. */
-  String formatDigest() {
-    return store.getSummary(engine.getThrough()).formatDigest();
+  /** Returns the counts and the digest of all verdicts, conflicts included. */
+  StateSummary getSummary() {
+    return store.getSummary(engine.getThrough());
   }
 
   /** Decides all plans. It follows {@link #assignStreams}. */

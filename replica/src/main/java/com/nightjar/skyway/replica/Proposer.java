@@ -22,6 +22,12 @@ final class Proposer {
   /** The most that a part is stamped ahead to absorb local delays. */
   private static final long MAX_PART_LEAD_MICROS = 15_000;
 
+  /**
+   * A late part raises the lead by this much, and every part lowers it by 1/64 of that, so the lead
+   * settles where 1 part in 64 is late. See journal/scaling.md.
+   */
+  private static final long PART_LEAD_STEP_MICROS = 256;
+
   private static final long PART_RETENTION_MICROS = 1_000_000;
   private static final int MAX_RESTAMP_COUNT = 4;
 
@@ -52,6 +58,7 @@ final class Proposer {
   private final BinaryWriter payloadWriter = new BinaryWriter(1024);
   private boolean isBacklogFull;
   private long extraPartLeadMicros;
+  private long partClockMicros;
   private ReplicationStatus status;
 
   Proposer(
@@ -147,7 +154,6 @@ final class Proposer {
     sentAttemptsByPosition
         .headMap(Positions.createPosition(nowMicros - PART_RETENTION_MICROS, 0))
         .clear();
-    extraPartLeadMicros -= extraPartLeadMicros / 64;
   }
 
   private boolean canAppend() {
@@ -179,7 +185,10 @@ final class Proposer {
     EntryPayload payload = proposal.payload();
     long after = Math.max(bound, proposal.after());
     if (payload.isShared()) {
-      long leadMicros = getPartLeadMicros(payload) << attempt.restampCount();
+      // A falling lead must not reverse the order of consecutive plans.
+      partClockMicros = Math.max(partClockMicros, nowMicros + extraPartLeadMicros);
+      long leadMicros =
+          (getPartDelayMicros(payload) + partClockMicros - nowMicros) << attempt.restampCount();
       after = Math.max(after, Positions.createPosition(nowMicros + leadMicros, 0));
     }
     long position = allocator.allocatePosition(after, nowMicros, status.incarnation());
@@ -197,12 +206,13 @@ final class Proposer {
     }
     if (payload.isShared()) {
       sentAttemptsByPosition.put(position, attempt);
+      extraPartLeadMicros = Math.max(0, extraPartLeadMicros - PART_LEAD_STEP_MICROS / 64);
     }
     return true;
   }
 
-  /** Returns how far ahead to stamp, so that each part arrives above its stream's watermark. */
-  private long getPartLeadMicros(EntryPayload payload) {
+  /** Returns the usual time until the farthest part reaches its stream. */
+  private long getPartDelayMicros(EntryPayload payload) {
     long delayMicros = 0;
     for (int node : payload.partNodes()) {
       int region = config.topology().getRegion(node);
@@ -210,7 +220,7 @@ final class Proposer {
         delayMicros = Math.max(delayMicros, replicator.getRoundTripMicros(region) / 2);
       }
     }
-    return delayMicros + 2 * config.flushIntervalMicros() + extraPartLeadMicros;
+    return delayMicros + 2 * config.flushIntervalMicros();
   }
 
   /**
@@ -261,8 +271,8 @@ final class Proposer {
     }
     long nowMicros = replicator.getClockMicros();
     if (Positions.getMicros(partBound) < nowMicros + MAX_DEFERRAL_MICROS) {
-      long latenessMicros = Positions.getMicros(partBound - position);
-      extraPartLeadMicros = Math.min(MAX_PART_LEAD_MICROS, extraPartLeadMicros + latenessMicros);
+      long maxLeadMicros = MAX_PART_LEAD_MICROS + 2 * config.flushIntervalMicros();
+      extraPartLeadMicros = Math.min(maxLeadMicros, extraPartLeadMicros + PART_LEAD_STEP_MICROS);
     }
     long bound =
         useZones(listOwnCoarseZones(attempt.proposal().payload().zones()), false, nowMicros);

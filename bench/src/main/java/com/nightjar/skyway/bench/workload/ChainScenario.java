@@ -10,8 +10,8 @@ import java.util.List;
 
 /**
  * Link i fills resources i and i + 1, which alternate between two distant sites, so it is admitted
- * exactly if link i - 1 is excluded. One region sends many consecutive links, because links that
- * are stamped out of order would cut the chain.
+ * exactly if link i - 1 is excluded. Links that are stamped out of order would cut the chain, so one
+ * region sends many consecutive links, and all start at the same site, whose node stamps them.
  */
 final class ChainScenario implements Scenario {
   private static final int LINKS_PER_REGION = 1000;
@@ -36,7 +36,7 @@ final class ChainScenario implements Scenario {
             "c" + index,
             (int) AirspaceConfig.DEFAULT.defaultCapacity(),
             Noise.SILENT,
-            List.of(getResource(index), getResource(index + 1)));
+            List.of(getResource(index + index % 2), getResource(index + 1 - index % 2)));
     String region = regions.get((int) (index / LINKS_PER_REGION % regions.size())).name();
     return new Operation.Submit(atMicros, region, plan, List.of());
   }

@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Moves attempts through the steps that {@link TrackedAttempt} lists, up to their verdicts. */
 final class AttemptScheduler implements ZoneSweep.Visitor {
@@ -295,11 +296,43 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     evaluation.blockers.forEach(blocker -> blocker.addWaiter(attempt));
     if (evaluation.isDoomed()) {
       stopCounting(attempt);
+    } else if (attempt.isShared && evaluation.blockers.size() == 1) {
+      offerConditionalVote(attempt, evaluation.blockers.getFirst());
     }
     finishAttempt(attempt);
     if (attempt.isShared && attempt.isDoomed && !wasDoomed && !attempt.hasVoted) {
       listener.onDoomed(attempt);
     }
+  }
+
+  /**
+   * Evaluates the attempt for both outcomes of {@code blocker}. It tries once, because an attempt
+   * on a busy resource has further blockers behind the first, and never where a solver might run.
+   */
+  private void offerConditionalVote(TrackedAttempt attempt, TrackedAttempt blocker) {
+    if (attempt.hasTriedConditionalVote
+        || attempt.hasSibling
+        || !blocker.isShared
+        || (attempt.suspectRuleMask & LoadGuard.getRuleBit(Rule.CORRIDOR)) != 0) {
+      return;
+    }
+    attempt.hasTriedConditionalVote = true;
+    Verdict voteIfAdmitted = findAssumedVote(attempt, blocker, true);
+    Verdict voteOtherwise =
+        voteIfAdmitted == null ? null : findAssumedVote(attempt, blocker, false);
+    if (voteIfAdmitted != null && voteOtherwise != null) {
+      listener.onConditionalVote(attempt, blocker, voteIfAdmitted, voteOtherwise);
+    }
+  }
+
+  private @Nullable Verdict findAssumedVote(
+      TrackedAttempt attempt, TrackedAttempt blocker, boolean isBlockerAdmitted) {
+    PlanView view = new PlanView(state, attempt.position);
+    view.assumeOutcome(blocker.handle, isBlockerAdmitted);
+    Evaluation evaluation =
+        new Evaluation(view, getOrBuildFootprint(attempt), attempt.handle, true);
+    evaluator.evaluateRules(evaluation, attempt.suspectRuleMask);
+    return evaluation.findVote();
   }
 
   /** Publishes the vote of a committed attempt that is its plan's lowest. */

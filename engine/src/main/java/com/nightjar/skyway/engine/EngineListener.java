@@ -9,6 +9,13 @@ public interface EngineListener {
   /** Reports this shard's vote on a shared attempt, once. It considers this shard's zones only. */
   void onVote(Attempt attempt, Verdict vote, Evidence evidence);
 
+  /**
+   * Reports what the vote on a shared attempt will be, if it commits, for either outcome of the one
+   * shared attempt that it waits for. A listener may ignore it, because {@link #onVote} follows.
+   */
+  default void onConditionalVote(
+      Attempt attempt, Attempt blocker, Verdict voteIfAdmitted, Verdict voteOtherwise) {}
+
   /** Reports that a shared attempt cannot be admitted, before its vote is known. */
   void onDoomed(Attempt attempt);
 

@@ -28,6 +28,8 @@ final class PlanView {
   private @Nullable IntHashSet ignoredHandles;
   private @Nullable TrackedAttempt blocker;
   private boolean hasUsedRelease;
+  private int assumedHandle = PlanTable.NO_HANDLE;
+  private boolean isAssumedAdmitted;
 
   /** Creates the view of the positions below {@code endPosition}. */
   PlanView(EngineState state, long endPosition) {
@@ -44,6 +46,12 @@ final class PlanView {
     ignoredIds.add(id);
   }
 
+  /** Treats the undecided attempt in row {@code handle} as decided. */
+  void assumeOutcome(int handle, boolean isAdmitted) {
+    assumedHandle = handle;
+    isAssumedAdmitted = isAdmitted;
+  }
+
   /** Returns whether the row, and so each later entry of its bucket, is above the view. */
   boolean isAbove(int handle) {
     return plans.getPosition(handle) >= endPosition;
@@ -51,6 +59,7 @@ final class PlanView {
 
   Presence getPresence(int handle) {
     if (isAbove(handle)
+        || (handle == assumedHandle && !isAssumedAdmitted)
         || plans.hasFlag(handle, PlanTable.Flag.REMOVED)
         || plans.getReplacementPosition(handle) < endPosition
         || isIgnored(handle)) {
@@ -60,7 +69,9 @@ final class PlanView {
         plans.hasFlag(handle, PlanTable.Flag.TARGETED)
             ? getPresenceAfterReplacers(plans.getId(handle))
             : Presence.CERTAIN;
-    return presence == Presence.ABSENT || plans.hasFlag(handle, PlanTable.Flag.ADMITTED)
+    return presence == Presence.ABSENT
+            || handle == assumedHandle
+            || plans.hasFlag(handle, PlanTable.Flag.ADMITTED)
         ? presence
         : dependOn(state.getAttempt(handle));
   }

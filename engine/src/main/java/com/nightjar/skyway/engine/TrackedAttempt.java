@@ -50,6 +50,7 @@ final class TrackedAttempt implements Attempt {
   boolean isDropped;
   boolean isQueued;
   boolean hasVoted;
+  boolean hasTriedConditionalVote;
 
   /** Whether the parts of a shared attempt are committed in all shards. */
   boolean isConfirmed;

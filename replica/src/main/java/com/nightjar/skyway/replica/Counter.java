@@ -8,6 +8,8 @@ enum Counter {
   FORWARDED_PLANS,
   DEFERRED_STAMPS,
   REJECTED_PARTS,
+  /** Votes of other shards that were derived from their conditional votes. */
+  DERIVED_VOTES,
   RETRIED_PROPOSALS,
   DROPPED_ATTEMPTS,
   SNAPSHOT_PLANS,

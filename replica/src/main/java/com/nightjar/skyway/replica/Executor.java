@@ -134,6 +134,8 @@ public final class Executor {
         case VOTE ->
             votes.receiveVote(
                 senderNode, VoteMessage.readFrom(batch, context.config().getRegionCount()));
+        case CONDITIONAL_VOTE ->
+            votes.receiveConditionalVote(senderNode, ConditionalVoteMessage.readFrom(batch));
         case REQUEST -> calls.receiveRequest(senderNode, batch);
         case RESPONSE -> calls.receiveResponse(senderNode, batch);
         case DIGEST -> digests.receiveDigest(senderNode, batch);
@@ -262,6 +264,12 @@ public final class Executor {
     @Override
     public void onVote(Attempt attempt, Verdict vote, Evidence evidence) {
       votes.handleVote(attempt, vote, evidence);
+    }
+
+    @Override
+    public void onConditionalVote(
+        Attempt attempt, Attempt blocker, Verdict voteIfAdmitted, Verdict voteOtherwise) {
+      votes.handleConditionalVote(attempt, blocker, voteIfAdmitted, voteOtherwise);
     }
 
     @Override

@@ -7,5 +7,6 @@ enum ExecutorMessageType {
   VOTE,
   REQUEST,
   RESPONSE,
-  DIGEST
+  DIGEST,
+  CONDITIONAL_VOTE
 }

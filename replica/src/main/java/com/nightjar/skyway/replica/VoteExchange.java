@@ -9,11 +9,12 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.SharedAttempt.ConditionalVote;
 import com.nightjar.skyway.replica.VoteMessage.AttemptKey;
 import com.nightjar.skyway.replication.Replicators;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -38,36 +39,6 @@ final class VoteExchange {
   /** A vote on an unseen part this far above its stream's watermark is requested later instead. */
   private static final long MAX_VOTE_LEAD_MICROS = 2_000_000;
 
-  /** It lives from the first sight of the part or of a vote until {@code through} passes it. */
-  private static final class SharedAttempt {
-    final AttemptKey key;
-    final int stream;
-    final BitSet votedShards = new BitSet();
-    final BitSet committedShards = new BitSet();
-    final List<Integer> subscriberNodes = new ArrayList<>(0);
-    int[] partNodes = new int[0];
-    @Nullable Attempt attempt;
-    @Nullable Verdict ownVote;
-    Verdict combinedVotes = Verdict.ADMITTED;
-
-    /** That of all votes so far. It certifies the plan only if every shard has voted. */
-    Evidence combinedEvidence = Evidence.EMPTY;
-
-    boolean isDoomed;
-    boolean isFinal;
-
-    /** Null if {@link #isFinal} means that the attempt is dropped. */
-    @Nullable Verdict finalVerdict;
-
-    boolean isChanged;
-    long nextRequestMicros;
-
-    SharedAttempt(AttemptKey key, int stream) {
-      this.key = key;
-      this.stream = stream;
-    }
-  }
-
   private final ReplicaConfig config;
   private final Topology topology;
   private final long deferralMicros;
@@ -82,7 +53,7 @@ final class VoteExchange {
   private final List<SharedAttempt> attemptsWithoutPart = new ArrayList<>();
   private final List<SharedAttempt> changedAttempts = new ArrayList<>();
 
-  /** Attempts that the engine has just voted on, whose votes may now be complete. */
+  /** Attempts with a new own or derived vote, whose votes may now be complete. */
   private final ArrayDeque<SharedAttempt> votedAttempts = new ArrayDeque<>();
 
   private final IntervalTimer timer = new IntervalTimer(TIMER_INTERVAL_MICROS);
@@ -130,6 +101,61 @@ final class VoteExchange {
     }
   }
 
+  /** Sends a conditional vote to the shards that hold both attempts. */
+  void handleConditionalVote(
+      Attempt attempt, Attempt blocker, Verdict voteIfAdmitted, Verdict voteOtherwise) {
+    SharedAttempt shared = attempts.get(createKey(attempt));
+    SharedAttempt sharedBlocker = attempts.get(createKey(blocker));
+    if (shared == null || sharedBlocker == null || condition.hasFailed()) {
+      return;
+    }
+    ConditionalVoteMessage message =
+        new ConditionalVoteMessage(shared.key, sharedBlocker.key, voteIfAdmitted, voteOtherwise);
+    for (int partNode : shared.partNodes) {
+      int shard = topology.getShard(partNode);
+      if (shard != config.getShard()
+          && Arrays.stream(sharedBlocker.partNodes)
+              .anyMatch(node -> topology.getShard(node) == shard)) {
+        message.writeTo(
+            batcher.startMessage(
+                directory.getLocalNode(shard), ExecutorMessageType.CONDITIONAL_VOTE));
+      }
+    }
+  }
+
+  void receiveConditionalVote(int senderNode, ConditionalVoteMessage message) {
+    SharedAttempt shared = attempts.get(message.key());
+    SharedAttempt blocker = attempts.get(message.blocker());
+    if (shared != null && blocker != null) {
+      ConditionalVote vote =
+          new ConditionalVote(topology.getShard(senderNode), shared, blocker, message);
+      shared.conditionalVotes.add(vote);
+      blocker.conditionalVotes.add(vote);
+      deriveVotes(shared);
+    }
+  }
+
+  /** Counts the conditional votes whose blocker is final and whose shard's part is committed. */
+  private void deriveVotes(SharedAttempt changed) {
+    for (ConditionalVote vote : changed.conditionalVotes) {
+      SharedAttempt shared = vote.attempt();
+      if (vote.blocker().isFinal
+          && !shared.isFinal
+          && shared.committedShards.get(vote.shard())
+          && !shared.votedShards.get(vote.shard())) {
+        Verdict outcome = vote.blocker().finalVerdict;
+        boolean isAdmitted = outcome != null && outcome.status() == Status.ADMITTED;
+        addVote(
+            shared,
+            vote.shard(),
+            isAdmitted ? vote.message().voteIfAdmitted() : vote.message().voteOtherwise(),
+            new Evidence(Evidence.Path.RESIDUE, Positions.ORIGIN, 0));
+        votedAttempts.add(shared);
+        counters.incrementCounter(Counter.DERIVED_VOTES);
+      }
+    }
+  }
+
   void handleDoom(Attempt attempt) {
     SharedAttempt shared = attempts.get(createKey(attempt));
     if (shared != null) {
@@ -149,7 +175,10 @@ final class VoteExchange {
     }
   }
 
-  /** Resolves attempts whose last vote was the engine's, and returns whether there was any. */
+  /**
+   * Resolves attempts whose last vote was the engine's or derived, and returns whether there was
+   * any.
+   */
   boolean resolveVotedAttempts() {
     boolean isAnyResolved = false;
     while (!votedAttempts.isEmpty()) {
@@ -191,6 +220,7 @@ final class VoteExchange {
       }
       if (message.isCommitted()) {
         addCommit(shared, senderShard);
+        deriveVotes(shared);
       }
     }
     updateEngine(shared);
@@ -216,7 +246,8 @@ final class VoteExchange {
     }
     changedAttempts.clear();
     while (!attempts.isEmpty() && attempts.firstKey().position() <= through) {
-      attempts.pollFirstEntry();
+      // A chain would otherwise stay reachable from its last link.
+      attempts.pollFirstEntry().getValue().conditionalVotes.clear();
     }
     if (timer.pollExpiry(nowMicros)) {
       requestLateVotes(nowMicros);
@@ -274,6 +305,7 @@ final class VoteExchange {
     if (!shared.isFinal) {
       shared.isFinal = true;
       shared.finalVerdict = verdict;
+      deriveVotes(shared);
       // Once this shard's vote is sent, the others need nothing more to reach the same verdict.
       if (shared.ownVote == null || verdict == null) {
         markChanged(shared);

@@ -28,6 +28,14 @@ record VoteMessage(
 
   /** Names an attempt in every shard. */
   record AttemptKey(long position, PlanId id) implements Comparable<AttemptKey> {
+    static AttemptKey readFrom(BinaryReader reader) {
+      return new AttemptKey(reader.readLong(), PlanId.readFrom(reader));
+    }
+
+    void writeTo(BinaryWriter writer) {
+      id.writeTo(writer.writeLong(position));
+    }
+
     @Override
     public int compareTo(AttemptKey other) {
       int order = Long.compare(position, other.position);
@@ -36,7 +44,7 @@ record VoteMessage(
   }
 
   static VoteMessage readFrom(BinaryReader reader, int streamCount) {
-    AttemptKey key = new AttemptKey(reader.readLong(), PlanId.readFrom(reader));
+    AttemptKey key = AttemptKey.readFrom(reader);
     return new VoteMessage(
         key,
         reader.readInt(streamCount - 1),
@@ -49,7 +57,7 @@ record VoteMessage(
   }
 
   void writeTo(BinaryWriter writer) {
-    key.id().writeTo(writer.writeLong(key.position()));
+    key.writeTo(writer);
     writer.writeVarint(receiverStream).writeBoolean(isCommitted).writeBoolean(isDoomed);
     writer.writeBoolean(isFinal).writeOptional(verdict, Verdict::writeTo);
     evidence.writeTo(writer, key.position());

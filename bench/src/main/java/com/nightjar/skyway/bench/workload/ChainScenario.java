@@ -10,8 +10,9 @@ import java.util.List;
 
 /**
  * Link i fills resources i and i + 1, which alternate between two distant sites, so it is admitted
- * exactly if link i - 1 is excluded. Links that are stamped out of order would cut the chain, so one
- * region sends many consecutive links, and all start at the same site, whose node stamps them.
+ * exactly if link i - 1 is excluded. Links that are stamped out of order would cut the chain, so
+ * one region sends many consecutive links, and all reserve the same site first, so that one node
+ * stamps them.
  */
 final class ChainScenario implements Scenario {
   private static final int LINKS_PER_REGION = 1000;
@@ -36,7 +37,7 @@ final class ChainScenario implements Scenario {
             "c" + index,
             (int) AirspaceConfig.DEFAULT.defaultCapacity(),
             Noise.SILENT,
-            List.of(getResource(index + index % 2), getResource(index + 1 - index % 2)));
+            List.of(getResource(index), getResource(index + 1)));
     String region = regions.get((int) (index / LINKS_PER_REGION % regions.size())).name();
     return new Operation.Submit(atMicros, region, plan, List.of());
   }
@@ -48,6 +49,6 @@ final class ChainScenario implements Scenario {
     return new Reservation(
         CellSet.of(sites.get((int) (resourceIndex % 2)).getCell(point)),
         1L << (indexInSite % Plans.LAYER_COUNT),
-        Plans.createSlotWindow(slot % Plans.USABLE_SLOT_COUNT, 1));
+        Plans.createSlotWindow(slot % Plans.USABLE_SLOT_COUNT + 2 * (resourceIndex % 2), 1));
   }
 }

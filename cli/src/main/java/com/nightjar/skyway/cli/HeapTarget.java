@@ -41,8 +41,8 @@ final class HeapTarget {
   }
 
   /**
-   * Makes the kernel back the heap with memory. On a virtual machine a first touch is so slow
-   * that the rush, which allocates all of it within seconds, would stall every thread.
+   * Makes the kernel back the heap with memory. On a virtual machine a first touch is so slow that
+   * the rush, which allocates all of it within seconds, would stall every thread.
    */
   void touchHeap() {
     long byteCount = Math.min(minLimitBytes, Runtime.getRuntime().maxMemory() / 2);
@@ -63,7 +63,10 @@ final class HeapTarget {
 
   private void updateLimit(long indexBytes) {
     if (!isSetByUser) {
-      long limitBytes = Math.min(Runtime.getRuntime().maxMemory(), Math.max(minLimitBytes, indexBytes + headroomBytes));
+      long limitBytes =
+          Math.min(
+              Runtime.getRuntime().maxMemory(),
+              Math.max(minLimitBytes, indexBytes + headroomBytes));
       options.setVMOption(OPTION_NAME, Long.toString(limitBytes));
     }
   }

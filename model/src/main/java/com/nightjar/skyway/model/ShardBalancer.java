@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the shard map whose busiest shard has the least work for a sample of plans. A plan that
+ * Searches for a shard map whose busiest shard has little work for a sample of plans. A plan that
  * crosses shards is work for each of them, so the weight of a zone depends on the map: the search
- * alternates between weighing and cutting. See journal/scaling.md.
+ * alternates between weighing and cutting. It is local, and can keep an even cut that many plans
+ * cross. See journal/scaling.md.
  */
 public final class ShardBalancer {
   /** The work of one part of a shared plan, where an unshared plan is 1. Votes are the excess. */

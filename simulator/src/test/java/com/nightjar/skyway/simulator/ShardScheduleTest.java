@@ -3,18 +3,23 @@ package com.nightjar.skyway.simulator;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Lane;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.ZonePolicy;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +53,50 @@ final class ShardScheduleTest {
                         script.getNode(0, 4), new Query.PlanById(answer.id()), answer.session()))
             .value();
     assertThat(state.decided().verdict()).isEqualTo(Verdict.ADMITTED);
+  }
+
+  @Test
+  void decidesChainAcrossShardsFromConditionalVotes() {
+    List<History.Exchange<Submission, Acknowledgement>> links = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      Plan link =
+          script.createPlan(3, List.of(getResource(index), getResource(index + 1)), List.of());
+      links.add(script.sendPlan(script.getNode(0, 0), link));
+      script.loop.runFor(1_000);
+    }
+
+    assertThat(links.stream().map(script::awaitStatus))
+        .filteredOn(Status.ADMITTED::equals)
+        .hasSize(10);
+    assertThat(script.checkPromises().get("derived_votes")).isGreaterThan(19);
+  }
+
+  @Test
+  void fillsListingPageWhenOneShardHasAllPlans() {
+    ScriptedCluster sharded = new ScriptedCluster(1, 4, ZonePolicy.ALWAYS_ACTIVE);
+    List<PlanId> ids = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      Plan plan = sharded.createFlight(1, sharded.getCell(1));
+      ids.add(sharded.filePlan(sharded.getNode(0, 0), plan).id());
+    }
+
+    List<DecidedPlan> page =
+        sharded
+            .awaitResult(
+                sharded.sendQuery(sharded.getNode(0, 0), new Query.Listing(Positions.ORIGIN, 11)))
+            .value();
+
+    assertThat(page).extracting(DecidedPlan::getId).isEqualTo(ids.subList(0, 11));
+  }
+
+  /** Alternates between the shards. The first shard's windows are earlier, so its node stamps. */
+  private Reservation getResource(int index) {
+    long startSeconds =
+        ScriptedCluster.WINDOW.getStartSeconds() + 60L * (index / 2 + 2 * (index % 2));
+    return new Reservation(
+        CellSet.of(index % 2 == 0 ? firstCell : secondCell),
+        1,
+        Window.ofSeconds(startSeconds, startSeconds + 60));
   }
 
   @Test

@@ -77,6 +77,7 @@ final class BenchCommandsTest {
             "--workload",
             workloadDirectory,
             "--warm-up-seconds=0",
+            "--http2",
             "--history",
             history,
             "--summary",

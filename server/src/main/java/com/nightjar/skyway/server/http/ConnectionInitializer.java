@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -34,6 +35,10 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private static final int MAX_STREAM_COUNT = 4096;
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int STREAM_WINDOW_BYTES = 1 << 20;
+
+  /** Each change of writability visits every stream, so a batch of verdicts must fit below it. */
+  private static final WriteBufferWaterMark HTTP2_WATER_MARK =
+      new WriteBufferWaterMark(512 << 10, 1 << 20);
 
   private static final String ERROR_HANDLER_NAME = "errors";
   private static final ByteBuf HTTP2_PREFACE = Http2CodecUtil.connectionPrefaceBuf();
@@ -131,6 +136,9 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
         return;
       }
       context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, !matchesPreface);
+      if (matchesPreface) {
+        context.channel().config().setWriteBufferWaterMark(HTTP2_WATER_MARK);
+      }
       List<ChannelHandler> handlers =
           matchesPreface ? createHttp2Handlers(timeout) : createHttp1Handlers(timeout);
       handlers.forEach(handler -> context.pipeline().addBefore(ERROR_HANDLER_NAME, null, handler));

@@ -20,7 +20,7 @@ which made all of this worse.
 
 The temporary cluster is the production code with real sockets and files: three regions, or two regions
 of two shards if the real cluster has shards, and TLS and tokens if it has those. It runs while the node
-loads its own state. The limit is 20 s on a new data directory, and 5 s on a restart, when the cluster
+loads its own state. The limit was at first 20 s on a new data directory, and 5 s on a restart, when the cluster
 is waiting for the node. The nodes take the real node's port numbers on random addresses in 127/8,
 because ephemeral ports would race between processes that start together.
 

@@ -1,0 +1,38 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. The figures are those of the
+time; the [manual](../README.md#documentation) describes today's product.
+
+| area | entry | question |
+|---|---|---|
+| Latency and load | [rush-tuning](rush-tuning.md) | What limited twelve nodes at peak traffic? |
+| | [failure-latency](failure-latency.md) | What do clients see while nodes fail and rejoin? |
+| | [overload-control](overload-control.md) | When does a node refuse plans, and whose? |
+| | [scaling](scaling.md) | What limits many shards on small machines? |
+| Engine | [conflict-index](conflict-index.md) | How are millions of live flights indexed? |
+| | [guard-and-residue](guard-and-residue.md) | When is a plan indexed, and how does the residue wait? |
+| | [executor-cost](executor-cost.md) | Where does a plan's CPU time go? |
+| | [corridor-solver](corridor-solver.md) | Which solver decides corridor formulas? |
+| | [serial-rule](serial-rule.md) | How does a simple oracle replay millions of plans? |
+| | [partial-order](partial-order.md) | Which edges does the exported order need? |
+| Replication | [replication-log](replication-log.md) | How do one message and one accept rule serve every log? |
+| | [replication-takeover](replication-takeover.md) | How fast is a failed stream taken over? |
+| | [quiet-zones](quiet-zones.md) | How is a region's failure kept from delaying the others? |
+| | [cross-shard-plans](cross-shard-plans.md) | How does a plan span shards without locks? |
+| | [peer-transport](peer-transport.md) | What stalls a TCP link, and what prevents it? |
+| | [protocol-review](protocol-review.md) | What did a review find that the simulator had missed? |
+| Node | [node-structure](node-structure.md) | Why two state machines, and no engine checkpoint? |
+| | [node-runtime](node-runtime.md) | Which threads, and which garbage collector? |
+| | [jit-warm-up](jit-warm-up.md) | How does a new node avoid serving from the interpreter? |
+| | [jit-miscompilation](jit-miscompilation.md) | Why is one compiler optimization off? |
+| Storage | [write-ahead-log](write-ahead-log.md) | Which way of syncing is cheapest? |
+| | [plan-store](plan-store.md) | Why are plans kept outside RocksDB? |
+| | [maintenance](maintenance.md) | Why do restore and reshard build a new cluster? |
+| Interfaces | [http-api](http-api.md) | What does a request cost? |
+| | [api-authorization](api-authorization.md) | What may an operator see of others? |
+| | [client-retries](client-retries.md) | When is resending safe? |
+| | [conservative-cover](conservative-cover.md) | How do shapes become cells without missing one? |
+| | [console](console.md) | How does the console work without libraries or outside network? |
+| Measurement | [workloads](workloads.md) | What makes generated traffic realistic? |
+| | [load-and-verification](load-and-verification.md) | How is a benchmark kept from flattering? |
+| | [total-order-baseline](total-order-baseline.md) | What is a fair single-log comparison? |

@@ -16,10 +16,10 @@ final class HeapTarget {
   private static final String OPTION_NAME = "SoftMaxHeapSize";
 
   /** The garbage of a few seconds at peak, when one node handles every plan. */
-  private static final long SINGLE_SHARD_HEADROOM_BYTES = 1200L << 20;
+  private static final long SINGLE_SHARD_HEADROOM_BYTES = 1000L << 20;
 
   /** The index of a day's plans, for which room is ready from the start. */
-  private static final long SINGLE_SHARD_INDEX_BYTES = 1000L << 20;
+  private static final long SINGLE_SHARD_INDEX_BYTES = 900L << 20;
 
   private static final long MIN_HEADROOM_BYTES = 450L << 20;
 

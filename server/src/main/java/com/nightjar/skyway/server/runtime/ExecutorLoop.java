@@ -19,7 +19,13 @@ final class ExecutorLoop {
   private static final long MAX_WAIT_NANOS =
       TimeUnit.MICROSECONDS.toNanos(Executor.MAX_FLUSH_INTERVAL_MICROS);
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final int MAX_TASKS_PER_STEP = 64;
+
+  /**
+   * A task is about a millisecond of stream events. Short steps keep proposals and answers flowing
+   * during a backlog; long ones would pass it on to every region as a burst of entries.
+   */
+  private static final int MAX_TASKS_PER_STEP = 3;
+
   private static final int MAX_REQUESTS_PER_STEP = 2_048;
   private static final int SNAPSHOT_BYTES_PER_STEP = 1 << 20;
 

@@ -28,6 +28,9 @@ final class NodeCommand implements Callable<Integer> {
   private static final boolean IS_SINGLE_CORE = Runtime.getRuntime().availableProcessors() == 1;
   private static final long FLUSH_INTERVAL_MICROS = 2_000;
 
+  /** Each shard pays for every flush, whatever its share of the plans. */
+  private static final long SHARDED_FLUSH_INTERVAL_MICROS = 4_000;
+
   /** The shorter interval's packets alone take most of one core. See journal/scaling.md. */
   private static final long SINGLE_CORE_FLUSH_INTERVAL_MICROS = 6_000;
 
@@ -65,7 +68,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "${env:SKYWAY_FLUSH_INTERVAL_US}",
       description =
-          "Microseconds between frames to each peer, from 500 to 20000. A longer interval saves CPU and adds latency. Default: $$SKYWAY_FLUSH_INTERVAL_US, or 2000, or 6000 with one processor.")
+          "Microseconds between frames to each peer, from 500 to 20000. A longer interval saves CPU and adds latency. Default: $$SKYWAY_FLUSH_INTERVAL_US, or 2000, or 4000 with several shards, or 6000 with one processor.")
   private @Nullable Long flushIntervalMicros;
 
   @Option(
@@ -108,22 +111,18 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Duration warmUpLimit = selectWarmUpLimit();
+    ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
     NodeSettings settings =
         new NodeSettings(
-            ClusterDirectory.open(clusterDirectory),
+            cluster,
             nodeName,
             dataDirectory,
-            selectFlushIntervalMicros(),
+            selectFlushIntervalMicros(cluster.getTopology().getShardCount()),
             zonePolicy,
             isRecoveryForced,
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));
-    HeapTarget heapTarget = new HeapTarget(settings.cluster().getTopology().getShardCount());
-    if (!warmUpLimit.isZero() && !IS_SINGLE_CORE) {
-      Thread.ofPlatform().name("heap-touch").daemon().start(heapTarget::touchHeap);
-    }
     NodeRuntime node = NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit));
-    heapTarget.followIndex(() -> node.getStatus().engine().indexBytes());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
     if (stopsOnEndOfInput) {
       Thread.ofPlatform().name("input").daemon().start(NodeCommand::exitAtEndOfInput);
@@ -131,9 +130,11 @@ final class NodeCommand implements Callable<Integer> {
     throw node.waitForFailure();
   }
 
-  private long selectFlushIntervalMicros() {
+  private long selectFlushIntervalMicros(int shardCount) {
     if (flushIntervalMicros == null) {
-      return IS_SINGLE_CORE ? SINGLE_CORE_FLUSH_INTERVAL_MICROS : FLUSH_INTERVAL_MICROS;
+      long multiCoreMicros =
+          shardCount == 1 ? FLUSH_INTERVAL_MICROS : SHARDED_FLUSH_INTERVAL_MICROS;
+      return IS_SINGLE_CORE ? SINGLE_CORE_FLUSH_INTERVAL_MICROS : multiCoreMicros;
     }
     PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
     return flushIntervalMicros;

@@ -80,7 +80,15 @@ public final class WarmUp {
       return;
     }
     try {
-      long answerCount = new WarmUp(settings).runRounds(System.nanoTime() + duration.toNanos());
+      long deadlineNanos = System.nanoTime() + duration.toNanos();
+      int shardCount = settings.cluster().getTopology().getShardCount();
+      Thread pretouch =
+          Thread.ofPlatform()
+              .name("heap-pretouch")
+              .daemon()
+              .start(() -> HeapPretouch.touchHeap(shardCount, deadlineNanos));
+      long answerCount = new WarmUp(settings).runRounds(deadlineNanos);
+      pretouch.join();
       LOGGER.atInfo().addKeyValue("answered_requests", answerCount).log("warmed up");
     } catch (IOException
         | GeneralSecurityException

@@ -43,7 +43,7 @@ public final class Executor {
   private final SnapshotTransfer snapshots;
   private final DigestMonitor digests;
   private final EventDecoder decoder;
-  private final IntervalTimer checkpointTimer = new IntervalTimer(CHECKPOINT_INTERVAL_MICROS);
+  private long checkpointPeriod;
   private boolean isEvaluating;
   private long releasedPosition;
   private long unacknowledgedEventCount;
@@ -161,9 +161,7 @@ public final class Executor {
     snapshots.runTimers(nowMicros);
     digests.advanceThrough(engine.getThrough());
     context.batcher().flushBatches();
-    if (checkpointTimer.pollExpiry(nowMicros)) {
-      store.requestCheckpoint();
-    }
+    requestDueCheckpoint();
     long durableThrough = store.getDurableThrough();
     if (durableThrough > releasedPosition) {
       releasedPosition = durableThrough;
@@ -222,6 +220,17 @@ public final class Executor {
         case StreamEvent.SnapshotRequired(int region, long position) ->
             snapshots.requireSnapshot(region, position);
       }
+    }
+  }
+
+  /** Regions take turns, so that a checkpoint never slows a majority at once. */
+  private void requestDueCheckpoint() {
+    ReplicaConfig config = context.config();
+    long phaseMicros = CHECKPOINT_INTERVAL_MICROS * config.getRegion() / config.getRegionCount();
+    long period = (condition.getClockMicros() + phaseMicros) / CHECKPOINT_INTERVAL_MICROS;
+    if (period != checkpointPeriod) {
+      checkpointPeriod = period;
+      store.requestCheckpoint();
     }
   }
 

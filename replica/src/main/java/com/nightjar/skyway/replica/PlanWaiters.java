@@ -83,6 +83,9 @@ final class PlanWaiters {
   private final IntervalTimer timer = new IntervalTimer(TIMER_INTERVAL_MICROS);
   private long lastMajorityMicros;
 
+  /** Until then, a young waiter may have a short wait or an early retry. */
+  private long scanAllUntilMicros;
+
   PlanWaiters(ExecutorContext context, AdmissionControl admission) {
     this.context = context;
     engine = context.engine();
@@ -119,6 +122,9 @@ final class PlanWaiters {
       return;
     }
     waiter.requests.add(new Request(handler, nowMicros + filing.waitMillis() * 1000));
+    if (filing.waitMillis() * 1000 < RETRY_INTERVAL_MICROS) {
+      scanAllUntilMicros = nowMicros + RETRY_INTERVAL_MICROS;
+    }
   }
 
   /** Reports that every part of {@code attempt} is committed. */
@@ -161,7 +167,14 @@ final class PlanWaiters {
       lastMajorityMicros = nowMicros;
     }
     if (timer.pollExpiry(nowMicros)) {
-      changedWaiters.addAll(waitersById.values());
+      for (Waiter waiter : waitersById.values()) {
+        // The waiters are in order of creation, and most are too young for any timeout.
+        if (nowMicros - waiter.startMicros < RETRY_INTERVAL_MICROS
+            && nowMicros > scanAllUntilMicros) {
+          break;
+        }
+        changedWaiters.add(waiter);
+      }
     }
     while (!changedWaiters.isEmpty()) {
       Waiter waiter = changedWaiters.removeFirst();
@@ -274,6 +287,7 @@ final class PlanWaiters {
       failWaiter(waiter, createUnavailableError());
     } else {
       waiter.lastProposalMicros -= RETRY_INTERVAL_MICROS - TIMER_INTERVAL_MICROS;
+      scanAllUntilMicros = condition.getMonotonicMicros() + RETRY_INTERVAL_MICROS;
     }
   }
 

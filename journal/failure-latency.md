@@ -1,0 +1,72 @@
+# Latency while regions fail and rejoin
+
+## Problem
+
+With one or five regions killed, paused or cut off at 10,000 operations/s, clients of the other regions should see no refusal,
+a p99.9 of at most 600 ms and a maximum of 2 s. Only simulated figures existed.
+
+All runs were `audit run` with 12 nodes on a separate 32-core machine, each on a newly generated rush, with ZGC. A temporary
+patch logged each step of a core thread above 40 ms with its CPU time. The host was shared: the virtual CPUs waited 2 to 527 s
+in a run. Each figure is one run. docs/operations.md has the final table.
+
+## First measurement (09e6ebc)
+
+| scenario | unaffected clients: p99.9 / maximum, ms | their refusals |
+|---|---|---|
+| kill-one | 27,267 / 33,243 | 33,842 |
+| kill-five | 927 / 1,077 | 2,914 |
+| kill-five, no remote plans | 1,671 / 1,770 | 2,917 |
+| pause | 350 / 444 | 0 |
+| one-way-partition | 398 / 836 | 0 |
+| empty-disk, before the rejoin had ended | 356 / 421 | 0 |
+
+The kill-one run had collapsed before its fault, on cold code, while its virtual CPUs waited 527 s for the host. Elsewhere the
+takeover cost 360 to 510 ms, close to the simulation. The damage came from the rejoin:
+
+- The healthy nodes' executors stalled for 250 to 350 ms while five JVMs warmed up, before those had opened a port.
+- That backlog lasted the 400 ms that started admission control, so healthy nodes answered 429.
+- A starting node sent its 503 through its executor, whose steps took up to 1.8 s while it caught up. Clients that tried
+  several such nodes waited 8 s, and used up the generator's connections.
+
+## Changes
+
+| change | evidence |
+|---|---|
+| The warm-up's threads share a thread group of the lowest priority. It has an effect only where the JVM applies priorities. | The longest step of a healthy executor in kill-five fell to 121 ms. |
+| The API thread refuses while the node does not serve. | The maximum of the killed regions' clients fell from 8.3 to 1.4 s. |
+| A starting node serves only after 300 ms without a queue delay above 100 ms. | Restarted nodes' 429s fell from about 10,000 to 0. |
+| Admission control starts after 1 s of queueing and a delay of 400 ms, not after 400 ms above 40 ms. | No refusal of an unaffected client in any later run. |
+
+These went in together, and with the warm-up rounds and thread priorities of 350f4a1. The evidence is the symptom that each
+aimed at, not its gain alone. Together they took kill-five to 408 / 455 ms with no refusal.
+
+The later start of admission control first failed its own test: at twice the capacity, throughput fell to 77%. The measured
+delay keeps rising while a long backlog drains, so the limit was cut to its minimum, and it grows by only 6% an interval. A cut
+now leaves room for the plans decided in the last 100 ms. The price of the later start is a longer first backlog in a real overload.
+
+## The descriptor table
+
+In both runs that should have isolated a failure completely (journal/quiet-zones.md), Washington's protocol thread stopped for
+120 to 133 ms with 1 ms of CPU time, about 0.5 s after the kill. With seven regions left, that delays every commit. I first blamed
+the host. The likely cause is in Linux: clients that fail over open many connections, the descriptor table doubles, and each
+doubling waits for an RCU grace period and blocks every thread that opens a socket. The protocol thread opens one every 150 ms
+for each dead peer.
+
+A two-thread program that opens 5,000 sockets stalled for 12 to 30 ms at descriptors 256, 512, 1,024, 2,048 and 4,096. With the
+table grown before `exec`, its slowest call took 0.1 ms. `bin/skyway` now does that for a node. The effect on a cluster has not
+been measured.
+
+## Wrong guesses
+
+- Serving snapshots on a peer's executor: no healthy executor had a step above 43 ms in the empty-disk run.
+- A cold node's late watermarks after its hand-back: its protocol thread stalled for 74 ms at most in kill-five.
+- Reconnection: after a heal, the cut-off nodes had a majority within 0.5 s.
+
+## Left open
+
+- Answering catch-up fetches takes a healthy protocol thread 45 to 80 ms at a rejoin.
+- After restart-all, service was back 9.3 s after the kill, but the generator's backlog drained for another 17 s at its connection
+  limit. 10,014 of 310,000 operations got no verdict, 1,288 of them skipped. No promise broke.
+- Clients of a cut-off region wait up to 4.8 s, because they try the other cut-off regions with a growing backoff.
+- No failure was measured at 40,000 operations/s, and `random` ran on one seed.
+- A node once exited at 8,000 operations/s in a cluster of three regions. It was not reproduced; no node exited in these 20 runs.

@@ -162,7 +162,12 @@ final class ShardCalls {
     // One copy's refusal says nothing of the others.
     boolean mayBeSaved = call.openCopyCount > 0 && call.request instanceof ShardRequest.FilePlan;
     call.handler.onError(
-        new RequestException(mayBeSaved ? ErrorCode.OUTCOME_UNKNOWN : code, message));
+        mayBeSaved
+            ? new RequestException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "no node of shard %d confirmed the plan; send the same plan again, to any node"
+                    .formatted(call.shard))
+            : new RequestException(code, message));
   }
 
   private <T> void serveRequest(int senderNode, long callId, ShardRequest<T> request) {

@@ -80,9 +80,16 @@ final class PeerConnector {
             failureListener.run();
           });
       // Deferred until Netty has announced the channel as active, which TLS must see only once.
-      channel.eventLoop().execute(() -> endpoint.initializeChannel(channel, request));
+      channel.eventLoop().execute(() -> initializeOpenChannel(channel));
     } else {
       failureListener.run();
+    }
+  }
+
+  /** A proxy or a stopping peer may close the socket as soon as it has accepted it. */
+  private void initializeOpenChannel(Channel channel) {
+    if (channel.isOpen()) {
+      endpoint.initializeChannel(channel, request);
     }
   }
 }

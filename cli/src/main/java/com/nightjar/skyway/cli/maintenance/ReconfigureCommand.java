@@ -19,7 +19,15 @@ import picocli.CommandLine.Spec;
     name = "reconfigure",
     description = "Changes the airspace, the addresses or the keys, and keeps every verdict.")
 public final class ReconfigureCommand {
-  private static final String CLUSTER_DESCRIPTION = "The cluster directory, with private/.";
+  /** The option that all subcommands share. */
+  static final class ClusterOption {
+    @Option(
+        names = "--cluster",
+        required = true,
+        paramLabel = "CLUSTER_DIR",
+        description = "The cluster directory, with private/.")
+    private Path directory;
+  }
 
   @Spec private CommandSpec spec;
 
@@ -30,12 +38,7 @@ public final class ReconfigureCommand {
         "It writes a new cluster directory and new data directories, and keeps the old ones."
       })
   void changeAirspace(
-      @Option(
-              names = "--cluster",
-              required = true,
-              paramLabel = "CLUSTER_DIR",
-              description = CLUSTER_DESCRIPTION)
-          Path clusterDirectory,
+      @Mixin ClusterOption source,
       @Option(
               names = "--data-root",
               required = true,
@@ -50,7 +53,7 @@ public final class ReconfigureCommand {
           Path airspaceFile,
       @Mixin SuccessorOptions successor)
       throws IOException, GeneralSecurityException {
-    ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
+    ClusterDirectory cluster = ClusterDirectory.open(source.directory);
     try (StoppedCluster history = new StoppedCluster(cluster, dataRoot)) {
       successor.buildSuccessor(cluster, history, null, airspaceFile, spec.commandLine().getOut());
     }
@@ -58,12 +61,7 @@ public final class ReconfigureCommand {
 
   @Command(name = "addresses", description = "Moves nodes to other hosts or ports.")
   void moveNodes(
-      @Option(
-              names = "--cluster",
-              required = true,
-              paramLabel = "CLUSTER_DIR",
-              description = CLUSTER_DESCRIPTION)
-          Path clusterDirectory,
+      @Mixin ClusterOption source,
       @Option(
               names = "--topology",
               required = true,
@@ -72,38 +70,24 @@ public final class ReconfigureCommand {
           Path topologyFile)
       throws IOException, GeneralSecurityException {
     ClusterEditor.moveNodes(
-        ClusterDirectory.open(clusterDirectory), TopologyJson.readFile(topologyFile));
-    printNextStep("Changed the addresses", clusterDirectory);
+        ClusterDirectory.open(source.directory), TopologyJson.readFile(topologyFile));
+    printNextStep("Changed the addresses", source.directory);
   }
 
   @Command(
       name = "certificates",
       description = "Gives every node a new key and certificate from the same CA.")
-  void renewCertificates(
-      @Option(
-              names = "--cluster",
-              required = true,
-              paramLabel = "CLUSTER_DIR",
-              description = CLUSTER_DESCRIPTION)
-          Path clusterDirectory)
-      throws IOException, GeneralSecurityException {
-    ClusterEditor.renewCertificates(openSecureCluster(clusterDirectory));
-    printNextStep("Renewed the node certificates", clusterDirectory);
+  void renewCertificates(@Mixin ClusterOption source) throws IOException, GeneralSecurityException {
+    ClusterEditor.renewCertificates(openSecureCluster(source.directory));
+    printNextStep("Renewed the node certificates", source.directory);
   }
 
   @Command(
       name = "token-keys",
       description = "Replaces the token key, which revokes every token that it signed.")
-  void renewTokenKeys(
-      @Option(
-              names = "--cluster",
-              required = true,
-              paramLabel = "CLUSTER_DIR",
-              description = CLUSTER_DESCRIPTION)
-          Path clusterDirectory)
-      throws IOException, GeneralSecurityException {
-    TokenKeys.generateKeys(openSecureCluster(clusterDirectory).getSecurityFiles());
-    printNextStep("Replaced the token key", clusterDirectory);
+  void renewTokenKeys(@Mixin ClusterOption source) throws IOException, GeneralSecurityException {
+    TokenKeys.generateKeys(openSecureCluster(source.directory).getSecurityFiles());
+    printNextStep("Replaced the token key", source.directory);
   }
 
   private static ClusterDirectory openSecureCluster(Path directory) throws IOException {

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.TopologyJson;
-import com.nightjar.skyway.cli.SkywayCommand;
+import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.cli.dev.LocalCluster;
+import com.nightjar.skyway.cli.dev.TestPorts;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
@@ -18,28 +19,16 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Real node processes on free loopback ports, with {@code cluster} and {@code data} in one
  * directory.
  */
 final class TestCluster implements AutoCloseable {
-  /** Ports below 32768 are not taken by outgoing connections between the probe and their use. */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(20_000 + new Random().nextInt(12_000));
-
   final ClusterDirectory cluster;
   final LocalCluster nodes;
   final SkywayClient client;
@@ -70,32 +59,23 @@ final class TestCluster implements AutoCloseable {
 
   /** Writes a topology whose nodes are named r0-0, r1-0 and so on. */
   static Path writeTopology(Path file, int regionCount, int shardCount) throws IOException {
-    List<Topology.Region> regions = new ArrayList<>();
-    List<Topology.Node> nodes = new ArrayList<>();
-    for (int region = 0; region < regionCount; region++) {
-      String name = "r" + region;
-      regions.add(new Topology.Region(name, 30 + region, -97));
-      for (int shard = 0; shard < shardCount; shard++) {
-        nodes.add(
-            new Topology.Node(
-                name + "-" + shard, name, shard, "127.0.0.1", findFreePort(), findFreePort(), 0));
-      }
-    }
-    TopologyJson.writeFile(file, new Topology(regions, nodes));
+    List<Topology.Region> regions =
+        IntStream.range(0, regionCount)
+            .mapToObj(region -> new Topology.Region("r" + region, 30 + region, -97))
+            .toList();
+    TopologyJson.writeFile(
+        file,
+        LocalCluster.createTopology(
+            regions, shardCount, TestPorts.findFirstPort(regionCount * shardCount)));
     return file;
   }
 
   /** Runs {@code skyway}, checks its exit code and returns all that it printed. */
   static String runCommand(int expectedExitCode, Object... arguments) {
-    StringWriter text = new StringWriter();
-    PrintWriter output = new PrintWriter(text, true);
-    int exitCode =
-        SkywayCommand.createCommandLine()
-            .setOut(output)
-            .setErr(output)
-            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
-    assertThat(exitCode).as(text.toString()).isEqualTo(expectedExitCode);
-    return text.toString();
+    CommandResult result = CommandResult.runCommand(arguments);
+    String text = result.output() + result.errors();
+    assertThat(result.exitCode()).as(text).isEqualTo(expectedExitCode);
+    return text;
   }
 
   /** Returns a plan that fills a layer of two distant cells, which are chosen by {@code index}. */
@@ -117,15 +97,6 @@ final class TestCluster implements AutoCloseable {
   static Window createWindow() {
     long startSeconds = Instant.now().getEpochSecond() + 600;
     return Window.ofSeconds(startSeconds, startSeconds + 60);
-  }
-
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket =
-        new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    } catch (BindException _) {
-      return findFreePort();
-    }
   }
 
   List<ListedPlan> listPlans() {

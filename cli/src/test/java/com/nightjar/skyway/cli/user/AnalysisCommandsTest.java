@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import static com.nightjar.skyway.cli.CommandResult.runCommand;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.createConstraintPlan;
 import static com.nightjar.skyway.model.TestPlans.getCells;
@@ -9,8 +10,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.analysis.order.PartialOrder;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.SubmitAnswer;
-import com.nightjar.skyway.cli.SkywayCommand;
+import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.cli.dev.LocalCluster;
+import com.nightjar.skyway.cli.dev.TestPorts;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Constraint;
@@ -24,9 +26,6 @@ import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -40,8 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands against three node processes. */
 class AnalysisCommandsTest {
-  private record Result(int exitCode, String output, String errors) {}
-
   private static final List<URI> ENDPOINTS = new ArrayList<>();
 
   /** A noise cap, then three flights of which the last is excluded. */
@@ -52,22 +49,14 @@ class AnalysisCommandsTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    List<Topology.Region> regions = ReferenceNetwork.REGIONS.subList(0, 3);
-    List<Topology.Node> nodes = new ArrayList<>();
-    for (Topology.Region region : regions) {
-      try (ServerSocket peer = new ServerSocket(0);
-          ServerSocket api = new ServerSocket(0)) {
-        String name = region.name();
-        nodes.add(
-            new Topology.Node(
-                name, name, 0, "127.0.0.1", peer.getLocalPort(), api.getLocalPort(), 0));
-        ENDPOINTS.add(URI.create("http://127.0.0.1:" + api.getLocalPort()));
-      }
-    }
+    Topology topology =
+        LocalCluster.createTopology(
+            ReferenceNetwork.REGIONS.subList(0, 3), 1, TestPorts.findFirstPort(3));
+    topology.nodes().forEach(node -> ENDPOINTS.add(ClientConfig.createEndpoint(node, false)));
     ClusterDirectory configuration =
         ClusterDirectory.create(
             directory.resolve("cluster"),
-            new Topology(regions, nodes),
+            topology,
             AIRSPACE,
             ShardMap.createHashed(1, AIRSPACE),
             false);
@@ -98,7 +87,7 @@ class AnalysisCommandsTest {
 
   @Test
   void explainsExclusionAndCertificate() throws IOException {
-    Result exclusion = runOnNode(0, "explain", ANSWERS.getLast().id().toString());
+    CommandResult exclusion = runOnNode(0, "explain", ANSWERS.getLast().id().toString());
     assertThat(exclusion.errors()).isEmpty();
     assertThat(exclusion.output())
         .contains("3 flights make 61.8 dB, the cap is 61", ANSWERS.getFirst().id().toString());
@@ -120,12 +109,13 @@ class AnalysisCommandsTest {
 
   @Test
   void exportsRangeAndReportsTruncation() {
-    Result dot = runOnNode(0, "order", "--format=dot", "--after=" + ANSWERS.get(1).position());
+    CommandResult dot =
+        runOnNode(0, "order", "--format=dot", "--after=" + ANSWERS.get(1).position());
     assertThat(dot.output()).startsWith("digraph").contains("earlier").containsOnlyOnce("\"core\"");
-    Result limited = runOnNode(0, "order", "--limit=2");
+    CommandResult limited = runOnNode(0, "order", "--limit=2");
     assertThat(limited.errors()).contains("--after " + ANSWERS.get(1).position());
     assertThat(runOnNode(0, "order", "--through=" + ANSWERS.get(1).position()))
-        .isEqualTo(new Result(0, limited.output(), ""));
+        .isEqualTo(new CommandResult(0, limited.output(), ""));
     assertThat(runOnNode(0, "order", "--after=yesterday").errors())
         .contains("--after is \"yesterday\"");
   }
@@ -140,31 +130,20 @@ class AnalysisCommandsTest {
 
   @Test
   void printsCertificatesWithoutCluster() throws IOException {
-    assertThat(runCommand(List.of("certificates")).output())
+    assertThat(runCommand("certificates").output())
         .containsPattern("reserve +freeze +when_disjoint");
-    String output = runCommand(List.of("certificates", "--json")).output();
+    String output = runCommand("certificates", "--json").output();
     assertThat(AnswerJson.MAPPER.readTree(output).get("certificates")).hasSize(21);
   }
 
   /** The session file makes every node reflect the submitted plans. */
-  private static Result runOnNode(int nodeIndex, String... arguments) {
+  private static CommandResult runOnNode(int nodeIndex, String... arguments) {
     List<String> allArguments = new ArrayList<>(List.of(arguments));
     allArguments.addAll(
         List.of(
             "--endpoint=" + ENDPOINTS.get(nodeIndex),
             "--no-discovery",
             "--session-file=" + directory.resolve("session")));
-    return runCommand(allArguments);
-  }
-
-  private static Result runCommand(List<String> arguments) {
-    StringWriter output = new StringWriter();
-    StringWriter errors = new StringWriter();
-    int exitCode =
-        SkywayCommand.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(errors))
-            .execute(arguments.toArray(String[]::new));
-    return new Result(exitCode, output.toString(), errors.toString());
+    return runCommand(allArguments.toArray());
   }
 }

@@ -51,3 +51,5 @@ I expected Shenandoah's compressed pointers and huge pages to speed up the execu
 against 26.3 s under ZGC. ZGC fills its soft limit even with little live data, so many nodes on one
 machine need a lower `-XX:SoftMaxHeapSize`. A maximum heap of 60% of 128 GB made ZGC warn about
 `vm.max_map_count`, hence `-XX:ErgoHeapSizeLimit`.
+
+Nodes have since moved to G1 with a small young generation; see [rush-tuning](rush-tuning.md).

@@ -1,0 +1,94 @@
+# From a collapse at 20,000 operations/s to the rush
+
+All runs put 12 nodes, the network emulator and the black-box load generator on one virtual machine with 32 cores.
+Unless a row says otherwise it is a single run of 18 to 28 s, and other work used up to 8 cores at low priority. So a
+difference below about 20% means nothing. The current figures are in [docs/performance.md](../docs/performance.md).
+
+## Roofline
+
+The machine, measured with a small C program. It exposes no cycle counters.
+
+| cost | value |
+|---|---|
+| dependent cache miss in 512 MB, 4 KB pages | 280 to 480 ns |
+| the same with huge pages | 190 to 260 ns |
+| one sleep and wake-up | 35 µs of CPU |
+| first touch of memory | 0.6 to 1.3 s/GB in 4 KB pages, 3.5 to 7 s/GB in huge pages |
+
+The budget of one core a node at 37,000 plans/s is 27 µs a plan, or about 110 misses. The bound below is an estimate
+from those costs; the last column is measured in the second half of a 60 s run at 40,000/s.
+
+| work, per node | what it must pay | bound | measured |
+|---|---|---|---|
+| executor | about 25 dependent misses a plan (buckets, id, row, tile), 1,000 wake-ups/s | 0.25 core | 0.58 to 0.66 |
+| API, mean of 12 | one read and one write call, 1 KB of JSON and one SHA-256 a request: about 25 µs; 1,250 wake-ups/s | 0.13 | 0.30 |
+| protocol | 5,500 sends and 5,500 receives/s at about 7 µs, 1,000 wake-ups/s, 1 µs an entry | 0.15 | 0.25 |
+| log | 500 synchronous writes/s with two wake-ups each | 0.04 | 0.07 |
+| store, collector, compiler | 222 bytes a plan on disk; about 4 KB a plan allocated | 0.05 | 0.13 to 0.23 |
+| all | | 0.6 | 1.4 |
+
+Latency at light load is the floor plus about 7 ms. By the loops' intervals that is: API poll 0.4, executor 0.5, wait
+for the flush 1.5, receiver's poll 0.5, wait for the sync and the sync 2, poll for the vote 1, answer 0.6, emulator 0.6.
+Each can be halved only by doubling that stage's wake-ups, and CPU was already over budget.
+
+## The collapse is self-sustaining
+
+The generator has 20,000 descriptors. Once latency passes about 500 ms at 40,000/s it closes and dials connections
+faster than it can, and stays there for minutes while the nodes are half idle. So one bad second at the start loses the
+whole run, and most of this work went into that second.
+
+"Collapsed" below means that the run had not finished 6 to 14 s after its load should have ended. The final listing
+can take part of that margin, so a collapse is certain only where the executors' CPU time also showed a low rate. That
+holds for every row but the last of this table.
+
+| change | result |
+|---|---|
+| baseline, no warm-up | collapsed at 20,000/s |
+| warm-up of 20 to 40 s on one temporary cluster | collapsed at 40,000/s. Stopping the temporary cluster deoptimized the hottest Netty methods; duplicates and plan reads did the same to the engine |
+| `PerMethodTrapLimit=0`, so that nothing is deoptimized | a clean first second at 20,000/s, but the executor took 0.62 core. The flag also disables intrinsics: the profile showed `Array.newInstance` and `Unsafe.allocateInstance` as calls. Dropped |
+| warm-up in rounds, with duplicates, reads and reconnections | still collapsed. Threads waited 4 core-seconds a second in run queues while 8 cores were idle |
+| core threads at nice -10, batched API polls, smaller inlining, 2 GB touched at the start (one run, together) | **first complete run**: p99 440 ms, 20.3 cores. Run-queue wait of the executors fell from 4.0 to 1.7 |
+| low C2 thresholds, to shorten the warm-up | collapsed. Profiles were immature: 90 deoptimizations a node in the first 2 s, and the compilers took 7.9 cores. Reverted |
+| warm-up on varied profiles with replacements and a distant region | deoptimizations fell to 42 a node. The earlier traffic had been 0.4 s of the rush, before its first cancellation |
+| no thread priorities | collapsed, with executor steps of up to 741 ms |
+| quiet machine, 3 runs each: `350f4a1` against `62d2159` (varied warm-up, touched heap, faster executor) | 3 of 3 unfinished, against 1 of 3; the other two had p99 367 and 382 ms |
+
+Gains measured alone, on one node's warm-up: smaller inlining (`FreqInlineSize` 100, `InlineSmallCode` 1000) cut C2's
+time from 18.2 to 8.9 s. The batched API poll was never measured alone.
+
+## The tail was the concurrent collector
+
+| change | p50 | p99 | cores |
+|---|---|---|---|
+| ZGC | 89 | 440 | 20.3 |
+| Shenandoah with huge pages | 87 | 281 | 20.1 |
+| ZGC, executor a third cheaper ([executor-cost.md](executor-cost.md)), on a quiet machine | 90 to 93 | 367 to 382 | 18.9 |
+| and executor steps of 3 tasks, not 64 | 85 | 316 | 17.5 |
+| G1, 96 MB young generation, fixed heap, huge pages (2.8 cores stolen by the host) | 83 | 198 | 16.1 |
+| **G1, 64 MB young generation** | 78 | 110 | 15.2 |
+| the same for the full 60 s, with staggered checkpoints | 79 | 129 | 16.6 |
+
+The wrong guess was that pauses are the enemy, because one late watermark delays every region. But a watermark has at
+least 25 ms of slack inside the round trip, and G1's pauses are 5 to 10 ms. What hurt was ZGC's concurrent cycle. A
+timeline by region showed one node at a time falling up to 500 ms behind, for about the 0.45 s that a cycle lasts. An
+executor that is 60% busy cannot absorb the barriers' slow paths for that long. With twelve nodes and a cycle every 6 s,
+some node was always in one.
+
+G1 was tried early and wrongly dismissed: with a 30 GB maximum it grew the heap to 11 GB, and touching that memory
+happened inside pauses, once for 11 s. `GCTimeRatio=1` and `G1ExpandByPercentOfAvailable=1` stop that.
+
+The 60 s run was worst from second 38, when the heap filled before marking began and then grew into untouched pages,
+with pauses of 25 to 65 ms. The fixed marking threshold and smaller mixed collections address that; they were not
+compared alone.
+
+## Many nodes on one machine
+
+With 48 nodes, a warm-up that polled every millisecond ran 192 temporary nodes at high priority and starved the
+compilers: 120 s gave each process only 9,000 to 18,000 requests. It now flushes every 6 ms. Real nodes' fixed costs
+were 0.3 core each at a 2 ms flush, so the default is 4 ms with several shards.
+
+## What is left
+
+The executor thread is the limit: 0.74 core on the busiest node at the end of the rush, with a flat profile of cache
+misses. Untried: building footprints on another thread (11% of it), and splitting the index over two threads. The log
+keeps entries on the heap for 8 s, so all are promoted; off-heap retention would shorten every pause.

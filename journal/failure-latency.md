@@ -5,7 +5,8 @@
 With one or five regions killed, paused or cut off at 10,000 operations/s, clients of the other regions should see no refusal,
 a p99.9 of at most 600 ms and a maximum of 2 s. Only simulated figures existed.
 
-All runs were `audit run` with 12 nodes on a separate 32-core machine, each on a newly generated rush, with ZGC. A temporary
+All runs used an external load generator and checker, and 12 nodes on a separate 32-core machine, each on a newly generated
+rush, with ZGC. A temporary
 patch logged each step of a core thread above 40 ms with its CPU time. The host was shared: the virtual CPUs waited 2 to 527 s
 in a run. Each figure is one run. docs/operations.md has the final table.
 

@@ -1,0 +1,144 @@
+# Scaling across machines
+
+## Problem
+
+Shards had passed the simulator and had never run under load. The goal was 400,000 plans/s at a p99 of 110 ms on 1,000 small
+machines. **It was missed:** 960 one-core nodes answered all of 70,000 operations/s, and no rate reached 110 ms on them.
+
+All figures are from separate virtual machines with 4 GiB a core, `--insecure`, and the reference delays from `--link-delays`.
+Their speed varies by up to a factor of 2, their network is tunnelled through their own cores (2 ms a round trip), and the time
+stolen from a 4-core machine rose from 0.07 to 0.4 cores within an hour. Each figure is one run of 10 to 50 measured seconds,
+so the rule of three alternating runs was not met, and differences under about 20% mean little. Latencies are p99 in ms.
+`docs/scaling.md` has the final figures.
+
+## A packet costs more than a plan
+
+An idle one-core node at the 2 ms flush interval used 60% of its core, most of it in the tunnel: about 45 µs a packet. The first
+run of 48 such nodes collapsed at 4,000/s. The host seems to limit the whole machine, so a node saturates when its guest shows
+0.8 cores, of which the process gets 0.5.
+
+| change | effect |
+|---|---|
+| 8 ms flush interval alone | still collapsed at 4,000/s |
+| No redundant frames on links under 15 ms | 10 to 30 redundant frames an operation fell to almost none. Tail-loss probes to a busy peer had counted as loss (3,381 of 3,395 retransmissions were spurious), and tripling the packets made the peer busier. |
+| `bench run --http2`, and parts that keep to one area | requests and answers share packets; not measured alone |
+| Sparse frames, and deferred votes that no client waits for | An idle node at 10 ms used 0.38 cores before. With them 6 ms is affordable. Not measured alone under load. |
+| 12 ms in place of 6 ms, 96 nodes | 12,000/s: 2,884 to 817. 6,000/s: 206 and 288 to 1,859, in a run that began cold. |
+| `cubic` in place of `bbr` | a wrong guess; it cured nothing |
+| 1 MiB write buffer for HTTP/2 | changes of writability, which visit every stream, were 14% of a saturated API thread; gain not measured |
+
+## The JVM on one core
+
+Four clusters of 12 nodes ran side by side, with a 6 ms flush interval and a touched heap.
+
+| collector, compiler | 1,000/s | 2,500/s | executor and protocol cores at 2,500/s |
+|---|---|---|---|
+| ZGC, C1 and C2, 60 s of warm-up | 176 | 212 | 0.16, and 0.10 for C2 |
+| ZGC, C1 | 191 | 1,153 | 0.27 |
+| Serial, C1 (chosen) | 134 | 192 | 0.26 |
+| Serial, C1 and C2, 60 s of warm-up | 244 | refusals | 0.16, and 0.15 for C2 |
+
+C2 was still compiling after three minutes. Giving it the lowest priority made things worse (p50 411 against 240 at 2,000/s), probably because
+the node then stays in the slow profiling tier. Its code needs about half the CPU, so a node with hours of light traffic should
+use it. The serial collector's full collections were not measured; no run filled the old generation.
+
+## First touch of memory
+
+Nodes and load generators stalled for 200 to 400 ms with idle cores. Touching new memory costs about 4 ms a megabyte here, and
+ZGC grows its heap under load. With `-Xms` and `-XX:+AlwaysPreTouch` and huge pages, 48 4-core nodes at 10,000/s went from 177
+(p99.9 393) to 101 (118). The second run was also warmer.
+
+## The lead of a part
+
+A part is stamped ahead so that it arrives above its stream's watermark. Each rejection used to add its lateness, so one stall
+drove the lead to its limit. It now settles where 1 part in 64 is late. That did not help at first: 15 to 20% were still rejected,
+all in one direction. The machines' clocks had drifted by up to 130 ms, and each shard group steers to its own median. With the
+clocks set to within a few ms, rejections fell to 1%. Groups do not steer toward each other, so shards need NTP.
+
+## A chain across shards
+
+The `chain` profile first looked harmless, because it was no chain: its links had alternating home zones, so two nodes stamped
+them, and their different leads reordered neighbours. With one stamping node, each link cost a local hop.
+
+A shard whose attempt waits for exactly one shared attempt now evaluates it for both outcomes, and sends that *conditional
+vote* before either commits. Each shard then walks the chain alone. Two clusters of 24 4-core nodes ran side by side:
+
+| links/s | plain votes | conditional votes | mean wait for the residue |
+|---|---|---|---|
+| 600, cold | 367 | 173 | 29 ms, 0.1 ms |
+| 2,000 | 2,998 | 117 | 596 ms, 0.1 ms |
+| 5,000 | 5,562 | 115 | 794 ms, 0.1 ms |
+
+So the chain broke below 600/s and now does not at 5,000/s, the highest rate tried. The 110 ms target is missed by 7 ms, none of
+which is the chain's. A link with two blockers, or in a corridor formula, still costs a hop. These runs were not verified; the
+simulator checks conditional votes.
+
+## A hot pair of cells
+
+| plans/s | result |
+|---|---|
+| 6,000 | 102 to 112 in each second |
+| 8,000 | 18 to 20% refused or pending, in two runs; verification of the first passed |
+| 8,000, after the two bounds below | all answered, p50 103, p99 about 4,700 |
+| 4,000, on busier hosts | 133 |
+
+Once a region is behind, each vote wakes all waiters of a full cell, and every late attempt asks for votes every 150 ms, so the
+backlog fed itself. An evaluation pass now ends after 24 fruitless evaluations of shared attempts, and only the lowest 256
+attempts ask. That stops the collapse, but a few percent of the plans, probably one region's, still fall behind: a slot needs
+several hops, and 50 slots fill each second. **The target at 8,000/s is missed.** Conditional votes do not apply, as each plan
+has many blockers. Next to try: let a lagging region copy verdicts from its group after milliseconds, not seconds.
+
+## The shard map
+
+Computed from 130,000 plans of the rush. Work counts a shared plan twice in each of its shards, in percent of all plans.
+
+| shards | map | plans that cross | busiest shard's work | mean work |
+|---|---|---|---|---|
+| 8 | hashed | 21% | 45.2 | 20.6 |
+| 8 | each plan split among its zones | 13% | 22.2 | 17.5 |
+| 8 | reweighed for the map (chosen) | 8% | 16.1 | 15.5 |
+| 80 | hashed | 22% | 13.1 | 2.1 |
+| 80 | each plan split among its zones | 42% | 6.0 | 3.0 |
+| 80 | reweighed for the map (chosen) | 40% | 5.2 | 2.9 |
+
+At 80 shards the busiest corridor network, which 2.6% of the plans touch, is a shard by itself and bounds the map. It was not
+split: the nodes that saturated first were those that take their area's client requests, while the other 11 of each group were
+half idle. The search is local. A test with four zones showed it keeping an even cut that half of the plans cross. The work of
+a range depends on that range only, so an exact method exists and is the next step.
+
+## Listing
+
+Each page asked every shard for a whole page, so 80 shards read 80 times too much. Pages now fill in rounds, from twice a
+shard's share. The first version overflowed on the simulator's unlimited page, and failed 119 of 600 seeds. `verify` also reads
+ranges from many nodes: 1.02 million plans took 68 s on one-core nodes, where 1.35 million had taken 130 s on 4-core nodes.
+
+## Every run of the rush
+
+| nodes × cores | flush, ms | operations/s | p50 | p99 | note |
+|---|---|---|---|---|---|
+| 12 × 4 | 2 | 10,000 | 94, 84, 89, 91 | 466, 284, 147, 113 | HTTP/1.1; HTTP/2; touched heap; faster engine |
+| 12 × 4 | 2 | 15,000 | 90 | 142 | |
+| 12 × 4 | 2 | 25,000 | 106, 100, 95 | 906, refusals, 282 | the last with the faster engine |
+| 12 × 4 | 2 | 30,000, 40,000 | 106, 525 | refusals | 9% at 30,000; before the faster engine |
+| 48 × 4 | 2 | 10,000 | 81, 82, 89 | 177, 101, 129 | the last with 0.38 cores stolen |
+| 48 × 4 | 2 | 10,000 | 88 | 159 | the busiest node lost power; p99.9 1,799 |
+| 48 × 4 | 2 | 30,000 | 87 | 108 | |
+| 48 × 4 | 2 | 40,000 | 794 | 4,887 | the generator saturated: one thread sends under 10,000/s |
+| 48 × 1 | 6 | 3,000, 7,000 | 104, 124 | 201, 581 | |
+| 96 × 1 | 6 | 2,000, 6,000, 12,000 | 100, 105, 117 | 164, 206, 2,884 | 6,000 again: 288, and 266 with a power loss |
+| 96 × 1 | 12 | 6,000, 12,000, 18,000 | 121, 128, 138 | 1,859, 817, 4,784 | one slow machine made the tail |
+| 960 × 1 | 12 | 10,000, 30,000 | 116, 118 | 257, 281 | four nodes lost power at 30,000: p99.9 738, maximum 1,710 |
+| 960 × 1 | 12 | 70,000, 130,000 | 131, 192 | 1,160, 5,169 | 0.2% unanswered at 130,000 |
+
+The 960 nodes ran commit 950d612, with 16 generators of 4 cores. `verify` passed on their first three runs: 3,068,810 plans and
+231,190 reads. At 130,000/s the mean node's process used 0.29 cores and the busiest 0.59, and the busiest shard decided 3,061
+plans a second against a mean of 2,095. The other rows ran commits from 63606cc to 9800623, all with ZGC on 4 cores.
+
+`long-routes` at 10,000/s gave 361, 109 and 132 on 4 shards, and 109 on one. The best runs of 4 shards are within 10 ms of one shard,
+but the only pair that ran at the same time is not: rush 129 against 113, long routes 132 against 109.
+
+## Open
+
+- When the busiest node lost power, plans waited up to 0.9 s. When it returned, cold, and took its clients back, up to 2.4 s.
+- Most sharded runs have a maximum near 850 ms. It matches a part that meets a quiet promise and is stamped above it.
+- A restart with 2.0 million plans took 15.6 and 15.8 s, and 11.7 to 15.7 s after the loader was made faster. The target is 10 s.

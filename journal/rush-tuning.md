@@ -92,3 +92,7 @@ were 0.3 core each at a 2 ms flush, so the default is 4 ms with several shards.
 The executor thread is the limit: 0.74 core on the busiest node at the end of the rush, with a flat profile of cache
 misses. Untried: building footprints on another thread (11% of it), and splitting the index over two threads. The log
 keeps entries on the heap for 8 s, so all are promoted; off-heap retention would shorten every pause.
+
+The compiler ran at nice 10 for the G1 figures above. That is an inversion when cold nodes saturate the machine: the
+core threads outweigh the compiler 87 to 1, so the code stays slow. Twelve half-warmed nodes on 24 cores did not recover
+within 20 s at 10,000/s. The compiler is now at nice 0; that setting was not timed with G1 at 40,000/s.

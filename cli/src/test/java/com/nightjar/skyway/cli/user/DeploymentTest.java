@@ -34,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The promises of docs/deployment.md, on a secure cluster. Its requests are never retried. */
 @Timeout(300)
 final class DeploymentTest {
-  private static final int NODE_COUNT = 3;
+  private static final int REGION_COUNT = 3;
   private static final int SENDERS_PER_NODE = 8;
   private static final Duration SEND_INTERVAL = Duration.ofMillis(25);
 
@@ -81,7 +81,7 @@ final class DeploymentTest {
 
   @Test
   void refusesNoPlanOnOtherNodesDuringRollingRestart() throws Exception {
-    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+    for (int nodeIndex = 0; nodeIndex < REGION_COUNT; nodeIndex++) {
       assertThat(restartUnderLoad(nodeIndex))
           .as("failures while node %d restarts", nodeIndex)
           .isEmpty();
@@ -92,7 +92,7 @@ final class DeploymentTest {
       session = client.submitPlan(createPlan()).session();
     }
     List<String> digests = new ArrayList<>();
-    for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+    for (int nodeIndex = 0; nodeIndex < REGION_COUNT; nodeIndex++) {
       try (SkywayClient client =
           SkywayClient.connect(cluster.createConfig("acme", nodeIndex).withDiscovery(false))) {
         client.getSession().advanceToken(session);
@@ -110,8 +110,8 @@ final class DeploymentTest {
     AtomicBoolean isSending = new AtomicBoolean(true);
     List<Future<List<String>>> senders = new ArrayList<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int index = 0; index < SENDERS_PER_NODE * NODE_COUNT; index++) {
-        int nodeIndex = index % NODE_COUNT;
+      for (int index = 0; index < SENDERS_PER_NODE * REGION_COUNT; index++) {
+        int nodeIndex = index % REGION_COUNT;
         if (nodeIndex != restartedIndex) {
           senders.add(threads.submit(() -> sendPlans(nodeIndex, isSending)));
         }

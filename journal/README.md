@@ -36,3 +36,4 @@ time; the [manual](../README.md#documentation) describes today's product.
 | Measurement | [workloads](workloads.md) | What makes generated traffic realistic? |
 | | [load-and-verification](load-and-verification.md) | How is a benchmark kept from flattering? |
 | | [total-order-baseline](total-order-baseline.md) | What is a fair single-log comparison? |
+| | [promise-check](promise-check.md) | Does an independent black-box check find a broken promise? |

@@ -1,0 +1,130 @@
+"""Real node processes on the loopback interface, controlled only through bin/skyway and signals."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+from pathlib import Path
+
+from airspace import create_airspace_json
+from http_client import HOST, HttpClient
+from proxy import PeerNetwork
+
+SKYWAY = Path(__file__).resolve().parents[2] / "bin" / "skyway"
+OPERATOR_SCOPES = {
+    "acme": "plans",
+    "bolt": "plans",
+    "city": "plans,constraints",
+    "authority": "plans,constraints,authority",
+}
+
+
+def run_skyway(*arguments):
+    return subprocess.run([SKYWAY, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+class Cluster:
+    """Each node has its own copy of the cluster directory, in which its peers' ports are proxies."""
+
+    def __init__(self, directory, region_count, shard_count, is_secure, base_port):
+        self.directory = directory
+        self.is_secure = is_secure
+        self.base_port = base_port
+        self.shard_count = shard_count
+        self.regions = [f"region{index}" for index in range(region_count)]
+        self.nodes = {}
+        for region in self.regions:
+            for shard in range(shard_count):
+                name, port = f"{region}-{shard}", base_port + 3 * len(self.nodes)
+                ports = {"peer_port": port, "api_port": port + 1, "grpc_port": port + 2}
+                self.nodes[name] = {"name": name, "region": region, "shard": shard, "host": HOST, **ports}
+        self.network = PeerNetwork()
+        self.processes = {}
+        self.clients = {}
+        self.tokens = {}
+
+    async def __aenter__(self):
+        self.create_cluster_directory()
+        proxy_port = self.base_port + 3 * len(self.nodes)
+        for source in self.nodes:
+            path = shutil.copytree(self.directory / "cluster", self.directory / f"cluster-{source}") / "topology.json"
+            topology = json.loads(path.read_text())
+            for target in topology["nodes"]:
+                if target["name"] != source:
+                    await self.network.add_link(source, target["name"], proxy_port, target["peer_port"])
+                    target["peer_port"] = proxy_port
+                    proxy_port += 1
+            path.write_text(json.dumps(topology))
+        self.start_nodes(self.nodes)
+        return self
+
+    async def __aexit__(self, *exception):
+        await self.stop_nodes(list(self.processes))
+
+    def create_cluster_directory(self):
+        regions = [{"name": name, "lat": 30 + 3 * index, "lng": -97} for index, name in enumerate(self.regions)]
+        indexes = range(len(regions))
+        round_trips = [[0 if row == column else 25 + 15 * abs(row - column) for column in indexes] for row in indexes]
+        files = {
+            "topology": {"regions": regions, "nodes": list(self.nodes.values())},
+            "airspace": create_airspace_json(),
+            "delays": {"regions": [{"name": name} for name in self.regions], "rtt_ms": round_trips},
+        }
+        (self.directory / "tmp").mkdir(parents=True)
+        for name, content in files.items():
+            (self.directory / f"{name}.json").write_text(json.dumps(content))
+        output = self.directory / "cluster"
+        inputs = [f"--{name}={self.directory / name}.json" for name in ("topology", "airspace")]
+        run_skyway("init", *inputs, f"--output={output}", *([] if self.is_secure else ["--insecure"]))
+        tls_context = None
+        if self.is_secure:
+            tls_context = ssl.create_default_context(cafile=output / "ca.crt")
+            for operator, scope in OPERATOR_SCOPES.items():
+                self.tokens[operator] = run_skyway(
+                    "token", f"--cluster={output}", "--operator", operator, "--scope", scope
+                )
+        self.clients = {name: HttpClient(node["api_port"], tls_context) for name, node in self.nodes.items()}
+
+    def create_headers(self, operator, session=None):
+        headers = {"Authorization": f"Bearer {self.tokens[operator]}"} if self.is_secure else {}
+        return headers | ({"Skyway-Session": session} if session else {})
+
+    def get_data_directory(self, name):
+        return self.directory / f"data-{name}"
+
+    def start_nodes(self, names, *options):
+        environment = os.environ | {
+            "SKYWAY_WARM_UP_SECONDS": "0",
+            "SKYWAY_FLUSH_INTERVAL_US": os.environ.get("SKYWAY_FLUSH_INTERVAL_US", "10000"),
+            "JAVA_OPTS": f"-Xmx1g -XX:TieredStopAtLevel=1 -Djava.io.tmpdir={self.directory / 'tmp'}",
+        }
+        for name in names:
+            command = [SKYWAY, "node", "--name", name, "--cluster", self.directory / f"cluster-{name}", *options]
+            command += ["--data", self.get_data_directory(name), "--link-delays", self.directory / "delays.json"]
+            with open(self.directory / f"{name}.log", "ab") as log:
+                self.processes[name] = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+
+    def signal_nodes(self, names, signal_number):
+        for name in names:
+            self.processes[name].send_signal(signal_number)
+
+    async def stop_nodes(self, names, signal_number=signal.SIGKILL):
+        self.signal_nodes(names, signal_number)
+        for process in [self.processes.pop(name) for name in names]:
+            await asyncio.to_thread(process.wait)
+
+    async def wait_until_healthy(self, names, report_exit, timeout_seconds=90):
+        """Restarts a node that has exited by itself, after it calls report_exit(name, exit_code)."""
+        deadline = time.monotonic() + timeout_seconds
+        for name in names:
+            while (answer := await self.clients[name].send_request("GET", "/v1/health", {}))[0] != 200:
+                if (exit_code := self.processes[name].poll()) is not None:
+                    report_exit(name, exit_code)
+                    self.start_nodes([name])
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{name} is not healthy after {timeout_seconds} s: {answer}")
+                await asyncio.sleep(0.2)

@@ -1,0 +1,168 @@
+"""The fault scenarios. Each one ends with all nodes healthy."""
+
+import asyncio
+import contextlib
+import shutil
+import signal
+import time
+
+FAULT_SECONDS = 6
+
+
+class Faults:
+    def __init__(self, cluster, history, random):
+        self.cluster = cluster
+        self.history = history
+        self.random = random
+        self.all_nodes = list(cluster.nodes)
+        self.fault_limit = (len(cluster.regions) - 1) // 2
+
+    def choose_regions(self, region_count):
+        regions = self.random.sample(self.cluster.regions, region_count)
+        return [name for name, node in self.cluster.nodes.items() if node["region"] in regions]
+
+    def choose_minority(self):
+        """Returns the largest minority of each shard, not necessarily in the same regions."""
+        return [
+            f"{region}-{shard}"
+            for shard in range(self.cluster.shard_count)
+            for region in self.random.sample(self.cluster.regions, self.fault_limit)
+        ]
+
+    @contextlib.contextmanager
+    def record_interval(self, **expectations):
+        """The expectations are lists of nodes: 'available' must acknowledge, 'isolated' must not."""
+        start = time.monotonic()
+        yield
+        self.history.append_event("interval", sent=start, **expectations)
+
+    async def hold_fault(self, failed_nodes, **expectations):
+        with self.record_interval(available=[n for n in self.all_nodes if n not in failed_nodes], **expectations):
+            await asyncio.sleep(FAULT_SECONDS)
+
+    async def wait_until_healthy(self):
+        def report_exit(node, exit_code):
+            self.history.append_event("exit", node=node, exit_code=exit_code)
+
+        await self.cluster.wait_until_healthy(self.all_nodes, report_exit)
+
+    async def run_scenario(self, name):
+        self.history.append_event("scenario", name=name)
+        await getattr(self, name)()
+        await self.wait_until_healthy()
+        await asyncio.sleep(2)
+
+    async def kill_minority(self, signal_number=signal.SIGKILL):
+        nodes = self.choose_minority()
+        await self.cluster.stop_nodes(nodes, signal_number)
+        await self.hold_fault(nodes)
+        self.cluster.start_nodes(nodes)
+
+    async def terminate_minority(self):
+        await self.kill_minority(signal.SIGTERM)
+
+    async def kill_majority(self):
+        nodes = self.choose_regions(len(self.cluster.regions) - self.fault_limit)
+        await self.cluster.stop_nodes(nodes)
+        with self.record_interval(isolated=[name for name in self.all_nodes if name not in nodes]):
+            await asyncio.sleep(3)
+        self.cluster.start_nodes(nodes)
+
+    async def kill_all(self):
+        await self.cluster.stop_nodes(self.all_nodes)
+        self.cluster.start_nodes(self.all_nodes)
+
+    async def kill_all_and_erase_minority(self):
+        await self.cluster.stop_nodes(self.all_nodes)
+        for name in self.choose_minority():
+            shutil.rmtree(self.cluster.get_data_directory(name))
+        self.cluster.start_nodes(self.all_nodes)
+
+    async def kill_during_recovery(self):
+        nodes = self.choose_minority()
+        for _ in range(4):
+            await self.cluster.stop_nodes(nodes)
+            self.cluster.start_nodes(nodes)
+            await asyncio.sleep(self.random.uniform(1, 3.5))
+
+    async def pause_minority(self):
+        nodes = self.choose_minority()
+        self.cluster.signal_nodes(nodes, signal.SIGSTOP)
+        await self.hold_fault(nodes)
+        self.cluster.signal_nodes(nodes, signal.SIGCONT)
+
+    async def pause_randomly(self):
+        for _ in range(12):
+            nodes = self.random.sample(self.all_nodes, self.random.randint(1, 3))
+            self.cluster.signal_nodes(nodes, signal.SIGSTOP)
+            await asyncio.sleep(self.random.uniform(0.1, 1))
+            self.cluster.signal_nodes(nodes, signal.SIGCONT)
+
+    async def erase_disks(self):
+        nodes = self.choose_minority()
+        await self.cluster.stop_nodes(nodes)
+        for name in nodes:
+            shutil.rmtree(self.cluster.get_data_directory(name))
+        self.cluster.start_nodes(nodes)
+
+    async def restore_old_disks(self):
+        nodes = self.choose_minority()
+        directories = [self.cluster.get_data_directory(name) for name in nodes]
+        await self.cluster.stop_nodes(nodes)
+        for directory in directories:
+            await asyncio.to_thread(shutil.copytree, directory, directory.with_suffix(".old"))
+        self.cluster.start_nodes(nodes)
+        await self.wait_until_healthy()
+        await asyncio.sleep(FAULT_SECONDS)
+        await self.cluster.stop_nodes(nodes)
+        for directory in directories:
+            shutil.rmtree(directory)
+            directory.with_suffix(".old").rename(directory)
+        self.cluster.start_nodes(nodes)
+
+    async def corrupt_log(self, pattern="log/*.log"):
+        nodes = self.choose_minority()
+        await self.cluster.stop_nodes(nodes)
+        for name in nodes:
+            for path in (self.cluster.get_data_directory(name) / "state").glob(pattern):
+                with open(path, "r+b") as file:
+                    for _ in range(40):
+                        file.seek(self.random.randrange(max(1, path.stat().st_size - 64)))
+                        file.write(self.random.randbytes(64))
+        self.history.append_event("corruption", nodes=nodes)
+        self.cluster.start_nodes(nodes)
+
+    async def corrupt_store(self):
+        await self.corrupt_log("store/plans.blocks")
+
+    async def corrupt_index(self):
+        await self.corrupt_log("store/index/*.sst")
+
+    async def partition_minority(self, blocks_outbound=True, blocks_inbound=True):
+        nodes = self.choose_regions(self.fault_limit)
+        links = {(inside, outside) for inside in nodes for outside in self.all_nodes if outside not in nodes}
+        self.cluster.network.blocked_links = (links if blocks_outbound else set()) | (
+            {link[::-1] for link in links} if blocks_inbound else set()
+        )
+        await self.hold_fault(nodes, isolated=nodes, readable=nodes)
+        self.cluster.network.blocked_links = set()
+
+    async def block_outbound(self):
+        await self.partition_minority(blocks_inbound=False)
+
+    async def block_inbound(self):
+        await self.partition_minority(blocks_outbound=False)
+
+    async def block_links_randomly(self):
+        links = [(source, target) for source in self.all_nodes for target in self.all_nodes if source != target]
+        for _ in range(10):
+            self.cluster.network.blocked_links = set(self.random.sample(links, len(links) // 3))
+            await asyncio.sleep(self.random.uniform(0.2, 1.5))
+        self.cluster.network.blocked_links = set()
+
+
+SCENARIOS = [
+    "kill_minority", "terminate_minority", "kill_majority", "kill_all", "kill_all_and_erase_minority",
+    "kill_during_recovery", "pause_minority", "pause_randomly", "erase_disks", "restore_old_disks", "corrupt_log",
+    "corrupt_store", "corrupt_index", "partition_minority", "block_outbound", "block_inbound", "block_links_randomly",
+]  # fmt: skip

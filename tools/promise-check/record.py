@@ -1,0 +1,53 @@
+"""Runs a cluster through fault scenarios under load, and writes OUTPUT/history.jsonl."""
+
+import argparse
+import asyncio
+from pathlib import Path
+from random import Random
+
+from cluster import Cluster
+from faults import SCENARIOS, Faults
+from load import History, Load
+
+
+async def record_history(options, cluster, history):
+    history.append_event("cluster", is_secure=options.secure, nodes=list(cluster.nodes))
+    load = Load(cluster, history, Random(options.seed))
+    faults = Faults(cluster, history, Random(options.seed))
+    await faults.wait_until_healthy()
+    async with asyncio.TaskGroup() as group:
+        feeds = [group.create_task(load.follow_feed(operator)) for operator in ("authority", "acme")]
+        operations = group.create_task(load.run_operations(options.rate))
+        await asyncio.sleep(5)
+        for name in options.scenario or faults.random.sample(SCENARIOS, len(SCENARIOS)):
+            print(name, flush=True)
+            await faults.run_scenario(name)
+        load.is_stopping = True
+        await operations
+        await asyncio.sleep(3)
+        for feed in feeds:
+            feed.cancel()
+    await faults.run_scenario("kill_all")
+    await load.read_final_state()
+
+
+async def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output", type=Path, help="a new directory")
+    parser.add_argument("--regions", type=int, default=5)
+    parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--secure", action="store_true", help="use TLS and tokens")
+    parser.add_argument("--rate", type=int, default=250, help="operations a second")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--port", type=int, default=27000, help="the first of about 100 ports")
+    parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="default: all, in random order")
+    options = parser.parse_args()
+    async with Cluster(
+        options.output.resolve(), options.regions, options.shards, options.secure, options.port
+    ) as cluster:
+        with open(options.output / "history.jsonl", "w") as file:
+            await record_history(options, cluster, History(file))
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

@@ -1,0 +1,168 @@
+"""The serial rule of docs/api.md, by brute force. It shares no code with the nodes."""
+
+import itertools
+from collections import defaultdict
+from decimal import Decimal
+
+from airspace import (
+    CAPACITIES,
+    CORRIDORS_BY_CELL,
+    DEFAULT_CAPACITY,
+    LAYER_COUNT,
+    MAX_LINKED_CORRIDORS,
+    NETWORK_BY_CORRIDOR,
+    list_slots,
+    parse_slot,
+)
+
+ENERGY_BY_DB = [int(Decimal(10) ** (Decimal(level) / 10)) for level in range(121)]
+
+
+class Plan:
+    """A plan's content, by resource. A resource is (cell, slot) or (network, slot)."""
+
+    def __init__(self, content):
+        self.units = content.get("units", 1)
+        self.energy = ENERGY_BY_DB[content["noise_db"]] if "noise_db" in content else 0
+        self.is_emergency = content.get("emergency", False)
+        self.target_ids = content.get("replaces", [])
+        self.layers = defaultdict(set)
+        self.reserved_corridors = defaultdict(set)
+        self.constraints = defaultdict(list)
+        self.touched_names = set()
+        for reservation in content.get("reservations", []):
+            for cell, slot in itertools.product(reservation["cells"], list_slots(reservation)):
+                self.layers[cell, slot].update(reservation["layers"])
+                self.touched_names.update([cell, *CORRIDORS_BY_CELL[cell]])
+                for corridor in CORRIDORS_BY_CELL[cell]:
+                    self.reserved_corridors[NETWORK_BY_CORRIDOR[corridor], slot].add(corridor)
+        for constraint in content.get("constraints", []):
+            self.touched_names.update(constraint.get("cells") or constraint["corridors"])
+            names = constraint.get("cells") or [NETWORK_BY_CORRIDOR[constraint["corridors"][0]]]
+            for resource in itertools.product(names, list_slots(constraint)):
+                self.constraints[resource].append(constraint)
+        self.resources = {*self.layers, *self.reserved_corridors, *self.constraints}
+
+
+def list_constraints(plans, resource, kind):
+    return [item for plan in plans for item in plan.constraints.get(resource, []) if item["type"].startswith(kind)]
+
+
+def sum_units(plans, resource, layer):
+    return sum(plan.units for plan in plans if layer in plan.layers.get(resource, ()))
+
+
+def get_capacity(plans, resource, layer):
+    caps = list_constraints(plans, resource, "capacity_cap")
+    limits = [cap["limit"] for cap in caps if layer in cap.get("layers", [layer])]
+    return min([CAPACITIES.get(resource[0], DEFAULT_CAPACITY), *limits])
+
+
+def holds_under_assignment(constraint, open_corridors):
+    is_access = constraint["type"] == "corridor_access"
+    count = sum((corridor in open_corridors) == is_access for corridor in constraint["corridors"])
+    return count >= constraint.get("at_least", len(constraint["corridors"]))
+
+
+def evaluate_corridors(plans, resource):
+    """Returns a subset of {"corridor", "over_limit"}."""
+    clauses = []
+    for constraint in list_constraints(plans, resource, "corridor"):
+        if constraint.get("at_least", len(constraint["corridors"])) < len(constraint["corridors"]):
+            clauses.append(constraint)
+        else:
+            clauses += [{"type": constraint["type"], "corridors": [name]} for name in constraint["corridors"]]
+    reserved = {corridor for plan in plans for corridor in plan.reserved_corridors.get(resource, ())}
+    components = []
+    for clause in clauses:
+        linked = [component for component in components if component & set(clause["corridors"])]
+        components = [item for item in components if item not in linked] + [set(clause["corridors"]).union(*linked)]
+    results = set()
+    for component in components:
+        own_clauses = [clause for clause in clauses if clause["corridors"][0] in component]
+        free = component - reserved
+        subsets = (subset for size in range(len(free) + 1) for subset in itertools.combinations(free, size))
+        if len(component) > MAX_LINKED_CORRIDORS:
+            results.add("over_limit")
+        elif not any(all(holds_under_assignment(c, reserved.union(s)) for c in own_clauses) for s in subsets):
+            results.add("corridor")
+    return results
+
+
+def find_failures(plan, others, resource):
+    """Returns the rules that fail at the resource. A capacity failure is ("capacity", layer)."""
+    plans = [plan, *others]
+    if resource[0] in NETWORK_BY_CORRIDOR.values():
+        return evaluate_corridors(plans, resource)
+    failures = {
+        ("capacity", layer)
+        for layer in range(LAYER_COUNT)
+        if sum_units(plans, resource, layer) > get_capacity(plans, resource, layer)
+    }
+    energy = sum(item.energy for item in plans if resource in item.layers)
+    if any(energy > ENERGY_BY_DB[cap["limit_db"]] for cap in list_constraints(plans, resource, "noise_cap")):
+        failures.add("noise")
+    if resource in plan.layers and not plan.is_emergency and list_constraints(others, resource, "freeze"):
+        failures.add("freeze")
+    return failures
+
+
+class SerialHistory:
+    """The saved plans. A state is named by a predicate that says which plan ids it includes."""
+
+    def __init__(self):
+        self.plans = {}
+        self.admitted_ids = set()
+        self.admitted_ids_by_resource = defaultdict(list)
+        self.replacement_ids = {}
+
+    def append_plan(self, plan_id, plan, status):
+        self.plans[plan_id] = plan
+        if status == "admitted":
+            self.admitted_ids.add(plan_id)
+            self.replacement_ids.update(dict.fromkeys(plan.target_ids, plan_id))
+            for resource in plan.resources:
+                self.admitted_ids_by_resource[resource].append(plan_id)
+
+    def list_targets(self, plan):
+        return [self.plans[item] for item in plan.target_ids if item in self.plans]
+
+    def is_active(self, plan_id, includes):
+        is_replaced = plan_id in self.replacement_ids and includes(self.replacement_ids[plan_id])
+        return plan_id in self.admitted_ids and includes(plan_id) and not is_replaced
+
+    def list_active_plans(self, resource, includes, omitted_ids=()):
+        ids = self.admitted_ids_by_resource[resource]
+        return [self.plans[item] for item in ids if item not in omitted_ids and self.is_active(item, includes)]
+
+    def compute_status(self, plan, includes):
+        failures = {"target_inactive" for target in plan.target_ids if not self.is_active(target, includes)}
+        for resource in plan.resources:
+            failures |= find_failures(plan, self.list_active_plans(resource, includes, plan.target_ids), resource)
+        return "excluded" if failures - {"over_limit"} else "quarantined" if failures else "admitted"
+
+    def is_valid_conflict(self, plan, conflict, includes):
+        """Requires a core of active plans that fails with the plan, and holds without any one member."""
+        core = conflict["core"]
+        if conflict["rule"] == "target_inactive":
+            return (
+                not core and conflict["target"] in plan.target_ids and not self.is_active(conflict["target"], includes)
+            )
+        if any(item in plan.target_ids or not self.is_active(item, includes) for item in core):
+            return False
+        resource = (conflict.get("cell") or conflict["network"], parse_slot(conflict["slot_start"]))
+        failure = ("capacity", conflict["layer"]) if conflict["rule"] == "capacity" else conflict["rule"]
+
+        def fails_without(omitted_id):
+            return failure in find_failures(plan, [self.plans[item] for item in core if item != omitted_id], resource)
+
+        return len(set(core)) == len(core) and fails_without(None) and not any(map(fails_without, core))
+
+    def compute_occupancy(self, area, includes):
+        entries = []
+        for resource in itertools.product(area["cells"], list_slots(area)):
+            plans = self.list_active_plans(resource, includes)
+            for layer in range(LAYER_COUNT):
+                if units := sum_units(plans, resource, layer):
+                    entries.append((*resource, layer, units, get_capacity(plans, resource, layer)))
+        return sorted(entries)

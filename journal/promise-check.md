@@ -23,7 +23,51 @@ operators send 250 operations/s, open loop, to random nodes, dead ones included.
 
 ## Result
 
-RESULTS
+Commit 5ca0d2d, one run of each cluster, both at once on eight shared cores at idle priority. The groups are the README's promises.
+The middle columns count the checks.
+
+| Promise | Check | 3 × 2, secure, seed 5 | 5 × 1, insecure, seed 6 | Violations |
+|---|---|---|---|---|
+| 1. Durability | an acknowledged plan survives | 23,639 | 23,393 | 0 |
+|  | a refused attempt is never saved | 6,410 | 6,424 | 0 |
+|  | only sent plans are saved | 18,961 | 18,954 | 0 |
+|  | a repeated plan is saved once | 18,961 | 18,954 | 0 |
+|  | an acknowledged plan is never refused as too old | 2 | 6 | 0 |
+| 2. Verdicts | verdicts follow the serial rule | 18,961 | 18,954 | 0 |
+|  | conflict cores are true and minimal | 9,340 | 9,126 | 0 |
+|  | a verdict never changes | 27,333 | 27,392 | 0 |
+|  | positions are unique and ordered | 18,960 | 18,953 | 0 |
+|  | positions follow real time | 18,961 | 18,954 | 0 |
+| 3. Replicas and reads | replicas end identical | 6 | 5 | 0 |
+|  | digests are equal exactly for equal sets | 1,102 | 1,097 | 0 |
+|  | state counts match the applied set | 1,102 | 1,097 | 0 |
+|  | a plan read matches its applied set | 5,024 | 5,117 | 0 |
+|  | replaced_by matches the applied set | 4,999 | 5,092 | 0 |
+|  | occupancy matches its applied set | 4,373 | 4,493 | 0 |
+|  | a dry run matches its applied set | 802 | 873 | 0 |
+|  | a listing has no gap and no foreign plan | 862 | 827 | 0 |
+|  | a session read includes acknowledged plans | 9,093 | 9,182 | 0 |
+|  | the feed has no gap and no repetition | 24,122 | 38,261 | 0 |
+| 4. Partitions | a minority acknowledges nothing | 1,483 | 1,870 | 0 |
+|  | a minority answers reads without a session | 98 | 114 | 0 |
+|  | the majority side acknowledges | 1,620 | 1,500 | **5** |
+| API | a valid request gets a documented status | 41,474 | 43,475 | 0 |
+|  | 429 and 503 carry Retry-After | 5,420 | 7,502 | 0 |
+|  | errors have a code and a message | 5,695 | 7,697 | 0 |
+|  | a 504 does not deny the save | 250 | 164 | 0 |
+
+No node exited by itself. **No safety promise was violated, and one availability check failed.** In the 3 × 2 run, 2.2 s into an
+outbound partition, five plans on the majority side got 503 within 70 ms of each other. The record shows that the recorder had sent nothing for
+the 0.39 s before. Its event loop also runs the proxies, so all links were cut for that time. The four remaining nodes logged a
+lost majority, as documented for a silence of 400 ms, and had it back 0.25 s later. The checker excuses only recorder stalls above 1 s.
+That threshold is unchanged and the run was not repeated. The remedy is to give the proxies a process and a core of their own.
+
+`edges.py`, on the same commit with 3 × 2 secure nodes: 210 of 210 passed, of which 101 only build a large occupancy. It covers the limits of plans and reads,
+malformed input, scopes, respelled plans, an old window resent, HTTP/2, gRPC, backup and restore by digest, a foreign or locked
+data directory, and `--force-recovery` after the loss of a region.
+
+`plant_errors.py` planted 14 errors, one at a time, in the first 5 × 1 record, and the checker reported each under the expected check.
+Among them are a lost plan, a saved refusal, an overload that all replicas admit, an incomplete core, a stale session read and a gap in the feed.
 
 ## Defects found
 
@@ -49,7 +93,7 @@ every later run, each without a second cluster, so starvation is the likely caus
 ## Not checked
 
 - **Power loss.** SIGKILL leaves the page cache intact, so a missing sync would pass.
-- Overload (no run provoked a 429), wrong clocks, packet loss, a full disk, and failed writes.
+- Overload (the load is far below capacity), wrong clocks, packet loss, a full disk, and failed writes.
 - Twelve regions, more than two shards, rush rates, histories longer than minutes, and latency. The nodes ran with a 10 ms flush
   interval, a 1 GB heap, no warm-up and only the first compiler tier.
 - HTTP/2 and gRPC under faults; each got a few requests on a healthy cluster.

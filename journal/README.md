@@ -33,7 +33,9 @@ time; the [manual](../README.md#documentation) describes today's product.
 | | [client-retries](client-retries.md) | When is resending safe? |
 | | [conservative-cover](conservative-cover.md) | How do shapes become cells without missing one? |
 | | [console](console.md) | How does the console work without libraries or outside network? |
-| Measurement | [workloads](workloads.md) | What makes generated traffic realistic? |
+| Measurement | [baseline](baseline.md) | What did the first working version reach? |
+| | [fault-runs](fault-runs.md) | Which black-box fault runs were made, and how much do they show? |
+| | [workloads](workloads.md) | What makes generated traffic realistic? |
 | | [load-and-verification](load-and-verification.md) | How is a benchmark kept from flattering? |
 | | [total-order-baseline](total-order-baseline.md) | What is a fair single-log comparison? |
 | | [promise-check](promise-check.md) | Does an independent black-box check find a broken promise? |

@@ -39,7 +39,7 @@ whole run, and most of this work went into that second.
 
 "Collapsed" below means that the run had not finished 6 to 14 s after its load should have ended. The final listing
 can take part of that margin, so a collapse is certain only where the executors' CPU time also showed a low rate. That
-holds for every row but the last of this table.
+holds for the runs on the working machine, not for the last row of this table.
 
 | change | result |
 |---|---|
@@ -78,8 +78,10 @@ G1 was tried early and wrongly dismissed: with a 30 GB maximum it grew the heap 
 happened inside pauses, once for 11 s. `GCTimeRatio=1` and `G1ExpandByPercentOfAvailable=1` stop that.
 
 The 60 s run was worst from second 38, when the heap filled before marking began and then grew into untouched pages,
-with pauses of 25 to 65 ms. The fixed marking threshold and smaller mixed collections address that; they were not
-compared alone.
+with pauses of 25 to 65 ms. Commit `57e7573` tried a fixed marking threshold of 70% and smaller mixed collections. On
+another machine and seed, one 60 s run with them collapsed and one had a p99 of 422 ms and a larger RSS (2,841 against
+2,627 MiB). Host contention may explain that, but nothing showed a gain, so they were removed. A last run with them
+collapsed while the host was taking 17 of the 32 cores, which says nothing. An alternating comparison is still owed.
 
 ## Many nodes on one machine
 

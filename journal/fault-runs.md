@@ -1,0 +1,21 @@
+# Black-box fault runs on twelve regions
+
+These runs used the outside checker and the emulated network, at `57e7573` unless stated. Several shared one saturated
+machine, so they test safety, not latency. [failure-latency.md](failure-latency.md) has the timed runs of each scenario.
+
+| workload | scenario | result |
+|---|---|---|
+| conflicts, 2,000/s | none | pass; p50 81 ms, p99 104 ms, no refusal |
+| conflicts, 2,000/s | all restarted | pass; 18% of plans got no verdict before their clients gave up |
+| rush, 2,000/s, `5ca0d2d` | all restarted, with a 10 s warm-up | pass; 48% of plans got no verdict before their clients gave up |
+| rush, 10,000/s | one killed; five killed; two paused | pass |
+| rush, 10,000/s, 20 s | random, seeds 1 to 14 | pass |
+| long routes, 1,000/s, 4 shards, `5ca0d2d` | five regions killed | pass; the other regions' clients had no refusal, p99.9 896 ms |
+| rush, 2,000/s, 4 shards, `9141ac0` | none | pass; p99 753 ms, because 48 nodes saturated 28 cores |
+
+Running two clusters at once with a shortened warm-up was a mistake. The half-compiled nodes were overloaded, with medians
+of seconds. Six of the random seeds (2, 5, 8, 9, 13 and 14) then injected no fault at all, probably because the checker counts a
+region that fails its health probe as already affected. Only eight seeds tested anything beyond overload.
+
+A restart of all nodes is slow for clients because each node warms up before it serves. A node that finds no majority
+could skip that, at the price of meeting the resent plans cold. It has not been tried.

@@ -142,6 +142,20 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-tcnative-boringssl-static</artifactId>
+        <!-- The version of Netty's BOM. The exclusion drops the binaries of other platforms. -->
+        <version>2.0.85.Final</version>
+        <classifier>linux-x86_64</classifier>
+        <scope>runtime</scope>
+        <exclusions>
+          <exclusion>
+            <groupId>io.netty</groupId>
+            <artifactId>netty-tcnative-boringssl-static</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
         <groupId>org.agrona</groupId>
         <artifactId>agrona</artifactId>
         <version>2.6.0</version>

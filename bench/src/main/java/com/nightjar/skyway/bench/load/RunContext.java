@@ -3,6 +3,7 @@ package com.nightjar.skyway.bench.load;
 import com.nightjar.skyway.model.Topology;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ final class RunContext {
         cluster.security() == null
             ? null
             : SslContextBuilder.forClient()
+                .sslProvider(SslProvider.OPENSSL)
                 .trustManager(cluster.security().caCertificate().toFile())
                 .endpointIdentificationAlgorithm("HTTPS")
                 .build();

@@ -45,9 +45,13 @@ public record ApiSecurity(Path certificate, Path key, Path caCertificate, TokenV
     return ((JdkSslContext) context).context();
   }
 
-  /** Returns a server context that offers {@code applicationProtocols} by ALPN. */
+  /**
+   * Returns a server context that offers {@code applicationProtocols} by ALPN. It uses BoringSSL,
+   * whose handshake costs a third of the JDK's. See journal/tls-cost.md.
+   */
   public SslContext createSslContext(String... applicationProtocols) throws SSLException {
     return SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+        .sslProvider(SslProvider.OPENSSL)
         .protocols("TLSv1.3", "TLSv1.2")
         .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
         .applicationProtocolConfig(

@@ -5,6 +5,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import javax.naming.ldap.Rdn;
@@ -27,12 +28,14 @@ public final class PeerTls {
             .keyManager(nodeCertificate.toFile(), nodeKey.toFile())
             .trustManager(caCertificate.toFile())
             .endpointIdentificationAlgorithm(null)
+            .sslProvider(SslProvider.OPENSSL)
             .protocols(PROTOCOL)
             .build();
     serverContext =
         SslContextBuilder.forServer(nodeCertificate.toFile(), nodeKey.toFile())
             .trustManager(caCertificate.toFile())
             .clientAuth(ClientAuth.REQUIRE)
+            .sslProvider(SslProvider.OPENSSL)
             .protocols(PROTOCOL)
             .build();
   }

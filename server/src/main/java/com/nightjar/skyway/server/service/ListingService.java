@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanValidator;
@@ -13,20 +14,31 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
-import com.nightjar.skyway.server.security.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads that return plans in position order. The entries of an answer are converted on access. */
+/**
+ * Reads that return plans in position order.
+ *
+ * <p>An answer's {@code through} is never below the request's session. A client that uses neither
+ * {@code status} nor {@code include} may not know {@code next_after}, so for it a page below {@code
+ * limit} has every plan up to {@code through}.
+ */
 public final class ListingService {
   private static final int SCAN_PAGE_SIZE = 2000;
 
-  /** A filtered listing that has examined this many plans returns what it has. */
-  private static final int MAX_SCANNED_PLAN_COUNT = 200_000;
+  /** A scan that has examined this many plans returns what it has, if the page may end there. */
+  static final int MAX_SCANNED_PLAN_COUNT = 200_000;
+
+  /** A scan that holds this many bytes of plans and cores ends its page, or fails. */
+  private static final long MAX_RETAINED_BYTES = 32 << 20;
+
+  private static final long CORE_MEMBER_BYTES = 3L * Long.BYTES;
 
   private static final int MAX_CONCURRENT_SCAN_COUNT = 32;
 
@@ -44,20 +56,20 @@ public final class ListingService {
   /** Lists the plans that the caller may read and that have {@code status}, if it is given. */
   public CompletableFuture<ListingAnswer> listPlans(
       RequestContext context, PageRequest page, @Nullable Status status, boolean includesPlan) {
-    Caller caller = context.caller();
-    caller.authorizeReading();
-    if (status == null && caller.isAuthority()) {
-      return readPage(
-          context, new Query.Listing(page.after(), page.limit()), page.limit(), includesPlan);
+    context.caller().authorizeReading();
+    if (status != null || !context.caller().isAuthority()) {
+      return startScan(context, page, status, includesPlan);
     }
-    if (!scanPermits.tryAcquire()) {
-      throw new RequestException(
-          ErrorCode.OVERLOADED,
-          "the node runs its limit of %d filtered listings".formatted(MAX_CONCURRENT_SCAN_COUNT));
-    }
-    Scan scan = new Scan(context, page.limit(), status, includesPlan);
-    scan.readNextPage(page.after());
-    return scan.answer.whenComplete((_, _) -> scanPermits.release());
+    return replica
+        .runQuery(
+            new Query.Listing(page.after(), page.limit()), context.session(), context.executor())
+        .thenCompose(result ->
+            includesPlan
+                    || result.value().size() == page.limit()
+                    || result.through() >= context.session()
+                ? CompletableFuture.completedFuture(
+                    createPage(context, result, page.limit(), includesPlan))
+                : startScan(context, page, null, false));
   }
 
   public CompletableFuture<ListingAnswer> findPlans(
@@ -68,7 +80,11 @@ public final class ListingService {
         .runQuery(
             new Query.PlansByReference(operator, reference), context.session(), context.executor())
         .thenApply(result ->
-            createAnswer(context.caller(), result.value(), includesPlan, null, result.through()));
+            createAnswer(
+                context,
+                convertPlans(context, result.value(), includesPlan),
+                null,
+                result.through()));
   }
 
   /** Lists the active plans that reserve or constrain {@code area}; those of others by id only. */
@@ -76,12 +92,13 @@ public final class ListingService {
       RequestContext context, AreaRequest area, PageRequest page, boolean requiresConstraint) {
     context.caller().authorizeReading();
     PlanValidator.validateArea(area.cells(), area.window(), airspace);
-    return readPage(
-        context,
-        new Query.ActivePlans(
-            area.cells(), area.window(), page.after(), page.limit(), requiresConstraint),
-        page.limit(),
-        true);
+    return replica
+        .runQuery(
+            new Query.ActivePlans(
+                area.cells(), area.window(), page.after(), page.limit(), requiresConstraint),
+            context.session(),
+            context.executor())
+        .thenApply(result -> createPage(context, result, page.limit(), true));
   }
 
   /**
@@ -94,45 +111,63 @@ public final class ListingService {
         || (!plans.isEmpty() && plans.getLast().position() == page.through());
   }
 
-  private CompletableFuture<ListingAnswer> readPage(
-      RequestContext context, Query<List<DecidedPlan>> query, int limit, boolean includesPlan) {
-    return replica
-        .runQuery(query, context.session(), context.executor())
-        .thenApply(result -> {
-          List<DecidedPlan> plans = result.value();
-          DecidedPlan lastOfFullPage = isPageFull(result, limit) ? plans.getLast() : null;
-          return createAnswer(
-              context.caller(), plans, includesPlan, lastOfFullPage, result.through());
-        });
+  private CompletableFuture<ListingAnswer> startScan(
+      RequestContext context, PageRequest page, @Nullable Status status, boolean includesPlan) {
+    if (!scanPermits.tryAcquire()) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "the node runs its limit of %d filtered listings".formatted(MAX_CONCURRENT_SCAN_COUNT));
+    }
+    Scan scan = new Scan(context, page.limit(), status, includesPlan);
+    scan.readNextPage(page.after());
+    return scan.answer.whenComplete((_, _) -> scanPermits.release());
   }
 
-  /** {@code lastExamined} is null if the page reaches {@code through}. */
-  private ListingAnswer createAnswer(
-      Caller caller,
-      List<DecidedPlan> plans,
-      boolean includesPlan,
+  private ListingAnswer createPage(
+      RequestContext context, ReadResult<List<DecidedPlan>> page, int limit, boolean includesPlan) {
+    return createAnswer(
+        context,
+        convertPlans(context, page.value(), includesPlan),
+        isPageFull(page, limit) ? page.value().getLast() : null,
+        page.through());
+  }
+
+  /** Returns a view whose entries are converted on access. */
+  private List<ListedPlan> convertPlans(
+      RequestContext context, List<DecidedPlan> plans, boolean includesPlan) {
+    return new MappedList<>(
+        plans,
+        plan ->
+            context.caller().mayAccess(plan)
+                ? ListedPlan.of(plan, airspace, includesPlan)
+                : ListedPlan.createRedacted(plan));
+  }
+
+  /**
+   * {@code lastExamined} is null if the page reaches {@code through}. The replica has applied the
+   * session's plans, even if it has lowered {@code through}.
+   */
+  private static ListingAnswer createAnswer(
+      RequestContext context,
+      List<ListedPlan> plans,
       @Nullable DecidedPlan lastExamined,
       long through) {
     return new ListingAnswer(
-        new MappedList<>(
-            plans,
-            plan ->
-                caller.mayAccess(plan)
-                    ? ListedPlan.of(plan, airspace, includesPlan)
-                    : ListedPlan.createRedacted(plan)),
+        plans,
         lastExamined == null ? null : Positions.formatPosition(lastExamined.position()),
-        AppliedSet.of(through));
+        AppliedSet.of(Math.max(through, context.session())));
   }
 
-  /** A filtered listing, which reads the full listing page by page on the workers. */
+  /** A listing that reads several pages of the replica, on the workers. */
   private final class Scan {
     private final CompletableFuture<ListingAnswer> answer = new CompletableFuture<>();
-    private final List<DecidedPlan> matches = new ArrayList<>();
+    private final List<Supplier<ListedPlan>> matches = new ArrayList<>();
     private final RequestContext context;
     private final int limit;
     private final @Nullable Status status;
     private final boolean includesPlan;
     private long scannedCount;
+    private long retainedBytes;
 
     Scan(RequestContext context, int limit, @Nullable Status status, boolean includesPlan) {
       this.context = context;
@@ -156,32 +191,57 @@ public final class ListingService {
     }
 
     private void filterPage(ReadResult<List<DecidedPlan>> result) {
-      List<DecidedPlan> plans = result.value();
-      for (DecidedPlan plan : plans) {
+      for (DecidedPlan plan : result.value()) {
+        scannedCount++;
         if ((status == null || plan.verdict().status() == status)
             && context.caller().mayAccess(plan)) {
-          matches.add(plan);
-          if (matches.size() == limit) {
-            completeAnswer(plan, result.through());
-            return;
-          }
+          addMatch(plan);
+        }
+        if (matches.size() == limit) {
+          completeAnswer(plan, result.through());
+          return;
+        }
+        if ((scannedCount >= MAX_SCANNED_PLAN_COUNT || retainedBytes >= MAX_RETAINED_BYTES)
+            && mayEndPage(plan)) {
+          completeAnswer(plan, plan.position());
+          return;
+        }
+        if (retainedBytes >= MAX_RETAINED_BYTES) {
+          throw new RequestException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "limit is %d, but the conflict cores of %d plans exceed a page of %d bytes"
+                  .formatted(limit, matches.size(), MAX_RETAINED_BYTES));
         }
       }
-      scannedCount += plans.size();
-      // A client that pages by the last position stops at an empty page. Only one that uses the
-      // status filter is known to follow next_after.
-      boolean mayStopEarly = status != null || !matches.isEmpty();
-      if (!isPageFull(result, SCAN_PAGE_SIZE)) {
-        completeAnswer(null, result.through());
-      } else if (mayStopEarly && scannedCount >= MAX_SCANNED_PLAN_COUNT) {
-        completeAnswer(plans.getLast(), result.through());
+      if (isPageFull(result, SCAN_PAGE_SIZE)) {
+        readNextPage(result.value().getLast().position());
       } else {
-        readNextPage(plans.getLast().position());
+        completeAnswer(null, result.through());
       }
     }
 
+    /** Keeps the plan's content only if the answer includes it, and then in its encoded form. */
+    private void addMatch(DecidedPlan plan) {
+      Conflict conflict = plan.verdict().conflict();
+      retainedBytes += conflict == null ? 0 : CORE_MEMBER_BYTES * conflict.core().size();
+      if (includesPlan) {
+        retainedBytes += plan.plan().content().length;
+        matches.add(() -> ListedPlan.of(plan, airspace, true));
+      } else {
+        ListedPlan listed = ListedPlan.of(plan, airspace, false);
+        matches.add(() -> listed);
+      }
+    }
+
+    /** A client that pages by the last position stops at an empty page. */
+    private boolean mayEndPage(DecidedPlan lastExamined) {
+      return status != null
+          || (!matches.isEmpty() && (includesPlan || lastExamined.position() >= context.session()));
+    }
+
     private void completeAnswer(@Nullable DecidedPlan lastExamined, long through) {
-      answer.complete(createAnswer(context.caller(), matches, includesPlan, lastExamined, through));
+      answer.complete(
+          createAnswer(context, new MappedList<>(matches, Supplier::get), lastExamined, through));
     }
   }
 }

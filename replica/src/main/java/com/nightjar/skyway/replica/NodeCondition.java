@@ -24,6 +24,7 @@ final class NodeCondition {
   private final UnappliedBacklog backlog = new UnappliedBacklog();
   private SequencerReport report;
   private long promptAtMicros = Long.MIN_VALUE;
+  private long queueDelayMicros;
   private boolean hasCaughtUp;
   private String failure = "";
 
@@ -62,9 +63,15 @@ final class NodeCondition {
 
   /** Records how long a batch of events waited for the executor. */
   void recordQueueDelay(long delayMicros) {
+    queueDelayMicros = delayMicros;
     if (delayMicros > MAX_START_DELAY_MICROS) {
       promptAtMicros = getMonotonicMicros() + MIN_PROMPT_DURATION_MICROS;
     }
+  }
+
+  /** Returns how long the latest batch of events waited for the executor. */
+  long getQueueDelayMicros() {
+    return queueDelayMicros;
   }
 
   long getWatermark(int stream) {

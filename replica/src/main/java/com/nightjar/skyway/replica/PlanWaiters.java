@@ -32,6 +32,7 @@ final class PlanWaiters {
 
   private static final long MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS = 5_000_000;
   private static final long MINORITY_TIMEOUT_MICROS = 500_000;
+  private static final long DISTANT_PAST_MICROS = Long.MIN_VALUE / 2;
   private static final int MAX_FORWARD_COUNT = 2;
   private static final int MAX_REQUESTS_PER_PLAN = 64;
 
@@ -80,7 +81,7 @@ final class PlanWaiters {
   /** Answers wait until the engine returns, because a handler may call it. */
   private final ArrayDeque<DecidedPlan> decidedPlans = new ArrayDeque<>();
 
-  private final IntervalTimer timer = new IntervalTimer(TIMER_INTERVAL_MICROS);
+  private long nextScanMicros = Long.MIN_VALUE;
   private long lastMajorityMicros;
 
   /** Until then, a young waiter may have a short wait or an early retry. */
@@ -146,7 +147,7 @@ final class PlanWaiters {
   void handleDrop(Attempt attempt) {
     Waiter waiter = waitersById.get(attempt.getPlan().id());
     if (waiter != null) {
-      waiter.lastProposalMicros = condition.getMonotonicMicros() - RETRY_INTERVAL_MICROS;
+      waiter.lastProposalMicros = DISTANT_PAST_MICROS;
       changedWaiters.add(waiter);
     }
   }
@@ -166,7 +167,9 @@ final class PlanWaiters {
     if (condition.hasMajority()) {
       lastMajorityMicros = nowMicros;
     }
-    if (timer.pollExpiry(nowMicros)) {
+    if (nowMicros >= nextScanMicros) {
+      // A long backlog is scanned less often, so that the scan takes a bounded share of the thread.
+      nextScanMicros = nowMicros + Math.max(TIMER_INTERVAL_MICROS, 2L * waitersById.size());
       for (Waiter waiter : waitersById.values()) {
         // The waiters are in order of creation, and most are too young for any timeout.
         if (nowMicros - waiter.startMicros < RETRY_INTERVAL_MICROS
@@ -224,11 +227,20 @@ final class PlanWaiters {
           new RequestException(
               ErrorCode.OUTCOME_UNKNOWN,
               "no majority confirmed the plan in time; send the same plan again, to any node"));
-    } else if (nowMicros - waiter.lastProposalMicros >= RETRY_INTERVAL_MICROS
-        && !engine.hasUndecidedAttempt(waiter.getId())) {
+    } else if (detectLostProposal(waiter, nowMicros)) {
       counters.incrementCounter(Counter.RETRIED_PROPOSALS);
       proposePlan(waiter, nowMicros);
     }
+  }
+
+  /** An entry that may still be in the executor's queue is not lost. A retry would add to it. */
+  private boolean detectLostProposal(Waiter waiter, long nowMicros) {
+    if (nowMicros - waiter.lastProposalMicros
+        < RETRY_INTERVAL_MICROS + condition.getQueueDelayMicros()) {
+      return false;
+    }
+    waiter.lastProposalMicros = nowMicros;
+    return !engine.hasUndecidedAttempt(waiter.getId());
   }
 
   private static boolean isAcknowledgementOverdue(Waiter waiter, long nowMicros) {

@@ -100,8 +100,9 @@ public final class Sequencer {
     publishEvents();
   }
 
-  /** Hands new commits and watermarks to the executor without waiting for the next flush. */
+  /** Sends parts, and hands new commits and watermarks to the executor, before the next flush. */
   public void publishEvents() {
+    proposer.flushMessages();
     if (!hasUrgentEvent) {
       return;
     }

@@ -2,21 +2,15 @@ package com.nightjar.skyway.bench.baseline;
 
 import com.nightjar.skyway.bench.load.LatencyFloors;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Topology;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,9 +34,9 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One voter of the baseline, on the loopback address. Ratis listens on the node's peer port. On a
- * follower's gRPC port, a delay proxy leads to that port. On the leader's, followers submit
- * batches, each through a delay proxy of its own.
+ * One voter of the baseline. Ratis listens on the node's peer port. On a follower's gRPC port, a
+ * delay proxy leads to that port. On the leader's, followers submit batches, each through a delay
+ * proxy of its own.
  */
 public final class BaselineNode implements Closeable {
   public static final int DEFAULT_BATCH_MICROS = 4000;
@@ -79,12 +73,13 @@ public final class BaselineNode implements Closeable {
             GROUP_ID,
             topology.nodes().stream()
                 .map(voter ->
-                    createPeer(
-                        voter.name(), voter.equals(leader) ? voter.peerPort() : voter.grpcPort()))
+                    createPeer(voter, voter.equals(leader) ? voter.peerPort() : voter.grpcPort()))
                 .toList());
     RaftProperties properties =
         RatisSettings.createProperties(
-            dataDirectory.resolve("log"), createAddress(node.peerPort()), nodeIndex == leaderIndex);
+            dataDirectory.resolve("log"),
+            createAddress(node, node.peerPort()),
+            nodeIndex == leaderIndex);
     EngineStateMachine stateMachine =
         new EngineStateMachine(airspace, Files.createDirectories(dataDirectory.resolve("store")));
     server =
@@ -110,18 +105,27 @@ public final class BaselineNode implements Closeable {
                       .send(Batch.wrapBytes(batch))
                       .thenApply(reply -> reply.getMessage().getContent().toByteArray()),
               batchInterval);
-      Forwarding.acceptFollowers(peerLoop, createAddress(leader.grpcPort()), sender);
+      Forwarding.acceptFollowers(peerLoop, createAddress(leader, leader.grpcPort()), sender);
       startServer(server);
     } else {
       client = null;
       DelayProxy.startProxy(
-          peerLoop, node.grpcPort(), createAddress(node.peerPort()), roundTripMillis);
+          peerLoop,
+          createAddress(node, node.grpcPort()),
+          createAddress(node, node.peerPort()),
+          roundTripMillis);
       startServer(server);
       InetSocketAddress leaderProxy =
-          DelayProxy.startProxy(peerLoop, 0, createAddress(leader.grpcPort()), roundTripMillis);
+          DelayProxy.startProxy(
+              peerLoop,
+              createAddress(node, 0),
+              createAddress(leader, leader.grpcPort()),
+              roundTripMillis);
       sender = new BatchSender(Forwarding.connectLeader(peerLoop, leaderProxy), FORWARD_INTERVAL);
     }
-    startApi(node.apiPort(), () -> new BaselineHandler(airspace, sender, stateMachine));
+    startApi(
+        createAddress(node, node.apiPort()),
+        () -> new BaselineHandler(airspace, sender, stateMachine));
   }
 
   /**
@@ -164,35 +168,21 @@ public final class BaselineNode implements Closeable {
     }
   }
 
-  private void startApi(int port, Supplier<BaselineHandler> handlerFactory) {
+  private void startApi(InetSocketAddress address, Supplier<BaselineHandler> handlerFactory) {
     new ServerBootstrap()
         .group(httpLoops)
         .channel(EpollServerSocketChannel.class)
         .childOption(ChannelOption.TCP_NODELAY, true)
-        .childHandler(
-            new ChannelInitializer<Channel>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                channel
-                    .pipeline()
-                    .addLast(
-                        new HttpServerCodec(),
-                        new HttpObjectAggregator(PlanValidator.MAX_REQUEST_BYTES),
-                        handlerFactory.get());
-              }
-            })
-        .bind(createAddress(port))
+        .childHandler(new BaselineInitializer(handlerFactory))
+        .bind(address)
         .syncUninterruptibly();
   }
 
-  private static RaftPeer createPeer(String name, int port) {
-    return RaftPeer.newBuilder()
-        .setId(name)
-        .setAddress(InetAddress.getLoopbackAddress().getHostAddress() + ":" + port)
-        .build();
+  private static RaftPeer createPeer(Topology.Node node, int port) {
+    return RaftPeer.newBuilder().setId(node.name()).setAddress(node.host() + ":" + port).build();
   }
 
-  private static InetSocketAddress createAddress(int port) {
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  private static InetSocketAddress createAddress(Topology.Node node, int port) {
+    return new InetSocketAddress(node.host(), port);
   }
 }

@@ -11,17 +11,22 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 
-/** A loopback TCP proxy that delays each direction. gRPC's flow control bounds what it buffers. */
+/** A TCP proxy that delays each direction. gRPC's flow control bounds what it buffers. */
 final class DelayProxy {
   private DelayProxy() {}
 
-  /** Listens on {@code port}, or on any if it is 0, until {@code eventLoops} shut down. */
+  /**
+   * Listens on {@code address}, or on any port if its port is 0, until {@code eventLoops} shut
+   * down.
+   */
   static InetSocketAddress startProxy(
-      EventLoopGroup eventLoops, int port, InetSocketAddress target, int roundTripMillis) {
+      EventLoopGroup eventLoops,
+      InetSocketAddress address,
+      InetSocketAddress target,
+      int roundTripMillis) {
     long delayMicros = roundTripMillis * 500L;
     return (InetSocketAddress)
         new ServerBootstrap()
@@ -36,7 +41,7 @@ final class DelayProxy {
                     connectTarget(source, target, delayMicros);
                   }
                 })
-            .bind(InetAddress.getLoopbackAddress(), port)
+            .bind(address)
             .syncUninterruptibly()
             .channel()
             .localAddress();

@@ -2,7 +2,6 @@ package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -14,12 +13,12 @@ import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Moves attempts through the steps that {@link TrackedAttempt} lists, up to their verdicts. */
-final class AttemptScheduler implements ZoneSweep.Visitor {
+final class AttemptScheduler {
   /**
    * A pass ends after this many woken shared attempts had to wait again. Each vote from another
    * shard wakes all waiters of a full cell, although only the lowest can advance; evaluating the
@@ -31,16 +30,11 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
   private final EngineListener listener;
   private final Retention retention;
   private final StatisticsRecorder statistics;
-  private final LoadGuard guard;
+
   private final Evaluator evaluator;
 
-  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
-  private long prefetchSum;
-
-  private final List<Area> batchAreas = new ArrayList<>();
-
   /** Attempts to evaluate again. Position order lets one pass settle a chain of any length. */
-  private final AttemptHeap wokenAttempts = new AttemptHeap();
+  private final PriorityQueue<WaitGroup> wokenGroups = new PriorityQueue<>();
 
   /** Attempts with a vote whose commit or lower sibling has just been reported. */
   private final ArrayDeque<TrackedAttempt> readyAttempts = new ArrayDeque<>();
@@ -52,13 +46,12 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       EngineListener listener,
       Retention retention,
       StatisticsRecorder statistics,
-      LoadGuard guard,
       Evaluator evaluator) {
     this.state = state;
     this.listener = listener;
     this.retention = retention;
     this.statistics = statistics;
-    this.guard = guard;
+
     this.evaluator = evaluator;
   }
 
@@ -72,20 +65,22 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     TrackedAttempt attempt = new TrackedAttempt(position, plan, handle, coarseZones, isShared);
     state.attempts.setAttempt(handle, attempt);
     statistics.recordAdded();
-    if (state.replacements.isTargeted(plan.id())) {
+    if (state.replacements.isUndecidedTarget(plan.id())) {
       state.plans.setFlag(handle, PlanTable.Flag.TARGETED);
     }
     if (!attempt.targets.isEmpty()) {
       attempt.suspectRuleMask |= LoadGuard.getRuleBit(Rule.TARGET_INACTIVE);
-      state.replacements.addUndecided(attempt);
       for (PlanId target : attempt.targets) {
+        boolean isDecided = false;
         for (int targetHandle : state.plans.listHandles(target)) {
           state.plans.setFlag(targetHandle, PlanTable.Flag.TARGETED);
+          isDecided |= state.plans.hasFlag(targetHandle, PlanTable.Flag.DECIDED);
         }
+        state.replacements.addUndecided(attempt, target, isDecided);
       }
     }
     if (linkSiblings(attempt, siblings)
-        || (!retention.isRowRetained(attempt, latestEndSeconds)
+        || (!retention.isRowRetained(attempt.targets, latestEndSeconds)
             && state.history.findPlanById(plan.id()) != null)) {
       // The caller has no handle yet, so the listener hears of the drop later.
       stopCounting(attempt);
@@ -93,46 +88,6 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       duplicateAttempts.add(attempt);
     }
     return attempt;
-  }
-
-  @Override
-  public void prepareBatch(List<TrackedAttempt> attempts, int[] coarseZones) {
-    state.prefetcher.prefetchAttempts(attempts);
-    for (int index = 0; index < attempts.size(); index++) {
-      if (attempts.get(index).isDoomed) {
-        continue;
-      }
-      List<Area> areas = getOrBuildFootprint(attempts.get(index)).areas();
-      for (int areaIndex = 0; areaIndex < areas.size(); areaIndex++) {
-        if (areas.get(areaIndex).getCoarseZone() == coarseZones[index]) {
-          batchAreas.add(areas.get(areaIndex));
-        }
-      }
-    }
-    for (int index = 0; index < batchAreas.size(); index++) {
-      prefetchSum += state.tileTable.prefetchArea(batchAreas.get(index));
-    }
-    state.reservations.prefetchAreas(batchAreas, state.airspace.getConfig().defaultCapacity() - 1L);
-    for (int index = 0; index < batchAreas.size(); index++) {
-      if (state.reservations.isPrefetchedBucketLarge(index)) {
-        prefetchSum += state.tileTable.prefetchTile(batchAreas.get(index));
-      }
-    }
-    batchAreas.clear();
-  }
-
-  /** Adds the attempt's part of one closed zone to the index, and evaluates it after the last. */
-  @Override
-  public void visitAttempt(TrackedAttempt attempt, int coarseZone) {
-    attempt.closeZone(coarseZone);
-    if (attempt.isDoomed) {
-      attempt.suspectRuleMask = Evaluator.ALL_RULES;
-    } else {
-      addToIndex(attempt, coarseZone);
-    }
-    if (attempt.openZoneCount == 0 && attempt.isUndecided()) {
-      evaluateAttempt(attempt);
-    }
   }
 
   void commitAttempt(TrackedAttempt attempt) {
@@ -153,16 +108,11 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     }
     int blockedCount = 0;
     while (!readyAttempts.isEmpty()
-        || (!wokenAttempts.isEmpty() && blockedCount < MAX_BLOCKED_SHARED_COUNT)) {
+        || (!wokenGroups.isEmpty() && blockedCount < MAX_BLOCKED_SHARED_COUNT)) {
       if (!readyAttempts.isEmpty()) {
         finishAttempt(readyAttempts.removeFirst());
       } else {
-        TrackedAttempt attempt = wokenAttempts.removeFirst();
-        attempt.isQueued = false;
-        if (attempt.isUndecided() && attempt.vote == null) {
-          evaluateAttempt(attempt);
-          blockedCount += attempt.isShared && attempt.vote == null ? 1 : 0;
-        }
+        blockedCount += evaluateFirstWaiter(wokenGroups.remove()) ? 1 : 0;
       }
     }
   }
@@ -171,12 +121,16 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
   void stopCounting(TrackedAttempt attempt) {
     if (!attempt.isDoomed) {
       attempt.isDoomed = true;
-      state.plans.setFlag(attempt.handle, PlanTable.Flag.REMOVED);
-      if (attempt.footprint != null) {
-        state.removeFromIndex(attempt.handle, attempt.footprint, attempt::isZoneOpen);
+      state.removePlan(attempt.handle);
+      TileFootprint footprint = attempt.footprint;
+      for (int index = 0; footprint != null && index < footprint.areas().size(); index++) {
+        Area area = footprint.areas().get(index);
+        if (!attempt.isZoneOpen(area.getCoarseZone())) {
+          state.reservations.removeEntry(area, attempt.handle, footprint);
+        }
       }
       state.replacements.removeAttempt(attempt);
-      wakeWaiters(attempt);
+      WaitGroup.wakeGroups(attempt, wokenGroups);
     }
   }
 
@@ -203,7 +157,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     } else {
       state.plans.setFlag(attempt.handle, PlanTable.Flag.ADMITTED);
       state.replacements.markAdmitted(attempt);
-      wakeWaiters(attempt);
+      WaitGroup.wakeGroups(attempt, wokenGroups);
     }
     attempt.decidedPlan = plan;
     state.plans.setFlag(attempt.handle, PlanTable.Flag.DECIDED);
@@ -234,70 +188,77 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
     return isDuplicate;
   }
 
-  private TileFootprint getOrBuildFootprint(TrackedAttempt attempt) {
-    if (attempt.footprint == null) {
-      attempt.footprint =
-          state.footprints.buildFootprint(attempt.plan, attempt.handle, attempt.hasNetworkZone);
-    }
-    return attempt.footprint;
-  }
-
-  private void addToIndex(TrackedAttempt attempt, int coarseZone) {
-    TileFootprint footprint = getOrBuildFootprint(attempt);
-    List<Area> areas = footprint.areas();
-    for (int index = 0; index < areas.size(); index++) {
-      Area area = areas.get(index);
-      if (area.getCoarseZone() == coarseZone) {
-        long maxUnits = state.reservations.addEntry(area, attempt.handle, footprint);
-        if (attempt.isUndecided()) {
-          guard.checkArea(attempt, footprint, area, maxUnits);
-        }
-      }
-    }
-    for (int index = 0; index < footprint.constraints().size(); index++) {
-      TileConstraint constraint = footprint.constraints().get(index);
-      if (constraint.coarseZone() == coarseZone) {
-        attempt.suspectRuleMask |= LoadGuard.getRuleBit(constraint.rule());
-        state.tileTable.addConstraint(constraint);
-      }
-    }
-  }
-
-  private void evaluateAttempt(TrackedAttempt attempt) {
+  /** Evaluates an attempt whose zones are all indexed. */
+  void evaluateAttempt(TrackedAttempt attempt) {
     if (attempt.isDuplicate) {
       return;
     }
     if (attempt.suspectRuleMask == 0) {
       attempt.vote = Verdict.ADMITTED;
       finishAttempt(attempt);
-      return;
+    } else {
+      handleEvaluation(attempt, evaluateRules(attempt, createView(attempt)));
     }
+  }
+
+  /** Returns whether the attempt is shared and must wait again. */
+  private boolean evaluateFirstWaiter(WaitGroup group) {
+    TrackedAttempt attempt = group.wakeFirst();
+    Evaluation evaluation =
+        attempt.isUndecided() && attempt.vote == null
+            ? evaluateRules(attempt, createView(attempt))
+            : null;
+    if (evaluation != null && group.hasReason(evaluation.getWaitReason())) {
+      group.waitFor(evaluation.blockers.getFirst());
+      return false;
+    }
+    if (group.removeFirst()) {
+      wokenGroups.add(group);
+    }
+    if (evaluation == null) {
+      return false;
+    }
+    handleEvaluation(attempt, evaluation);
+    return attempt.isShared && attempt.vote == null;
+  }
+
+  private PlanView createView(TrackedAttempt attempt) {
     PlanView view = new PlanView(state, attempt.position);
     if (attempt.hasSibling) {
       // This attempt gets a verdict only if the lower ones are void.
       view.ignorePlan(attempt.plan.id());
     }
-    boolean wasDoomed = attempt.isDoomed;
-    Evaluation evaluation =
-        new Evaluation(view, getOrBuildFootprint(attempt), attempt.handle, !wasDoomed);
-    if (wasDoomed) {
-      evaluation.reportDoomed();
-    }
+    return view;
+  }
+
+  private Evaluation evaluateRules(TrackedAttempt attempt, PlanView view) {
+    Evaluation evaluation = new Evaluation(view, attempt);
     evaluator.evaluateRules(evaluation, attempt.suspectRuleMask);
+    return evaluation;
+  }
+
+  private void handleEvaluation(TrackedAttempt attempt, Evaluation evaluation) {
+    boolean wasDoomed = attempt.isDoomed;
     attempt.vote = evaluation.findVote();
     attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, evaluation.worstCaseUnits);
     if (attempt.path == Evidence.Path.CERTIFIED) {
       if (evaluation.isDoomed()) {
         attempt.path = Evidence.Path.DOOMED;
-      } else if (attempt.vote == null || view.hasUsedRelease()) {
+      } else if (attempt.vote == null || evaluation.view.hasUsedRelease()) {
         attempt.path = Evidence.Path.RESIDUE;
       }
     }
-    evaluation.blockers.forEach(blocker -> blocker.addWaiter(attempt));
+    for (int index = 0; index < evaluation.blockers.size(); index++) {
+      new WaitGroup(attempt, evaluation.getWaitReason()).waitFor(evaluation.blockers.get(index));
+    }
     if (evaluation.isDoomed()) {
       stopCounting(attempt);
     } else if (attempt.isShared && evaluation.blockers.size() == 1) {
       offerConditionalVote(attempt, evaluation.blockers.getFirst());
+    }
+    if (attempt.vote != null) {
+      attempt.footprint = null;
+      attempt.capacitySuspects = List.of();
     }
     finishAttempt(attempt);
     if (attempt.isShared && attempt.isDoomed && !wasDoomed && !attempt.hasVoted) {
@@ -329,10 +290,7 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       TrackedAttempt attempt, TrackedAttempt blocker, boolean isBlockerAdmitted) {
     PlanView view = new PlanView(state, attempt.position);
     view.assumeOutcome(blocker.handle, isBlockerAdmitted);
-    Evaluation evaluation =
-        new Evaluation(view, getOrBuildFootprint(attempt), attempt.handle, true);
-    evaluator.evaluateRules(evaluation, attempt.suspectRuleMask);
-    return evaluation.findVote();
+    return evaluateRules(attempt, view).findVote();
   }
 
   /** Publishes the vote of a committed attempt that is its plan's lowest. */
@@ -354,21 +312,6 @@ final class AttemptScheduler implements ZoneSweep.Visitor {
       listener.onVote(attempt, vote, evidence);
     } else {
       decideAttempt(attempt, new DecidedPlan(attempt.plan, attempt.position, vote, evidence), true);
-    }
-  }
-
-  private void wakeWaiters(TrackedAttempt attempt) {
-    List<TrackedAttempt> waiters = attempt.waiters;
-    if (waiters == null) {
-      return;
-    }
-    attempt.waiters = null;
-    for (TrackedAttempt waiter : waiters) {
-      waiter.dependencyDepth = Math.max(waiter.dependencyDepth, attempt.dependencyDepth + 1);
-      if (!waiter.isQueued && waiter.vote == null) {
-        waiter.isQueued = true;
-        wokenAttempts.addAttempt(waiter);
-      }
     }
   }
 

@@ -1,19 +1,16 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
-import com.nightjar.skyway.engine.index.AreaBuilder;
-import com.nightjar.skyway.engine.index.Lanes;
 import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Evaluates the capacity, noise or freeze rule for one plan. It goes through the periods in which
@@ -21,26 +18,33 @@ import org.agrona.collections.Long2ObjectHashMap;
  * {@link ResourceCheck} in {@link Conflict#REPORT_ORDER}.
  */
 final class CellRuleCheck {
-  /** Suspect cells of one tile. {@code isReserved} is false if they come from the plan's cap. */
-  private record Suspects(long slot, long tile, int layer, long mask, boolean isReserved) {}
+  /** The suspects of one bucket. {@code ownLoad} is 0 if they come from the plan's cap. */
+  private record SuspectArea(Area area, List<TileConstraint> constraints, long ownLoad) {}
 
-  private static final Comparator<Suspects> SUSPECT_ORDER =
-      Comparator.comparingLong(Suspects::slot)
-          .thenComparingLong(Suspects::tile)
-          .thenComparingInt(Suspects::layer)
-          .thenComparing(suspects -> !suspects.isReserved());
+  /** The suspect cells of one lane. */
+  private record Suspects(long slot, long tile, int layer, long mask, long ownLoad)
+      implements Comparable<Suspects> {
+    @Override
+    public int compareTo(Suspects other) {
+      int order = Long.compare(slot, other.slot);
+      order = order != 0 ? order : Long.compare(tile, other.tile);
+      order = order != 0 ? order : Integer.compare(layer, other.layer);
+      return order != 0 ? order : Long.compare(other.ownLoad, ownLoad);
+    }
+  }
+
+  private static final Comparator<Area> PERIOD_ORDER =
+      (first, second) -> Long.compare(first.getPeriod(), second.getPeriod());
 
   private final EngineState state;
   private final LoadGuard guard;
   private final Evaluation evaluation;
   private final Rule rule;
   private final ResourceCheck resourceCheck;
-  private final TreeMap<Long, List<Area>> areasByPeriod = new TreeMap<>();
-  private final Long2ObjectHashMap<List<TileConstraint>> ownCapsByTile = new Long2ObjectHashMap<>();
-  private final List<Suspects> suspects = new ArrayList<>();
+  private final OwnCaps ownCaps;
 
-  /** Whether the suspects are those of the best case, because the plan is already blocked. */
-  private boolean isBestCase;
+  /** Whether the guard has already reduced the plan's areas to their suspects. */
+  private final boolean hasKnownSuspects;
 
   CellRuleCheck(
       EngineState state,
@@ -53,126 +57,126 @@ final class CellRuleCheck {
     this.evaluation = evaluation;
     this.rule = rule;
     resourceCheck = new ResourceCheck(state, certificates, evaluation, rule);
+    ownCaps = OwnCaps.collectCaps(evaluation.footprint, rule);
+    hasKnownSuspects = rule == Rule.CAPACITY && evaluation.capacitySuspects != null;
   }
 
   void checkRule() {
-    if (evaluation.footprint.getLoad(rule) > 0) {
-      for (Area area : evaluation.footprint.areas()) {
-        if (!Tiles.isCorridorTile(area.getTile())) {
-          areasByPeriod.computeIfAbsent(area.getPeriod(), _ -> new ArrayList<>()).add(area);
-        }
+    List<Area> areas = listReservedAreas();
+    long[] cappedPeriods = ownCaps.listPeriods(state.reservations);
+    int areaIndex = 0;
+    int cappedIndex = 0;
+    while ((areaIndex < areas.size() || cappedIndex < cappedPeriods.length)
+        && !evaluation.isComplete()) {
+      long cappedPeriod =
+          cappedIndex < cappedPeriods.length ? cappedPeriods[cappedIndex] : Long.MAX_VALUE;
+      long period =
+          areaIndex < areas.size()
+              ? Math.min(areas.get(areaIndex).getPeriod(), cappedPeriod)
+              : cappedPeriod;
+      List<SuspectArea> suspectAreas = new ArrayList<>();
+      for (; areaIndex < areas.size() && areas.get(areaIndex).getPeriod() == period; areaIndex++) {
+        addReservedSuspects(areas.get(areaIndex), suspectAreas);
       }
-    }
-    long[] cappedTiles = addOwnCaps();
-    for (Map.Entry<Long, List<Area>> entry : areasByPeriod.entrySet()) {
-      boolean wasBlocked = isBlocked();
-      checkPeriod(entry.getKey(), entry.getValue(), cappedTiles);
-      if (!wasBlocked && isBlocked() && !evaluation.isComplete()) {
-        checkPeriod(entry.getKey(), entry.getValue(), cappedTiles);
+      if (period == cappedPeriod) {
+        cappedIndex++;
+        ownCaps.visitAreas(state, period, (area, caps) -> addSuspects(area, caps, 0, suspectAreas));
       }
-      if (evaluation.isComplete()) {
-        return;
-      }
+      checkPeriod(suspectAreas);
     }
   }
 
-  /** Once the plan must wait, all that later resources can add is that it is doomed. */
+  /** Returns the areas of cells that add to the rule's load, by rising period. */
+  private List<Area> listReservedAreas() {
+    if (evaluation.footprint.getLoad(rule) == 0) {
+      return List.of();
+    }
+    List<Area> areas =
+        new ArrayList<>(
+            hasKnownSuspects
+                ? Objects.requireNonNull(evaluation.capacitySuspects)
+                : evaluation.footprint.areas());
+    areas.removeIf(area -> Tiles.isCorridorTile(area.getTile()));
+    areas.sort(PERIOD_ORDER);
+    return areas;
+  }
+
+  private void addReservedSuspects(Area area, List<SuspectArea> output) {
+    List<TileConstraint> constraints =
+        listConstraints(
+            area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
+    long ownLoad = evaluation.footprint.getLoad(rule);
+    if (hasKnownSuspects) {
+      output.add(new SuspectArea(area, constraints, ownLoad));
+    } else {
+      addSuspects(area, constraints, ownLoad, output);
+      recordPeakUnits();
+    }
+  }
+
+  private void addSuspects(
+      Area area, List<TileConstraint> constraints, long ownLoad, List<SuspectArea> output) {
+    Tile tile = state.tileTable.getTile(area.getTile());
+    if (guard.findSuspects(rule, area, tile, constraints, evaluation.isCounted ? 0 : ownLoad)) {
+      output.add(new SuspectArea(guard.buildSuspectArea(area), constraints, ownLoad));
+    }
+  }
+
+  private void recordPeakUnits() {
+    evaluation.worstCaseUnits = Math.max(evaluation.worstCaseUnits, guard.getPeakUnits());
+  }
+
+  /** The first suspect cell usually settles the plan, so the others are narrowed only after it. */
+  private void checkPeriod(List<SuspectArea> areas) {
+    if (rule != Rule.CAPACITY) {
+      checkSuspects(areas, Integer.MAX_VALUE, false);
+      return;
+    }
+    if (!isBlocked() && checkSuspects(areas, 1, true) && !isBlocked() && !evaluation.isComplete()) {
+      checkSuspects(narrowAreas(areas, PlanView.Presence.POSSIBLE), Integer.MAX_VALUE, true);
+    }
+    // Once the plan must wait, all that later resources can add is that it is doomed.
+    if (isBlocked() && !evaluation.isComplete()) {
+      checkSuspects(narrowAreas(areas, PlanView.Presence.CERTAIN), Integer.MAX_VALUE, false);
+    }
+  }
+
   private boolean isBlocked() {
     return !evaluation.blockers.isEmpty();
   }
 
-  /** Checks the suspects of a period. It stops early if the plan becomes blocked. */
-  private void checkPeriod(long period, List<Area> areas, long[] cappedTiles) {
-    suspects.clear();
-    isBestCase = isBlocked();
-    for (Area area : areas) {
-      addSuspects(
-          area,
-          listConstraints(
-              area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot()),
-          true);
-      evaluation.worstCaseUnits = Math.max(evaluation.worstCaseUnits, guard.getPeakUnits());
-    }
-    addCappedSuspects(period, cappedTiles);
-    checkSuspects();
-  }
-
-  private boolean isPeriodDone() {
-    return evaluation.isComplete() || isBestCase != isBlocked();
-  }
-
-  /** Adds the occupied periods under the plan's caps, and returns the sorted tiles of the caps. */
-  private long[] addOwnCaps() {
-    long startSlot = Long.MAX_VALUE;
-    long endSlot = Long.MIN_VALUE;
-    for (TileConstraint cap : evaluation.footprint.constraints()) {
-      if (cap.rule() == rule && rule != Rule.FREEZE) {
-        ownCapsByTile.computeIfAbsent(cap.tile(), (long _) -> new ArrayList<>(1)).add(cap);
-        startSlot = Math.min(startSlot, cap.startSlot());
-        endSlot = Math.max(endSlot, cap.endSlot());
+  private List<SuspectArea> narrowAreas(List<SuspectArea> areas, PlanView.Presence minPresence) {
+    List<SuspectArea> narrowedAreas = new ArrayList<>(areas.size());
+    for (SuspectArea entry : areas) {
+      Area area =
+          guard.narrowSuspects(
+              entry.area(), entry.constraints(), entry.ownLoad(), evaluation.view, minPresence);
+      narrowedAreas.add(new SuspectArea(area, entry.constraints(), entry.ownLoad()));
+      if (entry.ownLoad() > 0) {
+        recordPeakUnits();
       }
     }
-    if (ownCapsByTile.isEmpty()) {
-      return new long[0];
-    }
-    for (long period : state.reservations.listPeriods(startSlot, endSlot)) {
-      areasByPeriod.putIfAbsent(period, List.of());
-    }
-    return ownCapsByTile.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
-  }
-
-  private void addCappedSuspects(long period, long[] cappedTiles) {
-    state.reservations.visitBuckets(
-        period,
-        cappedTiles,
-        (tile, band) -> {
-          List<TileConstraint> caps = Objects.requireNonNull(ownCapsByTile.get(tile));
-          AreaBuilder builder = state.areaBuilder.startArea(tile, band, period);
-          for (TileConstraint cap : caps) {
-            // One layer names a cell for the noise guard, which reads all of them.
-            long layerMask =
-                rule == Rule.CAPACITY ? cap.layerMask() : 1L << Lanes.getLayer(band, 0);
-            builder.addResources(cap.mask(), layerMask, cap.startSlot(), cap.endSlot());
-          }
-          addSuspects(builder.buildArea(), caps, false);
-        });
-  }
-
-  private void addSuspects(Area area, List<TileConstraint> constraints, boolean isReserved) {
-    Tile tile = state.tileTable.getTile(area.getTile());
-    long ownLoad = isReserved ? evaluation.footprint.getLoad(rule) : 0;
-    if (!guard.findSuspects(rule, area, tile, constraints, evaluation.isCounted ? 0 : ownLoad)) {
-      return;
-    }
-    if (rule == Rule.CAPACITY) {
-      PlanView.Presence minPresence =
-          isBestCase ? PlanView.Presence.CERTAIN : PlanView.Presence.POSSIBLE;
-      guard.narrowSuspects(area, tile, constraints, ownLoad, evaluation.view, minPresence);
-    }
-    for (int index = 0; index < area.getLaneCount(); index++) {
-      long mask = guard.getSuspectMask(index);
-      if (mask != 0) {
-        int layer = rule == Rule.CAPACITY ? area.getLayer(index) : 0;
-        suspects.add(new Suspects(area.getSlot(index), area.getTile(), layer, mask, isReserved));
-      }
-    }
+    return narrowedAreas;
   }
 
   /** Returns the other plans' constraints of the rule that overlap the slots, and the own caps. */
   private List<TileConstraint> listConstraints(long tile, long mask, long startSlot, long endSlot) {
     List<TileConstraint> constraints =
         state.tileTable.listConstraints(tile, mask, startSlot, endSlot);
-    constraints.removeIf(other -> other.rule() != rule || other.handle() == evaluation.handle);
-    List<TileConstraint> ownCaps = ownCapsByTile.get(tile);
-    if (ownCaps != null) {
-      constraints.addAll(ownCaps);
+    if (!constraints.isEmpty()) {
+      constraints.removeIf(other -> other.rule() != rule || other.handle() == evaluation.handle);
     }
+    ownCaps.addCaps(tile, constraints);
     return constraints;
   }
 
-  private void checkSuspects() {
-    suspects.sort(SUSPECT_ORDER);
-    for (int start = 0, end = 0; start < suspects.size() && !isPeriodDone(); start = end) {
+  /**
+   * Checks up to {@code maxCellCount} pairs of a slot and a cell, and returns whether it left any.
+   */
+  private boolean checkSuspects(List<SuspectArea> areas, int maxCellCount, boolean stopsAtBlocker) {
+    List<Suspects> suspects = listSuspects(areas);
+    int cellCount = 0;
+    for (int start = 0, end = 0; start < suspects.size(); start = end) {
       Suspects first = suspects.get(start);
       long cellMask = 0;
       while (end < suspects.size()
@@ -183,9 +187,30 @@ final class CellRuleCheck {
       List<TileConstraint> constraints =
           listConstraints(first.tile(), cellMask, first.slot(), first.slot() + 1);
       for (; cellMask != 0; cellMask &= cellMask - 1) {
+        if (cellCount++ == maxCellCount
+            || evaluation.isComplete()
+            || (stopsAtBlocker && isBlocked())) {
+          return true;
+        }
         checkCell(suspects.subList(start, end), Long.lowestOneBit(cellMask), constraints);
       }
     }
+    return false;
+  }
+
+  private List<Suspects> listSuspects(List<SuspectArea> areas) {
+    List<Suspects> suspects = new ArrayList<>();
+    for (SuspectArea entry : areas) {
+      Area area = entry.area();
+      for (int index = 0; index < area.getLaneCount(); index++) {
+        int layer = rule == Rule.CAPACITY ? area.getLayer(index) : 0;
+        suspects.add(
+            new Suspects(
+                area.getSlot(index), area.getTile(), layer, area.getMask(index), entry.ownLoad()));
+      }
+    }
+    Collections.sort(suspects);
+    return suspects;
   }
 
   /**
@@ -195,12 +220,11 @@ final class CellRuleCheck {
   private void checkCell(List<Suspects> tileSuspects, long bit, List<TileConstraint> constraints) {
     int checkedLayer = -1;
     for (Suspects entry : tileSuspects) {
-      if ((entry.mask() & bit) != 0 && entry.layer() != checkedLayer && !isPeriodDone()) {
+      if ((entry.mask() & bit) != 0 && entry.layer() != checkedLayer && !evaluation.isComplete()) {
         checkedLayer = entry.layer();
-        long ownLoad = entry.isReserved() ? evaluation.footprint.getLoad(rule) : 0;
         resourceCheck.checkResource(
             new ResourceCheck.Resource(entry.slot(), entry.tile(), bit, entry.layer()),
-            ownLoad,
+            entry.ownLoad(),
             constraints);
       }
     }

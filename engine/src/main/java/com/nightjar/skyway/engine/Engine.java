@@ -99,12 +99,9 @@ public interface Engine {
   void skipThrough(long position);
 
   /**
-   * Finds a decided plan, even above {@code through}.
-   *
-   * @param mayBeEvicted false if the plan has a window that started under an hour before {@code
-   *     through}, which saves a lookup in the history
+   * Finds a decided plan, even above {@code through}. It reads the history only for an old plan.
    */
-  @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted);
+  @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan);
 
   /** Returns whether the plan has an attempt that is neither decided nor dropped. */
   boolean hasUndecidedAttempt(PlanId id);

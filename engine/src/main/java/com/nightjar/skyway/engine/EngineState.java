@@ -6,9 +6,9 @@ import com.nightjar.skyway.engine.index.CorridorTable;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.TileTable;
 import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.engine.index.WordArena;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanHistory;
@@ -17,7 +17,6 @@ import com.nightjar.skyway.model.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 
 /** The indexes that evaluation and reads consult, and the position through which all is applied. */
 final class EngineState {
@@ -29,7 +28,8 @@ final class EngineState {
   private final CorridorTable corridors;
   final FootprintBuilder footprints;
   final AreaBuilder areaBuilder;
-  final PlanTable plans = new PlanTable();
+  final WordArena arena = new WordArena();
+  final PlanTable plans = new PlanTable(arena);
   final ReservationIndex reservations;
   final ReplacementIndex replacements = new ReplacementIndex();
 
@@ -51,6 +51,7 @@ final class EngineState {
     footprints = createFootprintBuilder();
     reservations =
         new ReservationIndex(
+            arena,
             airspace.getConfig().layerCount(),
             handle -> plans.hasFlag(handle, PlanTable.Flag.REMOVED));
   }
@@ -100,14 +101,9 @@ final class EngineState {
     return plan;
   }
 
-  /** Removes a plan from the indexes, apart from the coarse zones that it was never added to. */
-  void removeFromIndex(int handle, TileFootprint footprint, IntPredicate isZoneOpen) {
+  /** Removes a plan's constraints, and lets the next scans drop its entries. */
+  void removePlan(int handle) {
     plans.setFlag(handle, PlanTable.Flag.REMOVED);
-    for (Area area : footprint.areas()) {
-      if (!isZoneOpen.test(area.getCoarseZone())) {
-        reservations.removeEntry(area, handle, footprint);
-      }
-    }
     tileTable.removeConstraints(handle);
   }
 }

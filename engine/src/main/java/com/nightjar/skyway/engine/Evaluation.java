@@ -1,7 +1,10 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,16 +33,57 @@ final class Evaluation {
   /** An upper bound on the units in the triples that the plan reserves. */
   long worstCaseUnits;
 
+  /** The capacity suspects as of the plan's indexing, or null if the guard must find them. */
+  final @Nullable List<Area> capacitySuspects;
+
+  /**
+   * Whether to go on after a blocker, to learn if the plan is doomed. Only other shards gain from
+   * that: in one shard a chain of waiters is settled as soon as its first blocker is.
+   */
+  private final boolean isExhaustive;
+
+  private final boolean mayJoinGroup;
+  private WaitGroup.@Nullable Reason waitReason;
   private @Nullable Conflict conflict;
   private boolean isDoomed;
   private boolean isOverLimit;
 
-  Evaluation(PlanView view, TileFootprint footprint, int handle, boolean isCounted) {
+  /** Creates the evaluation of a plan that is not in the index. */
+  Evaluation(PlanView view, TileFootprint footprint) {
+    this(view, footprint, null);
+  }
+
+  Evaluation(PlanView view, TrackedAttempt attempt) {
+    this(view, attempt.getFootprint(), attempt);
+  }
+
+  private Evaluation(PlanView view, TileFootprint footprint, @Nullable TrackedAttempt attempt) {
     this.view = view;
     this.footprint = footprint;
-    this.handle = handle;
-    this.isCounted = isCounted;
-    footprint.targets().forEach(view::ignorePlan);
+    handle = attempt == null ? PlanTable.NO_HANDLE : attempt.handle;
+    isDoomed = attempt != null && attempt.isDoomed;
+    isCounted = attempt != null && !isDoomed;
+    isExhaustive = attempt != null && attempt.isShared;
+    boolean hasConstraints = !footprint.constraints().isEmpty();
+    capacitySuspects =
+        attempt == null || hasConstraints || attempt.suspectRuleMask == Evaluator.ALL_RULES
+            ? null
+            : attempt.capacitySuspects;
+    mayJoinGroup = !isExhaustive && !hasConstraints && footprint.targets().isEmpty();
+    for (int index = 0; index < footprint.targets().size(); index++) {
+      view.ignorePlan(footprint.targets().get(index));
+    }
+  }
+
+  /** Reports the resource of the last blocker. It follows any {@link #reportDoomed} there. */
+  void reportBlockedResource(Rule rule, ResourceCheck.Resource resource, long ownLoad) {
+    if (mayJoinGroup) {
+      waitReason = new WaitGroup.Reason(rule, resource, ownLoad, isDoomed);
+    }
+  }
+
+  WaitGroup.@Nullable Reason getWaitReason() {
+    return waitReason;
   }
 
   /** Reports a location that fails whatever the undecided attempts come to, with a known core. */
@@ -74,7 +118,7 @@ final class Evaluation {
 
   /** Returns whether no later location can change the result. */
   boolean isComplete() {
-    return conflict != null || (isDoomed && !blockers.isEmpty());
+    return conflict != null || (!blockers.isEmpty() && (isDoomed || !isExhaustive));
   }
 
   /** Returns the vote, or null if it depends on the blockers. */

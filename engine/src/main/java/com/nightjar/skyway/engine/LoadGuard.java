@@ -23,14 +23,10 @@ import java.util.List;
 final class LoadGuard {
   private static final Rule[] RULES = Rule.values();
 
-  private static final int MIN_NARROWED_COUNT = 3;
-
   private final UnitCounter unitCounter = new UnitCounter();
   private final EngineState state;
   private final RuleCertificates certificates;
   private final boolean isCapacityOrdered;
-
-  private final List<TileConstraint> overlappingConstraints = new ArrayList<>();
 
   /** By the index of a lane in the last area. */
   private final long[] suspectMasks = new long[Lanes.LANE_COUNT];
@@ -60,7 +56,7 @@ final class LoadGuard {
     long safeUnits =
         isCapacityOrdered ? TileTable.NO_SAFE_UNITS : state.tileTable.getSafeUnits(area);
     if (safeUnits == TileTable.NO_SAFE_UNITS) {
-      checkRules(attempt, footprint, area);
+      checkRules(attempt, footprint, area, maxUnits);
     } else if (maxUnits > safeUnits) {
       checkCapacities(attempt, area, safeUnits);
     } else if (!Tiles.isCorridorTile(area.getTile())) {
@@ -76,35 +72,50 @@ final class LoadGuard {
     if (peakUnits > safeUnits) {
       addCapacitySuspects(counters, area, state.tileTable.getTile(area.getTile()), List.of(), 0);
     }
+    recordCapacityResult(attempt, area);
+  }
+
+  private void recordCapacityResult(TrackedAttempt attempt, Area area) {
+    attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, peakUnits);
     if (hasSuspect) {
       attempt.suspectRuleMask |= getRuleBit(Rule.CAPACITY);
-    } else {
-      attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, peakUnits);
+      attempt.addCapacitySuspects(buildSuspectArea(area));
     }
   }
 
-  private void checkRules(TrackedAttempt attempt, TileFootprint footprint, Area area) {
+  private void checkRules(
+      TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
     Tile tile = state.tileTable.getTile(area.getTile());
-    overlappingConstraints.clear();
+    List<TileConstraint> constraints = new ArrayList<>();
     tile.collectConstraints(
-        area.getStartSlot(), area.getEndSlot(), area.getUnionMask(), overlappingConstraints);
-    int ruleMask = Tiles.isCorridorTile(area.getTile()) ? 0 : getRuleBit(Rule.CAPACITY);
-    for (int index = 0; index < overlappingConstraints.size(); index++) {
-      ruleMask |= getRuleBit(overlappingConstraints.get(index).rule());
+        area.getStartSlot(), area.getEndSlot(), area.getUnionMask(), constraints);
+    int ruleMask = 0;
+    long safeUnits = Math.min(tile.getDefaultCapacity(), tile.getMinClassCapacity());
+    for (int index = 0; index < constraints.size(); index++) {
+      TileConstraint constraint = constraints.get(index);
+      if (constraint.rule() == Rule.CAPACITY) {
+        safeUnits = Math.min(safeUnits, constraint.limit());
+      } else {
+        ruleMask |= getRuleBit(constraint.rule());
+      }
+    }
+    boolean hasCapacity = !Tiles.isCorridorTile(area.getTile());
+    if (hasCapacity && (maxUnits > safeUnits || isCapacityOrdered)) {
+      findSuspects(Rule.CAPACITY, area, tile, constraints, 0);
+      recordCapacityResult(attempt, area);
+    } else if (hasCapacity) {
+      attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, maxUnits);
     }
     for (int rest = ruleMask & ~attempt.suspectRuleMask; rest != 0; rest &= rest - 1) {
       Rule rule = RULES[Integer.numberOfTrailingZeros(rest)];
-      if (footprint.getLoad(rule) > 0
-          && findSuspects(rule, area, tile, overlappingConstraints, 0)) {
+      if (footprint.getLoad(rule) > 0 && findSuspects(rule, area, tile, constraints, 0)) {
         attempt.suspectRuleMask |= getRuleBit(rule);
-      } else if (rule == Rule.CAPACITY) {
-        attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, peakUnits);
       }
     }
   }
 
   /**
-   * Finds the suspects of {@code rule} in {@code area}, for {@link #getSuspectMask}.
+   * Finds the suspects of {@code rule} in {@code area}, for {@link #buildSuspectArea}.
    *
    * @param extraLoad a load on the whole area that the index does not hold
    * @return whether there is a suspect
@@ -132,9 +143,9 @@ final class LoadGuard {
     return hasSuspect;
   }
 
-  /** Returns the suspects in the lane at {@code index} of the last area. */
-  long getSuspectMask(int index) {
-    return suspectMasks[index];
+  /** Returns the suspects of {@code area}, which is the last that was examined. */
+  Area buildSuspectArea(Area area) {
+    return state.areaBuilder.buildSubset(area, suspectMasks);
   }
 
   /** Returns the highest load in units of the last area's resources that are not suspects. */
@@ -143,31 +154,27 @@ final class LoadGuard {
   }
 
   /**
-   * Narrows the capacity suspects of the last area by counting only the lower plans that are at
-   * least as present as {@code minPresence}. One scan then replaces a scan for each resource. It
-   * does nothing if the suspects are few, or the plans so many that those scans stop sooner.
+   * Returns those of the capacity {@code suspects} that remain if only the lower plans count that
+   * are at least as present as {@code minPresence}. One scan then replaces a scan for each
+   * resource. It returns all if the plans are so many that those scans stop sooner.
    *
    * @param ownUnits the evaluated plan's load on the area
    */
-  void narrowSuspects(
-      Area area,
-      Tile tile,
+  Area narrowSuspects(
+      Area suspects,
       List<TileConstraint> constraints,
       long ownUnits,
       PlanView view,
       PlanView.Presence minPresence) {
-    int suspectCount = 0;
-    for (int index = 0; index < area.getLaneCount(); index++) {
-      suspectCount += Long.bitCount(suspectMasks[index]);
+    peakUnits = 0;
+    if (isCapacityOrdered) {
+      return suspects;
     }
-    if (suspectCount < MIN_NARROWED_COUNT || isCapacityOrdered) {
-      return;
-    }
-    unitCounter.startArea(area);
-    EntryCursor entry = state.reservations.openCursor(area);
+    unitCounter.startArea(suspects);
+    EntryCursor entry = state.reservations.openCursor(suspects);
     for (int count = 0; entry.advanceEntry() && !view.isAbove(entry.getHandle()); count++) {
       if (count == UnitCounter.MAX_ENTRY_COUNT) {
-        return;
+        return suspects;
       }
       if (certificates.getPresence(Rule.CAPACITY, view, entry.getHandle()).compareTo(minPresence)
           >= 0) {
@@ -175,7 +182,9 @@ final class LoadGuard {
       }
     }
     clearSuspects();
-    findCapacitySuspects(unitCounter.getCounters(), area, tile, constraints, ownUnits);
+    Tile tile = state.tileTable.getTile(suspects.getTile());
+    findCapacitySuspects(unitCounter.getCounters(), suspects, tile, constraints, ownUnits);
+    return buildSuspectArea(suspects);
   }
 
   private void findCapacitySuspects(
@@ -245,10 +254,12 @@ final class LoadGuard {
 
   /** Compares the caps with the whole tile's energy first, and with each cell's only if needed. */
   private void findNoiseSuspects(Area area, List<TileConstraint> constraints, long extraEnergy) {
-    List<TileConstraint> caps =
-        constraints.stream().filter(cap -> cap.rule() == Rule.NOISE).toList();
-    long headroom =
-        caps.stream().mapToLong(TileConstraint::limit).min().orElseThrow() - extraEnergy;
+    List<TileConstraint> caps = new ArrayList<>(constraints);
+    caps.removeIf(cap -> cap.rule() != Rule.NOISE);
+    long headroom = Long.MAX_VALUE;
+    for (TileConstraint cap : caps) {
+      headroom = Math.min(headroom, cap.limit() - extraEnergy);
+    }
     for (int band = 0; band < state.reservations.getBandCount() && headroom >= 0; band++) {
       headroom -= state.reservations.getTotalEnergy(area.getTile(), band, area.getPeriod());
     }
@@ -268,10 +279,15 @@ final class LoadGuard {
 
   /** Sums the entries of all layers. A plan in several layers of a cell counts several times. */
   private void sumEnergies(Area area) {
-    Arrays.fill(energies, 0);
+    long startSlot = Tiles.getStartSlot(area.getPeriod());
+    Arrays.fill(
+        energies,
+        (int) (area.getStartSlot() - startSlot) * Long.SIZE,
+        (int) (area.getEndSlot() - startSlot) * Long.SIZE,
+        0);
     for (int band = 0; band < state.reservations.getBandCount(); band++) {
       EntryCursor entry =
-          state.reservations.openCursor(
+          state.reservations.openUnpurgedCursor(
               state.createArea(
                   area.getTile(),
                   band,

@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -71,16 +70,20 @@ final class NetworkCheck {
   /** Visits, rising, the slots in which the guard fails and the result may first differ. */
   void visitSuspectSlots(LongConsumer visitor) {
     addLowerClauses();
-    TreeSet<Long> boundaries = new TreeSet<>();
-    boundaries.add(endSlot);
-    for (Clause clause : clauses) {
-      boundaries.add(Math.max(clause.interval().startSlot(), startSlot));
-      boundaries.add(Math.min(clause.interval().endSlot(), endSlot));
+    long[] boundaries = new long[2 * clauses.size()];
+    for (int index = 0; index < clauses.size(); index++) {
+      TileConstraint interval = clauses.get(index).interval();
+      boundaries[2 * index] = Math.max(interval.startSlot(), startSlot);
+      boundaries[2 * index + 1] = Math.min(interval.endSlot(), endSlot);
     }
-    long segmentStart = boundaries.removeFirst();
-    for (long segmentEnd : boundaries) {
-      visitSegment(segmentStart, segmentEnd, visitor);
-      segmentStart = segmentEnd;
+    Arrays.sort(boundaries);
+    for (int index = 1; index < boundaries.length; index++) {
+      if (boundaries[index] - boundaries[index - 1] == 1) {
+        // The check of a slot starts with the same guard.
+        visitor.accept(boundaries[index - 1]);
+      } else if (boundaries[index] > boundaries[index - 1]) {
+        visitSegment(boundaries[index - 1], boundaries[index], visitor);
+      }
     }
   }
 
@@ -89,13 +92,17 @@ final class NetworkCheck {
     CorridorDemand own = getOwnDemand(slot, slot + 1);
     BitSet scope = own.listCorridors();
     List<Clause> related = selectConnected(listClauses(slot), scope);
-    BitSet constrained = listCorridors(related);
-    BitSet reserved = reservations.findReserved(constrained, slot, slot + 1);
-    reserved.or(own.reserved());
-    CorridorSolver.Result supersetResult = solver.solve(listValues(related), reserved, scope);
+    if (related.isEmpty()) {
+      return;
+    }
+    List<CorridorClause> values = listValues(related);
+    BitSet superset = reservations.findReserved(listCorridors(related), slot, slot + 1);
+    superset.or(own.reserved());
+    CorridorSolver.Result supersetResult = solver.solve(values, superset, scope);
     if (supersetResult == CorridorSolver.Result.SATISFIABLE && !isOrdered()) {
       return;
     }
+    BitSet reserved = (BitSet) superset.clone();
     reserved.andNot(own.reserved());
     NetworkReservations.Reservers reservers =
         reservations.findLastReservers(
@@ -106,7 +113,9 @@ final class NetworkCheck {
     reservers.possibleCorridors().or(own.reserved());
     reservers.certainCorridors().or(own.reserved());
     CorridorSolver.Result worstResult =
-        solver.solve(listValues(related), reservers.possibleCorridors(), scope);
+        reservers.possibleCorridors().equals(superset)
+            ? supersetResult
+            : solver.solve(values, reservers.possibleCorridors(), scope);
     TrackedAttempt blocker = reservers.blocker();
     for (Clause clause : related) {
       blocker = clause.blocker() == null ? blocker : clause.blocker();
@@ -114,7 +123,8 @@ final class NetworkCheck {
     if (worstResult == CorridorSolver.Result.SATISFIABLE && (blocker == null || !isOrdered())) {
       return;
     }
-    List<Clause> certain = related.stream().filter(clause -> clause.blocker() == null).toList();
+    List<Clause> certain = new ArrayList<>(related);
+    certain.removeIf(clause -> clause.blocker() != null);
     if (worstResult == CorridorSolver.Result.OVER_LIMIT && certain.size() == related.size()) {
       evaluation.reportOverLimit();
     } else if (blocker == null) {
@@ -173,14 +183,19 @@ final class NetworkCheck {
       return;
     }
     // A slot without reservations fails only if the first slot of the segment fails too.
-    TreeSet<Long> slots = new TreeSet<>();
-    NetworkReservations.MaskVisitor addSlot = (slot, _, _) -> slots.add(slot);
+    BitSet slotOffsets = new BitSet();
+    NetworkReservations.MaskVisitor addSlot =
+        (slot, _, _) -> slotOffsets.set((int) (slot - segmentStart));
     if (!own.clauses().isEmpty()) {
-      slots.add(segmentStart);
+      slotOffsets.set(0);
       reservations.visitReserved(constrained, segmentStart, segmentEnd, addSlot);
     }
     visitOwnReservations(segmentStart, segmentEnd, addSlot);
-    slots.forEach(visitor::accept);
+    for (int offset = slotOffsets.nextSetBit(0);
+        offset >= 0;
+        offset = slotOffsets.nextSetBit(offset + 1)) {
+      visitor.accept(segmentStart + offset);
+    }
   }
 
   private CorridorDemand getOwnDemand(long firstSlot, long afterSlot) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +94,7 @@ final class NetworkReservations {
   Reservers findLastReservers(
       BitSet corridors, long slot, IntFunction<PlanView.Presence> getPresence, PlanView view) {
     LongArrayList entries = listEntries(corridors, slot);
-    Long2LongHashMap remainingMasks = Tiles.groupCorridors(networkIndex, corridors);
+    long[] certainMasks = new long[Math.ceilDiv(corridors.length(), Tiles.TILE_CORRIDOR_COUNT)];
     BitSet possible = new BitSet();
     BitSet certain = new BitSet();
     List<Integer> lastHandles = new ArrayList<>();
@@ -103,17 +102,14 @@ final class NetworkReservations {
     for (int index = entries.size() - ENTRY_SIZE; index >= 0; index -= ENTRY_SIZE) {
       int handle = (int) entries.getLong(index);
       long tile = entries.getLong(index + 1);
-      long mask = entries.getLong(index + 2) & remainingMasks.get(tile);
+      long mask = entries.getLong(index + 2) & ~certainMasks[Tiles.getTileIndex(tile)];
       PlanView.Presence presence = mask == 0 ? PlanView.Presence.ABSENT : getPresence.apply(handle);
       if (presence != PlanView.Presence.ABSENT) {
         Tiles.addCorridors(possible, tile, mask);
       }
       if (presence == PlanView.Presence.CERTAIN) {
         Tiles.addCorridors(certain, tile, mask);
-        long remainingMask = remainingMasks.remove(tile) & ~mask;
-        if (remainingMask != 0) {
-          remainingMasks.put(tile, remainingMask);
-        }
+        certainMasks[Tiles.getTileIndex(tile)] |= mask;
         lastHandles.add(handle);
       } else if (presence == PlanView.Presence.POSSIBLE && blocker == null) {
         blocker = view.getBlocker();
@@ -123,11 +119,14 @@ final class NetworkReservations {
   }
 
   private List<Area> listAreas(BitSet corridors, long startSlot, long endSlot) {
-    Long2LongHashMap maskByTile = Tiles.groupCorridors(networkIndex, corridors);
+
     List<Area> areas = new ArrayList<>();
     for (long period : state.reservations.listPeriods(startSlot, endSlot)) {
-      maskByTile.forEachLong((tile, mask) ->
-          areas.add(state.createArea(tile, 0, period, mask, 1, startSlot, endSlot)));
+      Tiles.visitCorridorTiles(
+          networkIndex,
+          corridors,
+          (tile, mask) ->
+              areas.add(state.createArea(tile, 0, period, mask, 1, startSlot, endSlot)));
     }
     return areas;
   }

@@ -10,7 +10,7 @@ import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +24,16 @@ final class ResourceCheck {
   record Resource(long slot, long tile, long bit, int layer) {}
 
   /** One other plan's load and limit at the resource. */
-  private record Term(long position, int handle, boolean isCertain, long load, long limit) {}
+  private record Term(long position, int handle, boolean isCertain, long load, long limit)
+      implements Comparable<Term> {
+    @Override
+    public int compareTo(Term other) {
+      int order = Long.compare(position, other.position);
+      return order != 0 ? order : Integer.compare(handle, other.handle);
+    }
+  }
 
   private static final long NO_LIMIT = Footprint.NO_LIMIT;
-  private static final Comparator<Term> POSITION_ORDER =
-      Comparator.comparingLong(Term::position).thenComparingInt(Term::handle);
 
   private final EngineState state;
   private final RuleCertificates certificates;
@@ -54,8 +59,10 @@ final class ResourceCheck {
   void checkResource(Resource resource, long ownLoad, List<TileConstraint> constraints) {
     terms.clear();
     blocker = null;
-    long cell = state.tiles.getCell(resource.tile(), resource.bit());
-    long airspaceLimit = rule == Rule.CAPACITY ? state.airspace.getCapacity(cell) : NO_LIMIT;
+    long airspaceLimit =
+        rule == Rule.CAPACITY
+            ? state.tileTable.getTile(resource.tile()).getCapacity(resource.bit())
+            : NO_LIMIT;
     long ownLimit = NO_LIMIT;
     for (TileConstraint constraint : constraints) {
       if ((constraint.getMask(resource.slot(), resource.layer()) & resource.bit()) != 0) {
@@ -73,7 +80,9 @@ final class ResourceCheck {
             ? ownLimit
             : Math.min(Math.min(ownLimit, airspaceLimit), findLowestLimit(false));
     boolean isScanComplete = rule == Rule.FREEZE || addLoads(resource, certainLimit);
-    mergeTerms();
+    if (rule != Rule.CAPACITY || !constraints.isEmpty()) {
+      mergeTerms();
+    }
     long worstLoad = ownLoad + sumLoads(false);
     boolean isOrdered =
         blocker != null && certificates.getPolicy(rule) == RuleCertificates.Policy.ORDER;
@@ -83,13 +92,13 @@ final class ResourceCheck {
       }
     } else if (blocker == null) {
       long baseLimit = Math.min(airspaceLimit, ownLimit);
-      evaluation.reportFailure(
-          () -> createConflict(resource, cell, findCore(worstLoad, baseLimit)));
+      evaluation.reportFailure(() -> createConflict(resource, findCore(worstLoad, baseLimit)));
     } else {
       evaluation.reportBlocker(blocker);
       if (ownLoad + sumLoads(true) > Math.min(ownLimit, certainLimit)) {
         evaluation.reportDoomed();
       }
+      evaluation.reportBlockedResource(rule, resource, ownLoad);
     }
   }
 
@@ -121,20 +130,18 @@ final class ResourceCheck {
     EntryCursor entry = state.reservations.openCursor(filter);
     long worstLoad = 0;
     int previousHandle = PlanTable.NO_HANDLE;
-    int skippedCount = 0;
+
     boolean isScanComplete = true;
     while (isScanComplete && entry.advanceEntry() && !evaluation.view.isAbove(entry.getHandle())) {
       int handle = entry.getHandle();
       long load = rule == Rule.CAPACITY ? entry.getUnits() : entry.getEnergy();
-      if (state.plans.hasFlag(handle, PlanTable.Flag.REMOVED)) {
-        skippedCount++;
-      } else if (load > 0 && handle != previousHandle && addTerm(handle, load, NO_LIMIT)) {
+      if (load > 0 && handle != previousHandle && addTerm(handle, load, NO_LIMIT)) {
         worstLoad += load;
         isScanComplete = blocker == null || worstLoad <= certainLimit;
       }
       previousHandle = handle;
     }
-    state.reservations.reportSkippedEntries(filter, skippedCount);
+
     return isScanComplete;
   }
 
@@ -153,7 +160,7 @@ final class ResourceCheck {
 
   /** Leaves one term for each plan, in position order. Noise counts once for all layers. */
   private void mergeTerms() {
-    terms.sort(POSITION_ORDER);
+    Collections.sort(terms);
     int count = 0;
     for (int index = 0; index < terms.size(); index++) {
       Term term = terms.get(index);
@@ -210,7 +217,8 @@ final class ResourceCheck {
     return core;
   }
 
-  private Conflict createConflict(Resource resource, long cell, List<PlanId> core) {
+  private Conflict createConflict(Resource resource, List<PlanId> core) {
+    long cell = state.tiles.getCell(resource.tile(), resource.bit());
     return new Conflict(rule, resource.slot(), cell, resource.layer(), 0, null, core);
   }
 }

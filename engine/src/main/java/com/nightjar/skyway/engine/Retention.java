@@ -1,17 +1,12 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
-import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.LongArrayQueue;
 
 /**
  * Takes released and expired plans out of memory. Only {@code through} drives it, never a clock,
@@ -28,16 +23,10 @@ final class Retention {
   /** Each call handles this many releases and evictions, and as many more as plans were applied. */
   private static final int MIN_BATCH_SIZE = 64;
 
-  /** While plans keep arriving, releases wait for this many, so that their cache misses overlap. */
-  private static final int RELEASE_BATCH_SIZE = 32;
-
-  private record Release(int handle, long position) {}
-
-  private record Removal(int handle, TileFootprint footprint) {}
-
   private final EngineState state;
-  private final ArrayDeque<Release> releases = new ArrayDeque<>();
-  private final List<Release> dueReleases = new ArrayList<>();
+
+  /** Pairs of the position of a replacement and the handle of its target. */
+  private final LongArrayQueue releases = new LongArrayQueue();
 
   /** Plans at or below it were loaded or skipped, so their rows and releases may be missing. */
   private long loadedPosition = Positions.ORIGIN;
@@ -60,13 +49,13 @@ final class Retention {
   }
 
   /** Returns whether an applied attempt of the plan would still have its row. */
-  boolean isRowRetained(TrackedAttempt attempt, long latestEndSeconds) {
+  boolean isRowRetained(List<PlanId> targets, long latestEndSeconds) {
     long evictedSeconds = getSeconds(state.through) - RETENTION_SECONDS;
     if (latestEndSeconds != 0) {
       return latestEndSeconds > getSeconds(state.through) - PlanValidator.MAX_PAST_SECONDS;
     }
     // Every attempt of a bare cancellation is above its targets.
-    int target = state.plans.findDecidedHandle(attempt.targets.getFirst());
+    int target = state.plans.findDecidedHandle(targets.getFirst());
     return target != PlanTable.NO_HANDLE
         && state.plans.getPosition(target) > loadedPosition
         && getSeconds(state.plans.getPosition(target)) > evictedSeconds;
@@ -85,50 +74,31 @@ final class Retention {
     int handle = state.plans.findDecidedHandle(target);
     if (handle != PlanTable.NO_HANDLE) {
       state.plans.setReplacementPosition(handle, position);
-      releases.add(new Release(handle, position));
+      releases.addLong(position);
+      releases.addLong(handle);
       state.history.addPositionHint(target, state.plans.getPosition(handle));
     }
   }
 
   void reclaimMemory(int appliedCount) {
     int batchSize = MIN_BATCH_SIZE + appliedCount;
-    while (dueReleases.size() < batchSize
-        && !releases.isEmpty()
-        && releases.getFirst().position() <= state.through - READ_RETENTION) {
-      dueReleases.add(releases.removeFirst());
-    }
-    if (dueReleases.size() >= RELEASE_BATCH_SIZE || (appliedCount == 0 && !dueReleases.isEmpty())) {
-      applyReleases();
+    for (int count = 0;
+        count < batchSize
+            && !releases.isEmpty()
+            && releases.peekLong() <= state.through - READ_RETENTION;
+        count++) {
+      long position = releases.pollLong();
+      int handle = (int) releases.pollLong();
+      minReadPosition = Math.max(minReadPosition, position);
+      // The row may have been evicted and reused.
+      if (state.plans.getReplacementPosition(handle) == position) {
+        state.removePlan(handle);
+      }
     }
     long evictedSeconds = getSeconds(state.through) - RETENTION_SECONDS;
     state.reservations.evictBefore(
         Math.floorDiv(evictedSeconds, state.airspace.getConfig().slotSeconds()));
     state.plans.evictRows(evictedSeconds, batchSize, state.tileTable::removeConstraints);
-  }
-
-  private void applyReleases() {
-    minReadPosition = Math.max(minReadPosition, dueReleases.getLast().position());
-    dueReleases.removeIf(this::isRemoved);
-    List<Removal> removals = new ArrayList<>(dueReleases.size());
-    List<Area> areas = new ArrayList<>(8 * dueReleases.size());
-    for (Release release : dueReleases) {
-      EncodedPlan plan = state.getDecidedPlan(release.handle()).plan();
-      TileFootprint footprint = state.footprints.buildFootprint(plan, release.handle());
-      removals.add(new Removal(release.handle(), footprint));
-      areas.addAll(footprint.areas());
-    }
-    dueReleases.clear();
-    state.reservations.prefetchAreas(areas, ReservationIndex.SCAN_ALL);
-    removals.forEach(
-        removal -> state.removeFromIndex(removal.handle(), removal.footprint(), _ -> false));
-  }
-
-  /** Returns whether the target is out of the index already, or its row is evicted. */
-  private boolean isRemoved(Release release) {
-    int handle = release.handle();
-    return state.plans.getReplacementPosition(handle) != release.position()
-        || state.plans.hasFlag(handle, PlanTable.Flag.DROPPED)
-        || state.plans.hasFlag(handle, PlanTable.Flag.REMOVED);
   }
 
   private static long getSeconds(long position) {

@@ -34,8 +34,8 @@ final class ShardEngine implements Engine {
   private final ZoneSweep sweep;
   private final SnapshotReader reader;
   private final PlanLoader loader;
-  private final AttemptHeap unappliedAttempts = new AttemptHeap();
-  private final List<TrackedAttempt> applicableAttempts = new ArrayList<>();
+  private final HandleHeap unappliedAttempts = new HandleHeap();
+
   private final IntArrayList coarseZoneBuffer = new IntArrayList();
 
   /** Whether no attempt has been added yet, so that {@link #skipThrough} ends a load. */
@@ -54,8 +54,8 @@ final class ShardEngine implements Engine {
     RuleCertificates certificates = new RuleCertificates(classCertificates);
     LoadGuard guard = new LoadGuard(state, certificates);
     Evaluator evaluator = new Evaluator(state, certificates, guard);
-    scheduler = new AttemptScheduler(state, listener, retention, statistics, guard, evaluator);
-    sweep = new ZoneSweep(watermarks, scheduler);
+    scheduler = new AttemptScheduler(state, listener, retention, statistics, evaluator);
+    sweep = new ZoneSweep(state.attempts, watermarks, new AttemptIndexer(state, guard, scheduler));
     reader = new SnapshotReader(state, sweep, retention, evaluator);
   }
 
@@ -72,7 +72,7 @@ final class ShardEngine implements Engine {
     isLoading = false;
     TrackedAttempt attempt =
         scheduler.registerAttempt(position, plan, listOwnCoarseZones(zones), isShared);
-    unappliedAttempts.addAttempt(attempt);
+    unappliedAttempts.addHandle(position, attempt.handle);
     if (sweep.isLate(attempt)) {
       attempt.isLate = true;
       scheduler.stopCounting(attempt);
@@ -138,22 +138,13 @@ final class ShardEngine implements Engine {
     sweep.sweepZones();
     scheduler.runPendingSteps();
     long closedPosition = watermarks.getClosedPosition();
-    while (!unappliedAttempts.isEmpty()
-        && unappliedAttempts.getFirstPosition() <= closedPosition
-        && !unappliedAttempts.getFirst().isUndecided()) {
-      TrackedAttempt attempt = unappliedAttempts.removeFirst();
-      if (!attempt.isDropped) {
-        applicableAttempts.add(attempt);
-        // Another attempt at the position of a decided plan is void.
-        dropAttemptsThrough(attempt.position);
-      }
-    }
+    List<TrackedAttempt> applicableAttempts = removeDecidedAttempts(closedPosition);
     int appliedCount = applicableAttempts.size();
     state.prefetcher.prefetchAttempts(applicableAttempts);
     for (int index = 0; index < appliedCount; index++) {
       applyAttempt(applicableAttempts.get(index));
     }
-    applicableAttempts.clear();
+
     long decidedPosition = Math.min(closedPosition, unappliedAttempts.getFirstPosition() - 1);
     state.through = Math.max(state.through, decidedPosition);
     retention.reclaimMemory(appliedCount);
@@ -184,8 +175,8 @@ final class ShardEngine implements Engine {
     dropAttemptsThrough(plan.position() - 1);
     TrackedAttempt own = null;
     while (unappliedAttempts.getFirstPosition() == plan.position()) {
-      TrackedAttempt attempt = unappliedAttempts.removeFirst();
-      if (own == null && attempt.plan.equals(plan.plan()) && !attempt.isDropped) {
+      TrackedAttempt attempt = removeFirstAttempt();
+      if (own == null && attempt != null && attempt.plan.equals(plan.plan())) {
         own = attempt;
       } else {
         dropSkippedAttempt(attempt);
@@ -195,8 +186,8 @@ final class ShardEngine implements Engine {
     if (own == null) {
       int[] zones =
           Zones.listPlanZones(plan.getId(), plan.plan().decodePlan(), List.of(), state.airspace);
-      addAttempt(plan.position(), plan.plan(), zones, false);
-      own = unappliedAttempts.removeFirst();
+      own = addAttempt(plan.position(), plan.plan(), zones, false);
+      unappliedAttempts.removeFirst();
     }
     DecidedPlan local = own.decidedPlan;
     if (local == null) {
@@ -227,8 +218,8 @@ final class ShardEngine implements Engine {
   }
 
   @Override
-  public @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {
-    return reader.findDecidedPlan(id, mayBeEvicted);
+  public @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
+    return reader.findDecidedPlan(plan);
   }
 
   @Override
@@ -267,6 +258,35 @@ final class ShardEngine implements Engine {
     return statistics.createStatistics(state);
   }
 
+  /** Removes the lowest attempts while they are decided or dropped, and returns the former. */
+  private List<TrackedAttempt> removeDecidedAttempts(long closedPosition) {
+    List<TrackedAttempt> decidedAttempts = new ArrayList<>();
+    while (!unappliedAttempts.isEmpty() && unappliedAttempts.getFirstPosition() <= closedPosition) {
+      TrackedAttempt attempt =
+          state.attempts.findAttempt(
+              unappliedAttempts.getFirstHandle(), unappliedAttempts.getFirstPosition());
+      if (attempt != null && attempt.isUndecided()) {
+        break;
+      }
+      unappliedAttempts.removeFirst();
+      if (attempt != null) {
+        decidedAttempts.add(attempt);
+        // Another attempt at the position of a decided plan is void.
+        dropAttemptsThrough(attempt.position);
+      }
+    }
+    return decidedAttempts;
+  }
+
+  /** Removes the lowest unapplied attempt. Returns null if it is dropped. */
+  private @Nullable TrackedAttempt removeFirstAttempt() {
+    TrackedAttempt attempt =
+        state.attempts.findAttempt(
+            unappliedAttempts.getFirstHandle(), unappliedAttempts.getFirstPosition());
+    unappliedAttempts.removeFirst();
+    return attempt;
+  }
+
   /** Passes a decided attempt to the history. */
   private void applyAttempt(TrackedAttempt attempt) {
     DecidedPlan plan = Objects.requireNonNull(attempt.decidedPlan);
@@ -283,19 +303,20 @@ final class ShardEngine implements Engine {
 
   private void dropAttemptsThrough(long position) {
     while (!unappliedAttempts.isEmpty() && unappliedAttempts.getFirstPosition() <= position) {
-      dropSkippedAttempt(unappliedAttempts.removeFirst());
+      dropSkippedAttempt(removeFirstAttempt());
     }
   }
 
-  private void dropSkippedAttempt(TrackedAttempt attempt) {
+  private void dropSkippedAttempt(@Nullable TrackedAttempt attempt) {
+    if (attempt == null) {
+      return;
+    }
     if (attempt.decidedPlan != null) {
       throw new IllegalStateException(
           "plan %s is decided at position %s, but the peer's history omits it"
               .formatted(attempt.plan.id(), Positions.formatPosition(attempt.position)));
     }
-    if (!attempt.isDropped) {
-      scheduler.dropAttempt(attempt);
-    }
+    scheduler.dropAttempt(attempt);
   }
 
   /** Returns the distinct coarse zones of this shard. {@code zones} is sorted. */

@@ -4,6 +4,7 @@ import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.Lanes;
 import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
@@ -13,6 +14,7 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
@@ -25,7 +27,6 @@ import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -35,10 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers reads at a position from the same index that decides plans. It changes nothing. */
 final class SnapshotReader {
-  private static final Comparator<OccupancyEntry> ENTRY_ORDER =
-      Comparator.comparingLong(OccupancyEntry::cell)
-          .thenComparingLong(OccupancyEntry::slot)
-          .thenComparingInt(OccupancyEntry::layer);
 
   private final EngineState state;
   private final ZoneSweep sweep;
@@ -58,7 +55,13 @@ final class SnapshotReader {
     this.evaluator = evaluator;
   }
 
-  @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {
+  @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
+    List<PlanId> targets = PlanCodec.decodeReplaces(plan.content());
+    long latestEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.content());
+    return findDecidedPlan(plan.id(), !retention.isRowRetained(targets, latestEndSeconds));
+  }
+
+  private @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {
     int handle = state.plans.findDecidedHandle(id);
     if (handle != PlanTable.NO_HANDLE) {
       return state.getDecidedPlan(handle);
@@ -99,7 +102,7 @@ final class SnapshotReader {
             PlanValidator.MAX_QUERY_ENTRY_COUNT);
       }
     }
-    entries.sort(ENTRY_ORDER);
+    entries.sort(SnapshotReader::compareEntries);
     return entries;
   }
 
@@ -144,8 +147,7 @@ final class SnapshotReader {
 
   Verdict checkPlan(EncodedPlan plan, long position) {
     TileFootprint footprint = state.footprints.buildFootprint(plan, PlanTable.NO_HANDLE);
-    Evaluation evaluation =
-        new Evaluation(createAppliedView(position), footprint, PlanTable.NO_HANDLE, false);
+    Evaluation evaluation = new Evaluation(createAppliedView(position), footprint);
     evaluator.evaluateRules(evaluation, Evaluator.ALL_RULES);
     return Objects.requireNonNull(evaluation.findVote());
   }
@@ -222,6 +224,7 @@ final class SnapshotReader {
   /** Adds the occupied resources of {@code area}. Returns false if one is not yet decided. */
   private boolean addEntries(Area area, PlanView view, List<OccupancyEntry> entries) {
     boolean isDecided = sumUnits(area, view);
+    Tile tile = state.tileTable.getTile(area.getTile());
     List<TileConstraint> caps =
         state.tileTable.listConstraints(
             area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
@@ -232,7 +235,7 @@ final class SnapshotReader {
       int layer = area.getLayer(index);
       for (long rest = occupiedMasks[lane]; rest != 0; rest &= rest - 1) {
         long cell = state.tiles.getCell(area.getTile(), rest);
-        long capacity = state.airspace.getCapacity(cell);
+        long capacity = tile.getCapacity(Long.lowestOneBit(rest));
         for (TileConstraint cap : caps) {
           if ((cap.getMask(slot, layer) & Long.lowestOneBit(rest)) != 0) {
             PlanView.Presence presence = view.getPresence(cap.handle());
@@ -265,5 +268,11 @@ final class SnapshotReader {
       }
     }
     return true;
+  }
+
+  private static int compareEntries(OccupancyEntry first, OccupancyEntry second) {
+    int order = Long.compare(first.cell(), second.cell());
+    order = order != 0 ? order : Long.compare(first.slot(), second.slot());
+    return order != 0 ? order : Integer.compare(first.layer(), second.layer());
   }
 }

@@ -38,7 +38,7 @@ final class StatisticsRecorder {
         pathCounts[Evidence.Path.RESIDUE.ordinal()],
         undecidedCount,
         state.plans.getRowCount(),
-        state.plans.getByteCount() + state.reservations.getByteCount(),
+        state.plans.getByteCount() + state.arena.getByteCount(),
         copyHistogram(hyperedgeSizes),
         copyHistogram(dependencyDepths));
   }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -11,6 +12,7 @@ import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,14 +66,20 @@ final class TrackedAttempt implements Attempt {
   /** Whether the attempt arrived below an indexed position of its zone, so that it is void. */
   boolean isLate;
 
-  /** It is built when the first zone closes, so that it is still in the cache when indexed. */
+  /** It exists from the closing of the first zone until the attempt has a vote. */
   @Nullable TileFootprint footprint;
+
+  /** The resources where the capacity guard failed when the attempt was indexed. */
+  List<Area> capacitySuspects = List.of();
 
   @Nullable Verdict vote;
   @Nullable DecidedPlan decidedPlan;
 
   /** The attempts to evaluate again when this one is decided, doomed or dropped. */
-  @Nullable List<TrackedAttempt> waiters;
+  @Nullable WaitGroup firstWaitGroup;
+
+  /** The next member of the attempt's own {@link WaitGroup}. */
+  @Nullable TrackedAttempt nextWaiter;
 
   TrackedAttempt(long position, EncodedPlan plan, int handle, int[] coarseZones, boolean isShared) {
     this.position = position;
@@ -96,6 +104,10 @@ final class TrackedAttempt implements Attempt {
     return plan;
   }
 
+  TileFootprint getFootprint() {
+    return Objects.requireNonNull(footprint);
+  }
+
   boolean isUndecided() {
     return decidedPlan == null && !isDropped;
   }
@@ -114,11 +126,11 @@ final class TrackedAttempt implements Attempt {
     coarseZones[index] = coarseZones[--openZoneCount];
   }
 
-  void addWaiter(TrackedAttempt waiter) {
-    if (waiters == null) {
-      waiters = new ArrayList<>(2);
+  void addCapacitySuspects(Area area) {
+    if (capacitySuspects.isEmpty()) {
+      capacitySuspects = new ArrayList<>(2);
     }
-    waiters.add(waiter);
+    capacitySuspects.add(area);
   }
 
   private int findOpenZoneIndex(int coarseZone) {

@@ -12,12 +12,12 @@ final class Watermarks {
   /** One coarse zone's highest promise from each stream, cached between changes of the promises. */
   final class ZonePromises {
     private final int coarseZone;
-    private final long[] positions = new long[watermarks.length];
 
     /**
-     * By stream, whether its latest promise covers the zone, which holds until its zones change.
+     * Two words for each stream: its highest promise, and all ones if its latest promise covers the
+     * zone, which holds until its zones change.
      */
-    private final boolean[] isQuiet = new boolean[watermarks.length];
+    private final long[] words = new long[2 * watermarks.length];
 
     private long cachedVersion;
 
@@ -27,38 +27,45 @@ final class Watermarks {
 
     /** Returns the stream that limits the closed position. */
     int findSlowestStream() {
-      int slowestStream = 0;
-      long closedPosition = Long.MAX_VALUE;
+      if (cachedVersion < lastZoneVersion) {
+        updatePositions();
+      }
+      int slowestStream = getSlowestStream();
+      long closedPosition = getClosedPosition(slowestStream);
+      if (closedPosition == watermarks[slowestStream]) {
+        return slowestStream;
+      }
       for (int stream = 0; stream < watermarks.length; stream++) {
-        if (cachedVersion < zoneVersions[stream]) {
-          updatePosition(stream);
-        }
         if (getClosedPosition(stream) < closedPosition) {
           closedPosition = getClosedPosition(stream);
           slowestStream = stream;
         }
       }
-      cachedVersion = promiseVersion;
       return slowestStream;
     }
 
     /** Returns the closed position of one stream, as of the last {@link #findSlowestStream}. */
     long getClosedPosition(int stream) {
-      long position = Math.max(watermarks[stream], positions[stream]);
-      return isQuiet[stream] ? Math.max(position, latestPositions[stream]) : position;
+      return Math.max(
+          Math.max(watermarks[stream], words[2 * stream]),
+          latestPositions[stream] & words[2 * stream + 1]);
     }
 
     long getClosedPosition() {
       return getClosedPosition(findSlowestStream());
     }
 
-    private void updatePosition(int stream) {
-      for (Promise promise : promisesByStream.get(stream)) {
-        isQuiet[stream] = Arrays.binarySearch(promise.activeCoarseZones, coarseZone) < 0;
-        if (isQuiet[stream]) {
-          positions[stream] = Math.max(positions[stream], promise.position);
+    private void updatePositions() {
+      for (int stream = 0; stream < watermarks.length; stream++) {
+        if (cachedVersion < zoneVersions[stream]) {
+          for (Promise promise : promisesByStream.get(stream)) {
+            long isQuiet = Arrays.binarySearch(promise.activeCoarseZones, coarseZone) < 0 ? -1 : 0;
+            words[2 * stream] = Math.max(words[2 * stream], promise.position & isQuiet);
+            words[2 * stream + 1] = isQuiet;
+          }
         }
       }
+      cachedVersion = promiseVersion;
     }
   }
 
@@ -82,6 +89,11 @@ final class Watermarks {
   /** By stream, the version of the last promise that changed the active zones. */
   private final long[] zoneVersions;
 
+  private long lastZoneVersion;
+
+  /** The stream with the lowest watermark, or -1 if it is to be found again. */
+  private int cachedSlowestStream;
+
   /** By stream, the position of the last of its promises. */
   private final long[] latestPositions;
 
@@ -99,6 +111,7 @@ final class Watermarks {
 
   void advanceWatermark(int stream, long position) {
     watermarks[stream] = Math.max(watermarks[stream], position);
+    cachedSlowestStream = -1;
   }
 
   void advanceAllWatermarks(long position) {
@@ -124,6 +137,7 @@ final class Watermarks {
     promises.add(new Promise(position, activeCoarseZones.clone()));
     latestPositions[stream] = position;
     zoneVersions[stream] = promiseVersion;
+    lastZoneVersion = promiseVersion;
   }
 
   long getPromiseVersion() {
@@ -139,14 +153,22 @@ final class Watermarks {
 
   /** Returns the position at which every zone is closed. */
   long getClosedPosition() {
-    long closedPosition = Long.MAX_VALUE;
-    for (long watermark : watermarks) {
-      closedPosition = Math.min(closedPosition, watermark);
-    }
-    return closedPosition;
+    return watermarks[getSlowestStream()];
   }
 
   ZonePromises createZonePromises(int coarseZone) {
     return new ZonePromises(coarseZone);
+  }
+
+  private int getSlowestStream() {
+    if (cachedSlowestStream < 0) {
+      cachedSlowestStream = 0;
+      for (int stream = 1; stream < watermarks.length; stream++) {
+        if (watermarks[stream] < watermarks[cachedSlowestStream]) {
+          cachedSlowestStream = stream;
+        }
+      }
+    }
+    return cachedSlowestStream;
   }
 }

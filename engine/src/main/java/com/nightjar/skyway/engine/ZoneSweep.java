@@ -13,19 +13,17 @@ import org.agrona.collections.Int2ObjectHashMap;
  * attempt, and no higher one, in the bucket when it is added.
  */
 final class ZoneSweep {
-  /** Receives an attempt, even a dropped one, once for each of its coarse zones, in batches. */
+  /** Receives an attempt once for each of its coarse zones, unless it is dropped. */
   interface Visitor {
-    /** Announces the attempts that are visited next, and at the same indexes their zones. */
-    void prepareBatch(List<TrackedAttempt> attempts, int[] coarseZones);
-
-    void visitAttempt(TrackedAttempt attempt, int coarseZone);
+    /** Visits the attempts in order. Their zones are at the same indexes. */
+    void visitBatch(List<TrackedAttempt> attempts, int[] coarseZones);
   }
 
   private static final class ZoneQueue {
     final int index;
     final int coarseZone;
     final Watermarks.ZonePromises promises;
-    final AttemptHeap attempts = new AttemptHeap();
+    final HandleHeap attempts = new HandleHeap();
     long sweptPosition;
 
     ZoneQueue(int index, int coarseZone, Watermarks.ZonePromises promises) {
@@ -36,11 +34,14 @@ final class ZoneSweep {
   }
 
   /** Enough attempts to overlap their cache misses, and few enough to stay in the cache. */
-  private static final int BATCH_SIZE = 48;
+  private static final int BATCH_SIZE = 96;
 
-  private final List<TrackedAttempt> batchAttempts = new ArrayList<>(BATCH_SIZE);
+  private final int[] batchHandles = new int[BATCH_SIZE];
+  private final long[] batchPositions = new long[BATCH_SIZE];
   private final int[] batchZones = new int[BATCH_SIZE];
 
+  private int batchSize;
+  private final AttemptTable attempts;
   private final Watermarks watermarks;
   private final Visitor visitor;
   private final Int2ObjectHashMap<ZoneQueue> queueByZone = new Int2ObjectHashMap<>();
@@ -57,7 +58,8 @@ final class ZoneSweep {
   private long[] awaitedPositions = {};
   private long sweptPromiseVersion;
 
-  ZoneSweep(Watermarks watermarks, Visitor visitor) {
+  ZoneSweep(AttemptTable attempts, Watermarks watermarks, Visitor visitor) {
+    this.attempts = attempts;
     this.watermarks = watermarks;
     this.visitor = visitor;
   }
@@ -80,7 +82,7 @@ final class ZoneSweep {
         (Zones.isNetworkZone(coarseZone) ? pendingNetworkQueues : pendingCellQueues)
             .set(queue.index);
       }
-      queue.attempts.addAttempt(attempt);
+      queue.attempts.addHandle(attempt.position, attempt.handle);
     }
   }
 
@@ -130,9 +132,11 @@ final class ZoneSweep {
     long closedPosition = queue.promises.getClosedPosition(slowestStream);
     while (!queue.attempts.isEmpty() && queue.attempts.getFirstPosition() <= closedPosition) {
       queue.sweptPosition = queue.attempts.getFirstPosition();
-      batchZones[batchAttempts.size()] = queue.coarseZone;
-      batchAttempts.add(queue.attempts.removeFirst());
-      if (batchAttempts.size() == BATCH_SIZE) {
+      batchZones[batchSize] = queue.coarseZone;
+      batchPositions[batchSize] = queue.sweptPosition;
+      batchHandles[batchSize++] = queue.attempts.getFirstHandle();
+      queue.attempts.removeFirst();
+      if (batchSize == BATCH_SIZE) {
         visitBatch();
       }
     }
@@ -141,11 +145,19 @@ final class ZoneSweep {
   }
 
   private void visitBatch() {
-    visitor.prepareBatch(batchAttempts, batchZones);
-    for (int index = 0; index < batchAttempts.size(); index++) {
-      visitor.visitAttempt(batchAttempts.get(index), batchZones[index]);
+    if (batchSize == 0) {
+      return;
     }
-    batchAttempts.clear();
+    List<TrackedAttempt> batch = new ArrayList<>(batchSize);
+    for (int index = 0; index < batchSize; index++) {
+      TrackedAttempt attempt = attempts.findAttempt(batchHandles[index], batchPositions[index]);
+      if (attempt != null) {
+        batchZones[batch.size()] = batchZones[index];
+        batch.add(attempt);
+      }
+    }
+    batchSize = 0;
+    visitor.visitBatch(batch, batchZones);
   }
 
   private ZoneQueue getOrCreateQueue(int coarseZone) {

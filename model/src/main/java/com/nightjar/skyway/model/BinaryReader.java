@@ -19,6 +19,10 @@ public final class BinaryReader {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final VarHandle LITTLE_ENDIAN_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private final byte[] bytes;
   private final int endOffset;
   private int offset;
@@ -38,6 +42,23 @@ public final class BinaryReader {
     return offset < endOffset && bytes[offset] >= 0 ? bytes[offset++] : readLongVarint();
   }
 
+  /** Reads a varint without a branch on its length, which is faster if that is unpredictable. */
+  long readUnpredictableVarint() {
+    if (endOffset - offset < Long.BYTES) {
+      return readLongVarint();
+    }
+    long word = (long) LITTLE_ENDIAN_VIEW.get(bytes, offset);
+    long endBits = ~word & CONTINUATION_BITS;
+    if (endBits == 0) {
+      return readLongVarint();
+    }
+    offset += (Long.numberOfTrailingZeros(endBits) >>> 3) + 1;
+    long value = word & (endBits ^ (endBits - 1));
+    value = (value & 0x007f007f007f007fL) | (value & 0x7f007f007f007f00L) >>> 1;
+    value = (value & 0x00003fff00003fffL) | (value & 0x3fff00003fff0000L) >>> 2;
+    return (value & 0x000000000fffffffL) | (value & 0x0fffffff00000000L) >>> 4;
+  }
+
   private long readLongVarint() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && offset < endOffset; shift += 7) {
@@ -51,7 +72,10 @@ public final class BinaryReader {
   }
 
   public long readSignedVarint() {
-    long value = readVarint();
+    return decodeZigzag(readVarint());
+  }
+
+  static long decodeZigzag(long value) {
     return (value >>> 1) ^ -(value & 1);
   }
 

@@ -1,6 +1,8 @@
 package com.nightjar.skyway.model;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -11,10 +13,16 @@ import org.jspecify.annotations.Nullable;
 public final class BinaryWriter {
   private static final int MAX_VARINT_BYTES = 10;
 
-  private ByteBuffer buffer;
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  private byte[] bytes;
+  private int byteCount;
 
   public BinaryWriter(int initialCapacity) {
-    buffer = ByteBuffer.allocate(initialCapacity);
+    bytes = new byte[initialCapacity];
   }
 
   /** Writes {@code value} as unsigned, 7 bits in each byte. */
@@ -22,10 +30,10 @@ public final class BinaryWriter {
     reserveBytes(MAX_VARINT_BYTES);
     long remainder = value;
     while ((remainder & ~0x7fL) != 0) {
-      buffer.put((byte) (remainder | 0x80));
+      bytes[byteCount++] = (byte) (remainder | 0x80);
       remainder >>>= 7;
     }
-    buffer.put((byte) remainder);
+    bytes[byteCount++] = (byte) remainder;
     return this;
   }
 
@@ -40,23 +48,26 @@ public final class BinaryWriter {
 
   public BinaryWriter writeLong(long value) {
     reserveBytes(Long.BYTES);
-    buffer.putLong(value);
+    LONG_VIEW.set(bytes, byteCount, value);
+    byteCount += Long.BYTES;
     return this;
   }
 
   /** Writes a value after its length, which is a big-endian int. */
   public <T> BinaryWriter writeSized(T value, BiConsumer<T, BinaryWriter> writeValue) {
     reserveBytes(Integer.BYTES);
-    int startOffset = buffer.putInt(0).position();
+    byteCount += Integer.BYTES;
+    int startOffset = byteCount;
     writeValue.accept(value, this);
-    buffer.putInt(startOffset - Integer.BYTES, buffer.position() - startOffset);
+    INT_VIEW.set(bytes, startOffset - Integer.BYTES, byteCount - startOffset);
     return this;
   }
 
   public BinaryWriter writeBytes(byte[] value) {
     writeVarint(value.length);
     reserveBytes(value.length);
-    buffer.put(value);
+    System.arraycopy(value, 0, bytes, byteCount, value.length);
+    byteCount += value.length;
     return this;
   }
 
@@ -90,20 +101,25 @@ public final class BinaryWriter {
   }
 
   public int getByteCount() {
-    return buffer.position();
+    return byteCount;
+  }
+
+  /** Returns the array that starts with the written bytes, until the next write. */
+  public byte[] getBuffer() {
+    return bytes;
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(buffer.array(), buffer.position());
+    return Arrays.copyOf(bytes, byteCount);
   }
 
   public void clear() {
-    buffer.clear();
+    byteCount = 0;
   }
 
-  private void reserveBytes(int byteCount) {
-    if (buffer.remaining() < byteCount) {
-      buffer = ByteBuffer.allocate(2 * buffer.capacity() + byteCount).put(buffer.flip());
+  private void reserveBytes(int extraByteCount) {
+    if (bytes.length - byteCount < extraByteCount) {
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length + extraByteCount);
     }
   }
 }

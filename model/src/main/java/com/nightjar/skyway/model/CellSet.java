@@ -43,7 +43,8 @@ public final class CellSet implements Comparable<CellSet> {
 
   /** Reads the difference between the path of the cell at {@code index} and the previous path. */
   static long readPathDifference(BinaryReader reader, int index) {
-    return index == 0 ? reader.readSignedVarint() : reader.readVarint();
+    long value = reader.readUnpredictableVarint();
+    return index == 0 ? BinaryReader.decodeZigzag(value) : value;
   }
 
   /** Writes the differences between successive paths, starting from {@code basePath}. */

@@ -98,9 +98,13 @@ public final class CorridorSolver {
   public int[] findCore(CorridorDemand own, List<CorridorDemand> others) {
     BitSet core = new BitSet();
     core.set(0, others.size());
-    int[] reserverCounts = new int[Airspace.MAX_NETWORK_CORRIDOR_COUNT];
-    own.reserved().stream().forEach(corridor -> reserverCounts[corridor]++);
-    others.forEach(other -> other.reserved().stream().forEach(index -> reserverCounts[index]++));
+    int corridorCount = own.reserved().length();
+    for (CorridorDemand other : others) {
+      corridorCount = Math.max(corridorCount, other.reserved().length());
+    }
+    int[] reserverCounts = new int[corridorCount];
+    addReservers(reserverCounts, own, 1);
+    others.forEach(other -> addReservers(reserverCounts, other, 1));
     int previousSize;
     do {
       previousSize = core.cardinality();
@@ -108,18 +112,36 @@ public final class CorridorSolver {
         CorridorDemand member = others.get(index);
         core.clear(index);
         boolean isFormulaUnchanged =
-            member.clauses().isEmpty()
-                && member.reserved().stream().allMatch(corridor -> reserverCounts[corridor] > 1);
-        if (isFormulaUnchanged
-            || solveDemands(own, core.stream().mapToObj(others::get).toList())
-                == Result.UNSATISFIABLE) {
-          member.reserved().stream().forEach(corridor -> reserverCounts[corridor]--);
-        } else {
+            addReservers(reserverCounts, member, -1) && member.clauses().isEmpty();
+        if (!isFormulaUnchanged
+            && solveDemands(own, selectDemands(others, core)) != Result.UNSATISFIABLE) {
+          addReservers(reserverCounts, member, 1);
           core.set(index);
         }
       }
     } while (core.cardinality() < previousSize);
     return core.stream().toArray();
+  }
+
+  /**
+   * Adds {@code count} for each reserved corridor, and returns whether all still have a reserver.
+   */
+  private static boolean addReservers(int[] reserverCounts, CorridorDemand demand, int count) {
+    boolean areAllReserved = true;
+    BitSet reserved = demand.reserved();
+    for (int index = reserved.nextSetBit(0); index >= 0; index = reserved.nextSetBit(index + 1)) {
+      reserverCounts[index] += count;
+      areAllReserved &= reserverCounts[index] > 0;
+    }
+    return areAllReserved;
+  }
+
+  private static List<CorridorDemand> selectDemands(List<CorridorDemand> demands, BitSet indexes) {
+    List<CorridorDemand> selected = new ArrayList<>(demands.size());
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      selected.add(demands.get(index));
+    }
+    return selected;
   }
 
   private static List<CorridorClause> listChoices(List<CorridorClause> clauses, BitSet component) {

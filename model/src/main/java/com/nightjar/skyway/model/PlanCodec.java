@@ -113,7 +113,11 @@ public final class PlanCodec {
   public static List<PlanId> decodeReplaces(byte[] content) {
     BinaryReader reader = new BinaryReader(content);
     readLatestEndSeconds(reader);
-    return reader.readList(PlanId::readFrom);
+    // In the usual case the reader does not escape, so the compiler does not allocate it.
+    int offset = reader.getOffset();
+    return reader.readCount() == 0
+        ? List.of()
+        : new BinaryReader(content, offset, content.length).readList(PlanId::readFrom);
   }
 
   public static Plan decodePlan(byte[] content) {
@@ -269,7 +273,7 @@ public final class PlanCodec {
 
   /** Reads a time, and replaces a fraction of a second by {@code fractionSeconds}. */
   private long readSeconds(BinaryReader reader, int fractionSeconds) {
-    long value = reader.readVarint();
+    long value = reader.readUnpredictableVarint();
     boolean hasFraction = (value & 1) != 0 && reader.readVarint() != 0;
     return baseSeconds - (value >>> 1) + (hasFraction ? fractionSeconds : 0);
   }

@@ -36,12 +36,28 @@ public record StateSummary(
   /** Adds a plan that replaces {@code targets}. Only the shard of its home zone does so. */
   public StateSummary addPlan(DecidedPlan plan, List<PlanId> targets) {
     Status status = plan.verdict().status();
+    long high = hashDecision(HIGH_SEED, plan);
+    long low = hashDecision(LOW_SEED, plan);
+    Conflict conflict = plan.verdict().conflict();
+    if (conflict != null) {
+      BinaryWriter writer = new BinaryWriter(64 + 3 * Long.BYTES * conflict.core().size());
+      conflict.writeTo(writer);
+      // One loop lets the processor overlap the two chains of multiplications.
+      for (int offset = 0; offset < writer.getByteCount(); offset++) {
+        high = mixValue(high, writer.getBuffer()[offset]);
+        low = mixValue(low, writer.getBuffer()[offset]);
+      }
+    }
+    if (status == Status.ADMITTED) {
+      high += hashActiveChange(HIGH_SEED, plan, targets);
+      low += hashActiveChange(LOW_SEED, plan, targets);
+    }
     return new StateSummary(
         admittedCount + (status == Status.ADMITTED ? 1 : 0),
         excludedCount + (status == Status.EXCLUDED ? 1 : 0),
         quarantinedCount + (status == Status.QUARANTINED ? 1 : 0),
-        digestHigh + hashPlan(HIGH_SEED, plan, targets),
-        digestLow + hashPlan(LOW_SEED, plan, targets));
+        digestHigh + high,
+        digestLow + low);
   }
 
   /** Returns the summary of the union of two disjoint sets. */
@@ -58,23 +74,15 @@ public record StateSummary(
     return HexFormat.of().toHexDigits(digestHigh) + HexFormat.of().toHexDigits(digestLow);
   }
 
-  private static long hashPlan(long seed, DecidedPlan plan, List<PlanId> targets) {
-    Verdict verdict = plan.verdict();
-    long activeHash = hashId(seed, plan.getId());
-    long hash = mixValue(mixValue(activeHash, plan.position()), verdict.status().ordinal());
-    Conflict conflict = verdict.conflict();
-    if (conflict != null) {
-      BinaryWriter writer = new BinaryWriter(256);
-      conflict.writeTo(writer);
-      for (byte value : writer.toByteArray()) {
-        hash = mixValue(hash, value);
-      }
-    }
-    if (verdict.status() == Status.ADMITTED) {
-      hash += activeHash;
-      for (int index = 0; index < targets.size(); index++) {
-        hash -= hashId(seed, targets.get(index));
-      }
+  private static long hashDecision(long seed, DecidedPlan plan) {
+    return mixValue(
+        mixValue(hashId(seed, plan.getId()), plan.position()), plan.verdict().status().ordinal());
+  }
+
+  private static long hashActiveChange(long seed, DecidedPlan plan, List<PlanId> targets) {
+    long hash = hashId(seed, plan.getId());
+    for (int index = 0; index < targets.size(); index++) {
+      hash -= hashId(seed, targets.get(index));
     }
     return hash;
   }

@@ -100,11 +100,7 @@ final class PlanWaiters {
     long nowMicros = condition.getMonotonicMicros();
     PlanId id = filing.plan().id();
     boolean isExpired = condition.getClockMicros() > filing.expiryMicros();
-    DecidedPlan decided =
-        condition.isServing()
-            ? engine.findDecidedPlan(
-                id, isExpired || filing.expiryMicros() == ShardRequest.FilePlan.NO_EXPIRY)
-            : null;
+    DecidedPlan decided = condition.isServing() ? engine.findDecidedPlan(filing.plan()) : null;
     if (decided != null) {
       handler.onResult(createAcknowledgement(decided));
       return;

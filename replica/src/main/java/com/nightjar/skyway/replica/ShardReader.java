@@ -171,7 +171,7 @@ final class ShardReader {
   }
 
   private Verdict checkPlan(EncodedPlan plan, long position) {
-    DecidedPlan saved = engine.findDecidedPlan(plan.id(), true);
+    DecidedPlan saved = engine.findDecidedPlan(plan);
     return saved != null && saved.position() <= position
         ? saved.verdict()
         : engine.checkPlan(plan, position);

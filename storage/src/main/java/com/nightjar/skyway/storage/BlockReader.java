@@ -23,6 +23,7 @@ final class BlockReader implements Closeable {
   private final FileChannel dataChannel;
   private final FileChannel descriptorChannel;
   private final List<ByteBuffer> regions = new ArrayList<>();
+  private final ByteBuffer lookupBuffer = ByteBuffer.allocate(2 * PlanBatch.BLOCK_BYTES);
   private long blockCount;
 
   BlockReader(Path directory) throws IOException {
@@ -62,13 +63,20 @@ final class BlockReader implements Closeable {
     return descriptor;
   }
 
+  /** Reads a block into a buffer that the next call overwrites. */
   PlanBlock readBlock(long index) {
-    return readBlock(readDescriptor(index));
+    BlockDescriptor descriptor = readDescriptor(index);
+    return descriptor.byteCount() > lookupBuffer.capacity()
+        ? readBlock(descriptor)
+        : readBlock(descriptor, lookupBuffer.clear().limit(descriptor.byteCount()));
   }
 
   /** Reads a block on any thread. */
   PlanBlock readBlock(BlockDescriptor descriptor) {
-    ByteBuffer buffer = ByteBuffer.allocate(descriptor.byteCount());
+    return readBlock(descriptor, ByteBuffer.allocate(descriptor.byteCount()));
+  }
+
+  private PlanBlock readBlock(BlockDescriptor descriptor, ByteBuffer buffer) {
     try {
       if (!DurableFiles.readFully(dataChannel, buffer, descriptor.offset())
           || DurableFiles.computeChecksum(buffer, 0, buffer.limit()) != descriptor.checksum()) {
@@ -78,7 +86,7 @@ final class BlockReader implements Closeable {
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot read " + dataFile, exception);
     }
-    return new PlanBlock(buffer.array());
+    return new PlanBlock(buffer.array(), 0, buffer.limit());
   }
 
   @Override

@@ -74,20 +74,20 @@ final class BlockWriter implements Closeable {
   }
 
   private void addBlock(PlanBatch.Block block) {
-    byte[] bytes = block.plans().getBytes();
-    if (chunk.remaining() < bytes.length) {
-      chunk = ByteBuffer.allocateDirect(chunk.capacity() + bytes.length).put(chunk.flip());
+    int byteCount = block.plans().getByteCount();
+    if (chunk.remaining() < byteCount) {
+      chunk = ByteBuffer.allocateDirect(chunk.capacity() + byteCount).put(chunk.flip());
     }
     int startOffset = chunk.position();
-    chunk.put(bytes);
+    block.plans().writeTo(chunk);
     maxEndSeconds = Math.max(maxEndSeconds, block.latestEndSeconds());
     new BlockDescriptor(
             block.lastPosition(),
             maxEndSeconds,
             block.latestEndSeconds(),
             dataByteCount + startOffset,
-            bytes.length,
-            DurableFiles.computeChecksum(chunk, startOffset, bytes.length))
+            byteCount,
+            DurableFiles.computeChecksum(chunk, startOffset, byteCount))
         .writeTo(descriptors);
   }
 

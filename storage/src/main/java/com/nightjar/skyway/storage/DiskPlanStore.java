@@ -37,7 +37,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private static final long MAX_BATCH_BYTES = 64 << 20;
 
   /** An estimate of the heap that a plan in a batch takes besides its encoding. */
-  private static final long PLAN_OVERHEAD_BYTES = 192;
+  private static final long PLAN_OVERHEAD_BYTES = 64;
 
   private record PendingCheckpoint(PlanBatch batch, Future<Checkpoint> result) {}
 
@@ -53,6 +53,10 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private @Nullable PendingCheckpoint pending;
 
   private PlanBatch openBatch;
+
+  /** The buffers of the last written batch, which the next batch reuses. */
+  private BatchBuffers spareBuffers = new BatchBuffers();
+
   private StateSummary blockSummary;
   private long through;
   private long requestedThrough;
@@ -257,7 +261,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   }
 
   private @Nullable Replacement findRecentReplacement(PlanId target) {
-    return findInBatches(batch -> batch.getReplacements().get(target));
+    return findInBatches(batch -> batch.getReplacements().findReplacement(target));
   }
 
   /** Starts a requested checkpoint, unless one is running; a later call then starts it. */
@@ -266,7 +270,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       return;
     }
     long batchThrough = through;
-    PlanBatch.Split split = openBatch.splitAt(batchThrough);
+    PlanBatch.Split split = openBatch.splitAt(batchThrough, spareBuffers);
     PlanBatch batch = split.lower();
     openBatch = split.upper();
     pending =
@@ -294,6 +298,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       Checkpoint checkpoint = BackgroundWorker.awaitResult(pending.result());
       blocks.setBlockCount(checkpoint.blockCount());
       blockSummary = checkpoint.summary();
+      spareBuffers = pending.batch().releaseBuffers();
       pending = null;
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot write a checkpoint in " + directory, exception);

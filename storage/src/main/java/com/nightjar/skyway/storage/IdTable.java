@@ -1,6 +1,7 @@
 package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.PlanId;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
@@ -12,19 +13,27 @@ final class IdTable {
   static final int NO_INDEX = -1;
 
   private static final int GROUP_SIZE = 64;
+  private static final int MIN_SLOT_COUNT = 16;
 
   private final long[] pendingSlots = new long[GROUP_SIZE];
   private int pendingCount;
-  private long[] slots;
+  private long[] slots = new long[MIN_SLOT_COUNT];
   private int idCount;
 
-  IdTable(int expectedCount) {
-    slots = new long[4 * Integer.highestOneBit(Math.max(expectedCount, 4))];
+  /** Removes all ids. It keeps the slots, unless most of them were unused. */
+  void clearTable() {
+    if (slots.length > MIN_SLOT_COUNT && slots.length / 16 > idCount) {
+      slots = new long[slots.length / 2];
+    } else {
+      Arrays.fill(slots, 0);
+    }
+    idCount = 0;
+    pendingCount = 0;
   }
 
-  /** Maps {@code id} to the next index, counting from 0. */
-  void addId(PlanId id) {
-    pendingSlots[pendingCount++] = (long) hashId(id) << Integer.SIZE | ++idCount;
+  void addId(PlanId id, int index) {
+    idCount++;
+    pendingSlots[pendingCount++] = (long) hashId(id) << Integer.SIZE | (index + 1L);
     if (pendingCount == GROUP_SIZE) {
       insertPendingSlots();
     }

@@ -86,7 +86,9 @@ public final class MemoryPlanStore implements PlanStore {
 
   @Override
   public @Nullable Replacement findReplacement(PlanId target) {
-    return plans.findPlanById(target) == null ? null : plans.getReplacements().get(target);
+    return plans.findPlanById(target) == null
+        ? null
+        : plans.getReplacements().findReplacement(target);
   }
 
   @Override

@@ -4,14 +4,11 @@ import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -42,10 +39,9 @@ final class PlanBatch {
   /** The block after {@link #blocks}. It is empty until it has a plan. */
   private final BinaryWriter openBlock = new BinaryWriter(2 * BLOCK_BYTES);
 
-  private final LongArrayList planPositions;
-  private final IdTable ids;
-  private final Map<PlanId, Replacement> replacementByTarget;
-  private final Map<PlanId, Long> positionHints;
+  private final BatchBuffers buffers;
+  private int planCount;
+  private long firstPlanPosition = Long.MAX_VALUE;
   private StateSummary summary;
   private long openLatestEndSeconds;
   private long lastPlanPosition = Long.MIN_VALUE;
@@ -56,23 +52,16 @@ final class PlanBatch {
    * Creates an empty batch for plans above {@code after}, where the summary is {@code baseSummary}.
    */
   PlanBatch(ShardMap shardMap, int shard, long after, StateSummary baseSummary) {
-    this(id -> shardMap.getHomeShard(id) == shard, after, baseSummary, 0, 0);
+    this(id -> shardMap.getHomeShard(id) == shard, after, baseSummary, new BatchBuffers());
   }
 
   private PlanBatch(
-      Predicate<PlanId> isHomePlan,
-      long after,
-      StateSummary baseSummary,
-      int expectedPlanCount,
-      int expectedTargetCount) {
+      Predicate<PlanId> isHomePlan, long after, StateSummary baseSummary, BatchBuffers buffers) {
     this.isHomePlan = isHomePlan;
     this.baseSummary = baseSummary;
     summary = baseSummary;
     excludedPosition = after;
-    planPositions = new LongArrayList(expectedPlanCount + expectedPlanCount / 4, Long.MIN_VALUE);
-    ids = new IdTable(expectedPlanCount);
-    replacementByTarget = HashMap.newHashMap(expectedTargetCount);
-    positionHints = HashMap.newHashMap(expectedTargetCount);
+    this.buffers = buffers;
   }
 
   void appendPlan(DecidedPlan plan) {
@@ -94,11 +83,12 @@ final class PlanBatch {
     }
     if (!targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : targets) {
-        replacementByTarget.put(target, new Replacement(plan.getId(), plan.position()));
+        buffers.replacements.addReplacement(target, plan.getId(), plan.position());
       }
     }
-    planPositions.addLong(plan.position());
-    ids.addId(plan.getId());
+    planCount++;
+    buffers.blockIndexes.addId(plan.getId(), blocks.size());
+    firstPlanPosition = Math.min(firstPlanPosition, plan.position());
     lastPlanPosition = plan.position();
     excludedPosition = plan.position();
     if (openBlock.getByteCount() >= BLOCK_BYTES) {
@@ -111,14 +101,16 @@ final class PlanBatch {
     excludedPosition = Math.max(excludedPosition, position);
   }
 
-  /** Splits the batch at {@code position}. This object is not used again, except as a result. */
-  Split splitAt(long position) {
-    PlanBatch upper =
-        new PlanBatch(
-            isHomePlan, position, getSummary(position), getPlanCount(), replacementByTarget.size());
+  /**
+   * Splits the batch at {@code position}. This object is not used again, except as a result.
+   *
+   * @param upperBuffers empty buffers for the upper batch
+   */
+  Split splitAt(long position, BatchBuffers upperBuffers) {
+    PlanBatch upper = new PlanBatch(isHomePlan, position, getSummary(position), upperBuffers);
     PlanBatch lower = this;
     if (lastPlanPosition > position) {
-      lower = new PlanBatch(isHomePlan, Long.MIN_VALUE, baseSummary, 0, 0);
+      lower = new PlanBatch(isHomePlan, Long.MIN_VALUE, baseSummary, new BatchBuffers());
       copyPlans(Long.MIN_VALUE, position, lower);
       copyPlans(position, Long.MAX_VALUE, upper);
     }
@@ -132,7 +124,13 @@ final class PlanBatch {
   }
 
   int getPlanCount() {
-    return planPositions.size();
+    return planCount;
+  }
+
+  /** Returns the emptied buffers. This object is not used again. */
+  BatchBuffers releaseBuffers() {
+    buffers.clearBuffers();
+    return buffers;
   }
 
   /** Returns the size of the closed blocks. */
@@ -141,29 +139,31 @@ final class PlanBatch {
   }
 
   /** Returns the replacements by this batch's plans, also of targets that the store lacks. */
-  Map<PlanId, Replacement> getReplacements() {
-    return replacementByTarget;
+  ReplacementTable getReplacements() {
+    return buffers.replacements;
   }
 
-  /** Records the position of a plan that a plan of this batch replaces. */
+  /** Records the position of a plan that the last plan replaces. */
   void addPositionHint(PlanId target, long position) {
-    positionHints.put(target, position);
+    buffers.replacements.setTargetPosition(target, position, lastPlanPosition);
   }
 
-  /** Returns the position of a plan of this batch or of a hint. */
-  @Nullable Long findKnownPosition(PlanId id) {
-    Long position = positionHints.get(id);
-    DecidedPlan plan = position == null ? findPlanById(id) : null;
-    return plan == null ? position : Long.valueOf(plan.position());
+  /** Returns the position of a plan, or {@link PlanIndex#NO_POSITION}. */
+  long findPosition(PlanId id) {
+    int blockIndex =
+        buffers.blockIndexes.findIndex(
+            id, index -> getBlock(index).plans().findPosition(id) != PlanIndex.NO_POSITION);
+    return blockIndex == IdTable.NO_INDEX
+        ? PlanIndex.NO_POSITION
+        : getBlock(blockIndex).plans().findPosition(id);
   }
 
   boolean hasPlanThrough(long position) {
-    return !planPositions.isEmpty() && planPositions.getLong(0) <= position;
+    return planCount > 0 && firstPlanPosition <= position;
   }
 
   @Nullable DecidedPlan findPlanById(PlanId id) {
-    int index = ids.findIndex(id, candidate -> getPlan(candidate).getId().equals(id));
-    return index == IdTable.NO_INDEX ? null : getPlan(index);
+    return findPlanAtPosition(findPosition(id));
   }
 
   @Nullable DecidedPlan findPlanAtPosition(long position) {
@@ -234,10 +234,6 @@ final class PlanBatch {
         });
   }
 
-  private DecidedPlan getPlan(int planIndex) {
-    return Objects.requireNonNull(findPlanAtPosition(planPositions.getLong(planIndex)));
-  }
-
   private int getBlockCount() {
     return blocks.size() + Integer.signum(openBlock.getByteCount());
   }
@@ -245,7 +241,12 @@ final class PlanBatch {
   private Block getBlock(int index) {
     return index < blocks.size()
         ? blocks.get(index)
-        : new Block(new PlanBlock(openBlock.toByteArray()), lastPlanPosition, openLatestEndSeconds);
+        : new Block(getOpenPlans(), lastPlanPosition, openLatestEndSeconds);
+  }
+
+  /** Returns a view of the open block, which is valid until the next append. */
+  private PlanBlock getOpenPlans() {
+    return new PlanBlock(openBlock.getBuffer(), 0, openBlock.getByteCount());
   }
 
   /**
@@ -259,7 +260,8 @@ final class PlanBatch {
 
   private void closeBlock() {
     if (openBlock.getByteCount() > 0) {
-      blocks.add(getBlock(blocks.size()));
+      blocks.add(
+          new Block(buffers.copyBlock(getOpenPlans()), lastPlanPosition, openLatestEndSeconds));
       blockPositions.addLong(lastPlanPosition);
       byteCount += openBlock.getByteCount();
       openBlock.clear();

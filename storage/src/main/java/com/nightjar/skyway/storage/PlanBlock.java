@@ -22,19 +22,38 @@ final class PlanBlock {
   }
 
   private final byte[] bytes;
+  private final int blockOffset;
+  private final int endOffset;
 
-  PlanBlock(byte[] bytes) {
+  PlanBlock(byte[] bytes, int blockOffset, int byteCount) {
     this.bytes = bytes;
+    this.blockOffset = blockOffset;
+    endOffset = blockOffset + byteCount;
   }
 
-  /** Returns the encoding. Nobody modifies it. */
-  byte[] getBytes() {
-    return bytes;
+  int getByteCount() {
+    return endOffset - blockOffset;
+  }
+
+  void writeTo(ByteBuffer output) {
+    output.put(bytes, blockOffset, getByteCount());
+  }
+
+  PlanBlock copyTo(byte[] target, int targetOffset) {
+    System.arraycopy(bytes, blockOffset, target, targetOffset, getByteCount());
+    return new PlanBlock(target, targetOffset, getByteCount());
+  }
+
+  /** Returns the position of a plan, or {@link PlanIndex#NO_POSITION}. */
+  long findPosition(PlanId id) {
+    long[] result = {PlanIndex.NO_POSITION};
+    visitIds((position, candidate) -> result[0] = candidate.equals(id) ? position : result[0]);
+    return result[0];
   }
 
   /** Returns the summary after this block's plans at or below {@code position}. */
   StateSummary getSummary(long position, Predicate<PlanId> isHomePlan) {
-    StateSummary summary = StateSummary.readFrom(new BinaryReader(bytes));
+    StateSummary summary = StateSummary.readFrom(new BinaryReader(bytes, blockOffset, endOffset));
     for (DecidedPlan plan : listPlans(Long.MIN_VALUE, position)) {
       if (isHomePlan.test(plan.getId())) {
         summary = summary.addPlan(plan, PlanCodec.decodeReplaces(plan.plan().content()));
@@ -48,7 +67,7 @@ final class PlanBlock {
    */
   boolean scanPlans(long after, long through, Predicate<DecidedPlan> visitor) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    for (int offset = findFirstOffset(); offset < bytes.length; ) {
+    for (int offset = findFirstOffset(); offset < endOffset; ) {
       int startOffset = offset + Integer.BYTES;
       offset = startOffset + buffer.getInt(offset);
       long position = buffer.getLong(startOffset);
@@ -65,7 +84,7 @@ final class PlanBlock {
 
   void visitIds(IdVisitor visitor) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    for (int offset = findFirstOffset(); offset < bytes.length; ) {
+    for (int offset = findFirstOffset(); offset < endOffset; ) {
       int startOffset = offset + Integer.BYTES;
       offset = startOffset + buffer.getInt(offset);
       BinaryReader reader = new BinaryReader(bytes, startOffset, offset);
@@ -85,7 +104,7 @@ final class PlanBlock {
   }
 
   private int findFirstOffset() {
-    BinaryReader reader = new BinaryReader(bytes);
+    BinaryReader reader = new BinaryReader(bytes, blockOffset, endOffset);
     StateSummary.readFrom(reader);
     return reader.getOffset();
   }

@@ -29,6 +29,7 @@ import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -53,9 +54,18 @@ final class PlanIndex implements AutoCloseable {
   private static final int ID_BYTES = 3 * Long.BYTES;
   private static final long CACHE_BYTES = 64 << 20;
 
+  /** An unlimited compaction takes a whole core. This is ten times what 40,000 plans/s add. */
+  private static final long COMPACTION_BYTES_PER_SECOND = 16 << 20;
+
+  private static final long RATE_INTERVAL_MICROS = 10_000;
+
+  /** Lookups by id are rare, so they may probe the filters of this many files. */
+  private static final int COMPACTION_FILE_COUNT = 16;
+
   private final Path directory;
   private final LRUCache cache;
   private final BloomFilter filter;
+  private final RateLimiter rateLimiter;
   private final Options options;
   private final RocksDB database;
 
@@ -65,7 +75,8 @@ final class PlanIndex implements AutoCloseable {
     this.directory = directory;
     this.cache = new LRUCache(CACHE_BYTES);
     this.filter = new BloomFilter(10);
-    this.options = createOptions(cache, filter);
+    this.rateLimiter = new RateLimiter(COMPACTION_BYTES_PER_SECOND, RATE_INTERVAL_MICROS);
+    this.options = createOptions(cache, filter).setRateLimiter(rateLimiter);
     try {
       this.database = RocksDB.open(options, directory.toString());
     } catch (RocksDBException exception) {
@@ -166,7 +177,9 @@ final class PlanIndex implements AutoCloseable {
         .setTableFormatConfig(tableConfig)
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setLevel0FileNumCompactionTrigger(8)
+        .setLevel0FileNumCompactionTrigger(COMPACTION_FILE_COUNT)
+        .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
+        .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
         .setMaxBackgroundJobs(2)
         .setBytesPerSync(1 << 20)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -205,10 +218,10 @@ final class PlanIndex implements AutoCloseable {
     Map<Long, Replacement> replacementByPosition = new TreeMap<>();
     batch
         .getReplacements()
-        .forEach((target, replacement) -> {
-          Long knownPosition = batch.findKnownPosition(target);
+        .visitReplacements((target, hint, replacement) -> {
+          long position = hint != NO_POSITION ? hint : batch.findPosition(target);
           replacementByPosition.put(
-              knownPosition != null ? knownPosition : findPosition(target), replacement);
+              position != NO_POSITION ? position : findPosition(target), replacement);
         });
     replacementByPosition.remove(NO_POSITION);
     for (Map.Entry<Long, Replacement> entry : replacementByPosition.entrySet()) {
@@ -257,6 +270,7 @@ final class PlanIndex implements AutoCloseable {
 
   private void closeOptions() {
     options.close();
+    rateLimiter.close();
     filter.close();
     cache.close();
   }

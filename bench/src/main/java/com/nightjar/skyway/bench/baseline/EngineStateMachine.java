@@ -119,7 +119,7 @@ final class EngineStateMachine extends BaseStateMachine {
   }
 
   private Batch.Decision findDecision(Batch.Item item) {
-    DecidedPlan plan = Objects.requireNonNull(engine.findDecidedPlan(item.plan().id(), true));
+    DecidedPlan plan = Objects.requireNonNull(engine.findDecidedPlan(item.plan()));
     return new Batch.Decision(plan.position(), plan.verdict());
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.engine;
 
+import com.nightjar.skyway.bench.engine.EngineDriver.Delays;
 import com.nightjar.skyway.bench.workload.Profile;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineStatistics;
@@ -9,8 +10,8 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Window;
-import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +48,6 @@ public final class EngineBenchmark {
     }
   }
 
-  private record Cost(long cpuNanos, long allocatedBytes) {}
-
-  private static final ThreadMXBean THREADS =
-      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-
-  /** The plans in flight at 40,000 a second and 85 ms. */
-  private static final int RUSH_UNDECIDED_COUNT = 3400;
-
   private static final int[] UNDECIDED_COUNTS = {500, 50_000, 500_000};
 
   private final int planCount;
@@ -76,21 +70,29 @@ public final class EngineBenchmark {
   public void runCase(Case benchmarkCase) {
     switch (benchmarkCase) {
       case RUSH -> runRush();
-      case UNDECIDED -> compareBacklogs("rush", getRushLog(), UNDECIDED_COUNTS);
+      case UNDECIDED -> compareBacklogs("rush", getRushLog());
       case HUB -> {
         for (int capacity : new int[] {Integer.MAX_VALUE, 12}) {
           PlanLog log = SyntheticPlans.createHubLog(planCount / 4, capacity, seed);
-          compareBacklogs("one cell of capacity " + capacity, log, UNDECIDED_COUNTS);
+          compareBacklogs("one cell of capacity " + capacity, log);
         }
       }
       case PROFILES -> {
         for (Profile profile : Profile.values()) {
           PlanLog log = PlanLog.generateLog(profile, planCount / 4, seed);
-          compareBacklogs(profile.toString(), log, RUSH_UNDECIDED_COUNT);
+          compareRuns(log, Map.of(profile.toString(), Delays.WIDE_AREA));
         }
       }
-      case WIDE -> runWideConstraints();
-      case FORMULA -> runFormulas();
+      case WIDE -> {
+        PlanLog log = getRushLog();
+        // The case appends plans, so later cases need a new log.
+        rushLog = null;
+        runDrivers(log, driver -> runWideConstraints(log, driver));
+      }
+      case FORMULA -> {
+        PlanLog log = SyntheticPlans.createCorridorLog(seed);
+        runDrivers(log, driver -> runFormulas(log, driver));
+      }
     }
   }
 
@@ -102,97 +104,96 @@ public final class EngineBenchmark {
   }
 
   private void runRush() {
+    PlanLog log = getRushLog();
+    for (int repeat = 0; repeat < repeatCount; repeat++) {
+      runDrivers(log, driver -> runPlans("rush", log, driver, Delays.WIDE_AREA), this::loadPlans);
+    }
+  }
+
+  /** Runs each step with a new engine, on one temporary store. */
+  @SafeVarargs
+  private static void runDrivers(PlanLog log, Consumer<EngineDriver>... steps) {
     try {
-      for (int repeat = 0; repeat < repeatCount; repeat++) {
-        Path storeDirectory = Files.createTempDirectory("skyway-engine-");
-        try {
-          runReplica(getRushLog(), storeDirectory);
-          loadReplica(getRushLog(), storeDirectory);
-        } finally {
-          IoUtil.delete(storeDirectory.toFile(), false);
+      Path storeDirectory = Files.createTempDirectory("skyway-engine-");
+      try {
+        for (Consumer<EngineDriver> step : steps) {
+          try (EngineDriver driver = new EngineDriver(log, storeDirectory)) {
+            step.accept(driver);
+          }
         }
+      } finally {
+        IoUtil.delete(storeDirectory.toFile(), false);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }
 
-  private void runReplica(PlanLog log, Path storeDirectory) throws IOException {
-    try (ReplicaDriver driver = new ReplicaDriver(log, storeDirectory)) {
-      driver.assignStreams();
-      long allocatedBytes = measureCost(driver::runPlans).allocatedBytes();
-      EngineStatistics statistics = driver.getEngine().getStatistics();
-      int count = log.getPlanCount();
-      printLine(
-          "rush, %d plans: %.2f us/plan, %d bytes allocated/plan, index %d bytes/plan,"
-              + " %.1f%% admitted, %.1f%% certified, digest %s",
-          count,
-          driver.getTotalNanos() / 1e3 / count,
-          allocatedBytes / count,
-          statistics.indexBytes() / statistics.livePlanCount(),
-          100.0 * driver.getSummary().admittedCount() / count,
-          100.0 * statistics.certifiedCount() / count,
-          driver.getSummary().formatDigest());
-      printLine(
-          "  batches: p99.9 %.1f ms, p99.99 %.1f ms, maximum %.1f ms",
-          driver.getBatchNanos().getValueAtPercentile(99.9) / 1e6,
-          driver.getBatchNanos().getValueAtPercentile(99.99) / 1e6,
-          driver.getBatchNanos().getMaxValue() / 1e6);
-    }
+  private void loadPlans(EngineDriver driver) {
+    long startNanos = System.nanoTime();
+    long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    driver.loadEngine();
+    printLine(
+        "  load: %.2f s elapsed, %.2f s of the engine's thread",
+        (System.nanoTime() - startNanos) / 1e9,
+        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos) / 1e9);
   }
 
-  private void loadReplica(PlanLog log, Path storeDirectory) throws IOException {
-    try (ReplicaDriver driver = new ReplicaDriver(log, storeDirectory)) {
-      long startNanos = System.nanoTime();
-      long cpuNanos = measureCost(driver::loadEngine).cpuNanos();
-      printLine(
-          "  load: %.2f s elapsed, %.2f s of the engine's thread",
-          (System.nanoTime() - startNanos) / 1e9, cpuNanos / 1e9);
+  private void compareBacklogs(String name, PlanLog log) {
+    Map<String, Delays> delaysByName = new LinkedHashMap<>();
+    for (int count : UNDECIDED_COUNTS) {
+      delaysByName.put("%s, %d undecided".formatted(name, count), Delays.createBacklog(count));
     }
+    compareRuns(log, delaysByName);
   }
 
-  private void compareBacklogs(String name, PlanLog log, int... undecidedCounts) {
-    Set<Long> verdictHashes = new HashSet<>();
+  private void compareRuns(PlanLog log, Map<String, Delays> delaysByName) {
+    Set<StateSummary> summaries = new HashSet<>();
     for (int repeat = 0; repeat < repeatCount; repeat++) {
-      for (int undecidedCount : undecidedCounts) {
-        EngineDriver driver = runPlans(name, log, undecidedCount);
-        if (verdictHashes.isEmpty()) {
-          driver.checkVerdicts();
-        }
-        verdictHashes.add(driver.getVerdictHash());
-      }
+      delaysByName.forEach((name, delays) ->
+          runDrivers(
+              log,
+              driver -> {
+                runPlans(name, log, driver, delays);
+                if (summaries.isEmpty()) {
+                  driver.checkVerdicts();
+                }
+                summaries.add(driver.getSummary());
+              }));
     }
-    if (verdictHashes.size() > 1) {
-      throw new IllegalStateException("the verdicts of \"%s\" differ between runs".formatted(name));
+    if (summaries.size() > 1) {
+      throw new IllegalStateException("the verdicts differ between runs " + delaysByName.keySet());
     }
   }
 
-  private EngineDriver runPlans(String name, PlanLog log, int undecidedCount) {
-    EngineDriver driver = new EngineDriver(log);
-    Cost cost = measureCost(() -> driver.runPlans(undecidedCount));
-    double count = log.getPlanCount();
+  private void runPlans(String name, PlanLog log, EngineDriver driver, Delays delays) {
+    driver.runPlans(delays);
+    int count = log.getPlanCount();
     EngineStatistics statistics = driver.getEngine().getStatistics();
     printLine(
-        "%s, %d plans, %d undecided: %.2f us/plan, %.0f bytes allocated/plan, %.1f%% admitted,"
-            + " %.1f%% certified, %.1f%% residue",
+        "%s, %d plans: %.2f us/plan, %d bytes allocated/plan, index %d bytes/plan,"
+            + " %.1f%% admitted, %.1f%% certified, %.1f%% residue",
         name,
-        log.getPlanCount(),
-        undecidedCount,
-        cost.cpuNanos() / 1e3 / count,
-        cost.allocatedBytes() / count,
-        100 * driver.getAdmittedShare(),
-        100 * statistics.certifiedCount() / count,
-        100 * statistics.residueCount() / count);
-    return driver;
+        count,
+        driver.getTotalNanos() / 1e3 / count,
+        driver.getAllocatedBytes() / count,
+        statistics.indexBytes() / statistics.livePlanCount(),
+        100.0 * driver.getSummary().admittedCount() / count,
+        100.0 * statistics.certifiedCount() / count,
+        100.0 * statistics.residueCount() / count);
+    printLine(
+        "  batches: p99.9 %.1f ms, p99.99 %.1f ms, maximum %.1f ms; digest %s",
+        driver.getBatchNanos().getValueAtPercentile(99.9) / 1e6,
+        driver.getBatchNanos().getValueAtPercentile(99.99) / 1e6,
+        driver.getBatchNanos().getMaxValue() / 1e6,
+        driver.getSummary().formatDigest());
   }
 
   /** Adds each kind of wide constraint over the busiest part of the rush, then cancels it. */
-  private void runWideConstraints() {
-    PlanLog log = getRushLog();
-    rushLog = null;
+  private void runWideConstraints(PlanLog log, EngineDriver driver) {
     CellSet cells = SyntheticPlans.findBusiestArea(log);
     Window window = SyntheticPlans.createLongWindow();
-    EngineDriver driver = runPlans("rush", log, RUSH_UNDECIDED_COUNT);
+    runPlans("rush", log, driver, Delays.WIDE_AREA);
     Map<String, Constraint> constraints = new LinkedHashMap<>();
     constraints.put("freeze", new Constraint.Freeze(window, cells));
     constraints.put("capacity cap of 1", new Constraint.CapacityCap(window, cells, 1, 1));
@@ -221,10 +222,8 @@ public final class EngineBenchmark {
     }
   }
 
-  private void runFormulas() {
-    PlanLog log = SyntheticPlans.createCorridorLog(seed);
-    EngineDriver driver = new EngineDriver(log);
-    driver.runPlans(0);
+  private void runFormulas(PlanLog log, EngineDriver driver) {
+    driver.runPlans(Delays.NONE);
     for (int repeat = 0; repeat < repeatCount; repeat++) {
       for (int slack = -1; slack <= 3; slack++) {
         List<Constraint> formula = SyntheticPlans.createFormula(slack, seed + repeat);
@@ -239,19 +238,11 @@ public final class EngineBenchmark {
 
   private void runConstraints(String name, PlanLog log, EngineDriver driver, Plan plan) {
     PlanId id = log.appendPlan(plan);
-    Cost cost = measureCost(() -> driver.runPlans(0));
-    printLine("%s: %.1f ms, %s", name, cost.cpuNanos() / 1e6, driver.getLastStatus().getApiName());
+    driver.runPlans(Delays.NONE);
+    printLine(
+        "%s: %.1f ms, %s", name, driver.getTotalNanos() / 1e6, driver.getLastStatus().getApiName());
     log.appendPlan(SyntheticPlans.createPlan(log, List.of(), List.of(), List.of(id)));
-    driver.runPlans(0);
-  }
-
-  private static Cost measureCost(Runnable work) {
-    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
-    long startNanos = THREADS.getCurrentThreadCpuTime();
-    work.run();
-    return new Cost(
-        THREADS.getCurrentThreadCpuTime() - startNanos,
-        THREADS.getCurrentThreadAllocatedBytes() - startBytes);
+    driver.runPlans(Delays.NONE);
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency of this module.

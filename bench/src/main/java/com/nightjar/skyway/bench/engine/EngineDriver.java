@@ -6,140 +6,186 @@ import com.nightjar.skyway.engine.EngineConfig;
 import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.model.BinaryReader;
-import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
-import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanHistory;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.storage.DiskPlanStore;
+import com.sun.management.ThreadMXBean;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.agrona.collections.Hashing;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
 
-/** Feeds a {@link PlanLog} to an engine as a replica would, and is its history and listener. */
-final class EngineDriver implements EngineListener, PlanHistory {
+/**
+ * Feeds a {@link PlanLog} to an engine and a disk store under the conditions of a node: twelve
+ * streams with their own delays, watermarks and quiet promises, and cold caches for each batch.
+ */
+final class EngineDriver implements EngineListener, Closeable {
+  /**
+   * Delays, in plans of the log.
+   *
+   * @param streamStep by which each stream's entries arrive later than the previous stream's
+   * @param watermark from an entry to the watermark that passes it
+   * @param commit from an entry to its commit
+   */
+  record Delays(int streamStep, int watermark, int commit) {
+    /** One-way delays of up to 66 ms and commits after 30 ms more, at 40,000 plans a second. */
+    static final Delays WIDE_AREA = new Delays(240, 0, 1200);
+
+    static final Delays NONE = new Delays(0, 0, 0);
+
+    /** Keeps {@code undecidedCount} plans in flight, 30% of them indexed. */
+    static Delays createBacklog(int undecidedCount) {
+      return new Delays(4, undecidedCount / 10 * 7, undecidedCount);
+    }
+  }
+
   private static final int STREAM_COUNT = 12;
 
-  /** The plans between two evaluations: one millisecond of the rush. */
-  private static final int BATCH_SIZE = 40;
-
-  /** Each batch arrives in the order of this stride, which is coprime to its size. */
-  private static final int ARRIVAL_STRIDE = 17;
-
-  /** The share of a plan's wait after which its watermarks arrive; its commit ends the wait. */
-  private static final double WATERMARK_SHARE = 0.7;
+  /** One plan in this many is sent from a random region, and the others from their home's. */
+  private static final int REMOTE_PLAN_INTERVAL = 10;
 
   /** The prefix that {@link #checkVerdicts} compares. The serial rule is far slower. */
   private static final int CHECKED_PLAN_COUNT = 20_000;
 
-  private static final Evidence NO_EVIDENCE = new Evidence(Evidence.Path.RESIDUE, 0, 0);
+  /** The plans of one millisecond of the rush. The next two constants count such batches. */
+  private static final int BATCH_SIZE = 40;
+
+  private static final int PROMISE_INTERVAL = 50;
+  private static final int CHECKPOINT_INTERVAL = 5000;
+
+  /** Between batches, other threads and nodes replace this many words of the processor's caches. */
+  private static final int EVICTED_WORD_COUNT = 1 << 18;
+
+  private static final int CACHE_LINE_WORD_COUNT = 8;
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+  @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
+  private record Arrival(Stream stream, long position, int[] zones) {}
+
+  private static final class Stream {
+    final IntArrayList planIndexes = new IntArrayList();
+    final IntHashSet coarseZones = new IntHashSet();
+    final ArrayDeque<Attempt> uncommittedAttempts = new ArrayDeque<>();
+    int[] activeCoarseZones = {};
+    int addedCount;
+  }
 
   private final PlanLog log;
+
+  private final DiskPlanStore store;
   private final Engine engine;
-  private final List<Verdict> firstVerdicts = new ArrayList<>();
-  private final BitSet admittedPlans = new BitSet();
-  private final Long2LongHashMap replacerByTarget = new Long2LongHashMap(-1);
-  private int appliedCount;
-  private long verdictHash;
+  private final List<Stream> streams =
+      IntStream.range(0, STREAM_COUNT).mapToObj(_ -> new Stream()).toList();
+  private final long[] evictionWords = new long[32 * EVICTED_WORD_COUNT];
+  private final Histogram batchNanos = new Histogram(2);
+  private long totalNanos;
+  private long allocatedBytes;
+  private int assignedCount;
   private Status lastStatus = Status.ADMITTED;
 
-  EngineDriver(PlanLog log) {
+  EngineDriver(PlanLog log, Path storeDirectory) throws IOException {
     this.log = log;
-    engine = createEngine();
+    ShardMap shardMap = ShardMap.createHashed(1, log.getAirspace());
+    EngineConfig config = new EngineConfig(log.getAirspace(), shardMap, 0, STREAM_COUNT);
+    store =
+        DiskPlanStore.open(
+            storeDirectory,
+            shardMap,
+            0,
+            exception -> {
+              throw new UncheckedIOException(exception);
+            });
+    engine = Engines.createEngine(config, store, this);
   }
 
   Engine getEngine() {
     return engine;
   }
 
-  double getAdmittedShare() {
-    return (double) admittedPlans.cardinality() / appliedCount;
+  /** Returns the CPU time of the last run, without the cache evictions between its batches. */
+  long getTotalNanos() {
+    return totalNanos;
   }
 
-  /** Returns a hash of all verdicts, conflicts included. */
-  long getVerdictHash() {
-    return verdictHash;
-  }
-
-  /** Decides the log's remaining plans, keeping {@code undecidedCount} of them in flight. */
-  void runPlans(int undecidedCount) {
-    int startIndex = appliedCount;
-    int endIndex = log.getPlanCount();
-    @Nullable Attempt[] attempts = new Attempt[undecidedCount + 2 * BATCH_SIZE];
-    int committedIndex = startIndex;
-    for (int batchStart = startIndex; committedIndex < endIndex; batchStart += BATCH_SIZE) {
-      for (int step = 0; step < BATCH_SIZE; step++) {
-        int index = batchStart + step * ARRIVAL_STRIDE % BATCH_SIZE;
-        if (index < endIndex) {
-          BinaryReader reader = log.openRecord(index);
-          attempts[index % attempts.length] =
-              engine.addAttempt(
-                  PlanLog.getPosition(index),
-                  EncodedPlan.readFrom(reader),
-                  reader.readInts(),
-                  false);
-        }
-      }
-      int batchEnd = batchStart + BATCH_SIZE;
-      int openIndex = Math.min(endIndex, batchEnd - (int) (WATERMARK_SHARE * undecidedCount));
-      for (int stream = 0; stream < STREAM_COUNT; stream++) {
-        engine.advanceWatermark(stream, PlanLog.getPosition(openIndex) - 1);
-      }
-      for (; committedIndex < Math.min(endIndex, batchEnd - undecidedCount); committedIndex++) {
-        engine.commitAttempt(Objects.requireNonNull(attempts[committedIndex % attempts.length]));
-        attempts[committedIndex % attempts.length] = null;
-      }
-      engine.evaluateAttempts();
-    }
-    if (appliedCount != endIndex) {
-      throw new IllegalStateException(
-          "%d of %d plans were applied".formatted(appliedCount, endIndex));
-    }
-  }
-
-  /** Raises {@link IllegalStateException} if an early verdict is not the serial rule's. */
-  void checkVerdicts() {
-    SerialRule serialRule = new SerialRule(log.getAirspace());
-    for (int index = 0; index < firstVerdicts.size(); index++) {
-      Verdict expected = serialRule.applyPlan(readPlan(index).plan(), PlanLog.getPosition(index));
-      if (!expected.equals(firstVerdicts.get(index))) {
-        throw new IllegalStateException(
-            "plan %d is %s, expected %s".formatted(index, firstVerdicts.get(index), expected));
-      }
-    }
+  long getAllocatedBytes() {
+    return allocatedBytes;
   }
 
   Status getLastStatus() {
     return lastStatus;
   }
 
+  Histogram getBatchNanos() {
+    return batchNanos;
+  }
+
+  /** Returns the counts and the digest of all verdicts, conflicts included. */
+  StateSummary getSummary() {
+    return store.getSummary(engine.getThrough());
+  }
+
+  /** Decides the log's remaining plans. */
+  void runPlans(Delays delays) {
+    int firstBatch = assignedCount / BATCH_SIZE + 1;
+    assignStreams();
+    totalNanos = 0;
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    long lastPosition = PlanLog.getPosition(log.getPlanCount() - 1);
+    for (int batch = firstBatch; engine.getThrough() < lastPosition; batch++) {
+      evictCaches(batch);
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      runBatch(batch, delays);
+      long elapsedNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+      totalNanos += elapsedNanos;
+      batchNanos.recordValue(elapsedNanos);
+    }
+    allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  /** Raises {@link IllegalStateException} if an early verdict is not the serial rule's. */
+  void checkVerdicts() {
+    SerialRule serialRule = new SerialRule(log.getAirspace());
+    store.scanPlans(
+        Positions.ORIGIN,
+        PlanLog.getPosition(CHECKED_PLAN_COUNT - 1),
+        plan -> {
+          Verdict expected = serialRule.applyPlan(plan.plan(), plan.position());
+          if (!expected.equals(plan.verdict())) {
+            throw new IllegalStateException(
+                "plan %s is %s, expected %s".formatted(plan.getId(), plan.verdict(), expected));
+          }
+          return true;
+        });
+  }
+
+  /** Loads the stored plans into the engine of a new driver, as at startup. */
+  void loadEngine() {
+    store.scanLivePlans(0, engine::createPlanPreparer, engine::loadPlan);
+    engine.skipThrough(store.getDurableThrough());
+  }
+
   @Override
   public void onApplied(DecidedPlan plan) {
+    store.appendPlan(plan);
     lastStatus = plan.verdict().status();
-    Conflict conflict = plan.verdict().conflict();
-    verdictHash =
-        31 * verdictHash
-            + (conflict == null
-                ? plan.verdict().status().ordinal()
-                : conflict.slot() + conflict.cell() + conflict.core().hashCode());
-    if (plan.verdict().status() == Status.ADMITTED) {
-      admittedPlans.set(appliedCount);
-      for (PlanId target : PlanCodec.decodeHeader(plan.plan().content()).replaces()) {
-        replacerByTarget.put(target.hashHigh(), appliedCount);
-      }
-    }
-    if (appliedCount++ < CHECKED_PLAN_COUNT) {
-      firstVerdicts.add(plan.verdict());
-    }
   }
 
   @Override
@@ -155,36 +201,89 @@ final class EngineDriver implements EngineListener, PlanHistory {
   public void onDropped(Attempt attempt) {}
 
   @Override
-  public @Nullable DecidedPlan findPlanById(PlanId id) {
-    int index = log.findIndex(id);
-    return index < 0 || index >= appliedCount ? null : readPlan(index);
+  public void close() throws IOException {
+    store.close();
   }
 
-  @Override
-  public DecidedPlan findPlanAtPosition(long position) {
-    return readPlan(PlanLog.getIndex(position));
+  private void assignStreams() {
+    while (assignedCount < log.getPlanCount()) {
+      int index = assignedCount++;
+      BinaryReader reader = log.openRecord(index);
+      int homeZone = Zones.getCoarseZone(EncodedPlan.readFrom(reader).id().getHomeZone());
+      int key = index % REMOTE_PLAN_INTERVAL == 0 ? index : homeZone;
+      Stream stream = streams.get(Math.floorMod(Hashing.hash(key), STREAM_COUNT));
+      stream.planIndexes.addInt(index);
+      for (int zone : reader.readInts()) {
+        stream.coarseZones.add(Zones.getCoarseZone(zone));
+      }
+    }
+    for (Stream stream : streams) {
+      stream.activeCoarseZones = stream.coarseZones.stream().mapToInt(i -> i).sorted().toArray();
+    }
   }
 
-  @Override
-  public @Nullable Replacement findReplacement(PlanId target) {
-    int index = (int) replacerByTarget.get(target.hashHigh());
-    return index < 0
-        ? null
-        : new Replacement(PlanId.readFrom(log.openRecord(index)), PlanLog.getPosition(index));
+  private void runBatch(int batch, Delays delays) {
+    addAttempts(batch, delays);
+    for (int streamIndex = 0; streamIndex < STREAM_COUNT; streamIndex++) {
+      Stream stream = streams.get(streamIndex);
+      int endIndex = getEndIndex(streamIndex, batch, delays);
+      int openIndex = Math.min(endIndex - delays.watermark(), log.getPlanCount());
+      engine.advanceWatermark(streamIndex, PlanLog.getPosition(openIndex) - 1);
+      long commitPosition = PlanLog.getPosition(endIndex - delays.commit());
+      while (!stream.uncommittedAttempts.isEmpty()
+          && PlanLog.getPosition(
+                  stream.planIndexes.getInt(stream.addedCount - stream.uncommittedAttempts.size()))
+              < commitPosition) {
+        engine.commitAttempt(stream.uncommittedAttempts.removeFirst());
+      }
+      if (batch % PROMISE_INTERVAL == streamIndex) {
+        int quietIndex = openIndex + 4 * PROMISE_INTERVAL * BATCH_SIZE;
+        long position = PlanLog.getPosition(Math.min(quietIndex, log.getPlanCount())) - 1;
+        engine.addQuietPromise(streamIndex, position, stream.activeCoarseZones);
+      }
+    }
+    engine.evaluateAttempts();
+    store.advanceThrough(engine.getThrough());
+    if (batch % CHECKPOINT_INTERVAL == 0) {
+      store.requestCheckpoint();
+    }
+    if (batch % PROMISE_INTERVAL == 0) {
+      engine.getStatistics();
+    }
   }
 
-  /** Conflicts are not kept. The engine reads only whether a stored plan is admitted. */
-  private DecidedPlan readPlan(int index) {
-    return new DecidedPlan(
-        EncodedPlan.readFrom(log.openRecord(index)),
-        PlanLog.getPosition(index),
-        admittedPlans.get(index) ? Verdict.ADMITTED : Verdict.QUARANTINED,
-        NO_EVIDENCE);
+  /** Returns the index below which the plans of a stream have arrived. */
+  private static int getEndIndex(int streamIndex, int batch, Delays delays) {
+    return batch * BATCH_SIZE - streamIndex * delays.streamStep();
   }
 
-  private Engine createEngine() {
-    ShardMap shardMap = ShardMap.createHashed(1, log.getAirspace());
-    return Engines.createEngine(
-        new EngineConfig(log.getAirspace(), shardMap, 0, STREAM_COUNT), this, this);
+  private void addAttempts(int batch, Delays delays) {
+    List<Arrival> arrivals = new ArrayList<>(2 * BATCH_SIZE);
+    List<EncodedPlan> plans = new ArrayList<>(2 * BATCH_SIZE);
+    for (int streamIndex = 0; streamIndex < STREAM_COUNT; streamIndex++) {
+      Stream stream = streams.get(streamIndex);
+      while (stream.addedCount < stream.planIndexes.size()
+          && stream.planIndexes.getInt(stream.addedCount)
+              < getEndIndex(streamIndex, batch, delays)) {
+        int index = stream.planIndexes.getInt(stream.addedCount++);
+        BinaryReader reader = log.openRecord(index);
+        plans.add(EncodedPlan.readFrom(reader));
+        arrivals.add(new Arrival(stream, PlanLog.getPosition(index), reader.readInts()));
+      }
+    }
+    engine.prefetchPlans(plans);
+    for (int index = 0; index < plans.size(); index++) {
+      Arrival arrival = arrivals.get(index);
+      arrival.stream()
+          .uncommittedAttempts
+          .add(engine.addAttempt(arrival.position(), plans.get(index), arrival.zones(), false));
+    }
+  }
+
+  private void evictCaches(int batch) {
+    int startIndex = batch % (evictionWords.length / EVICTED_WORD_COUNT) * EVICTED_WORD_COUNT;
+    for (int index = 0; index < EVICTED_WORD_COUNT; index += CACHE_LINE_WORD_COUNT) {
+      evictionWords[startIndex + index]++;
+    }
   }
 }

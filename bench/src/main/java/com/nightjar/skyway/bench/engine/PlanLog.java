@@ -58,10 +58,6 @@ final class PlanLog {
     return FIRST_POSITION + index * POSITION_STEP;
   }
 
-  static int getIndex(long position) {
-    return (int) ((position - FIRST_POSITION) / POSITION_STEP);
-  }
-
   Airspace getAirspace() {
     return airspace;
   }

@@ -1,84 +1,118 @@
 package com.nightjar.skyway.engine.index;
 
-/** An immutable set of resources in one bucket: a mask for each of some {@link Lanes}. */
-public final class Area {
-  private final long tile;
-  private final int band;
-  private final long period;
-  private final long[] words;
-  private final long lanes;
-  private final long unionMask;
-  private final int coarseZone;
+import java.util.Arrays;
 
-  Area(long tile, int band, long period, long[] words, long lanes, long unionMask, int coarseZone) {
-    this.tile = tile;
-    this.band = band;
-    this.period = period;
+/**
+ * A set of resources in one bucket: a mask for each of some {@link Lanes}. It is a view of words
+ * that an {@link AreaBuilder} wrote.
+ */
+public final class Area {
+  // The words before the lane words.
+  static final int BUCKET_KEY = 0;
+
+  /** The period in the upper half, and the coarse zone in the lower. */
+  static final int PERIOD_AND_ZONE = 1;
+
+  static final int LANES = 2;
+  static final int UNION_MASK = 3;
+  static final int HEADER_SIZE = 4;
+
+  private static final int BAND_BITS = 4;
+
+  private final long[] words;
+  private final int offset;
+
+  Area(long[] words, int offset) {
     this.words = words;
-    this.lanes = lanes;
-    this.unionMask = unionMask;
-    this.coarseZone = coarseZone;
+    this.offset = offset;
+  }
+
+  /** Returns the key of a bucket within its period. */
+  static long createBucketKey(long tile, int band) {
+    return tile << BAND_BITS | band;
+  }
+
+  static long getKeyTile(long bucketKey) {
+    return bucketKey >>> BAND_BITS;
+  }
+
+  static int getKeyBand(long bucketKey) {
+    return (int) bucketKey & ((1 << BAND_BITS) - 1);
   }
 
   public long getTile() {
-    return tile;
+    return getKeyTile(getBucketKey());
   }
 
   public int getBand() {
-    return band;
+    return getKeyBand(getBucketKey());
   }
 
   public long getPeriod() {
-    return period;
+    return words[offset + PERIOD_AND_ZONE] >> Integer.SIZE;
   }
 
   public int getCoarseZone() {
-    return coarseZone;
+    return (int) words[offset + PERIOD_AND_ZONE];
   }
 
   /** Returns the number of lanes with resources. The methods below take an index under it. */
   public int getLaneCount() {
-    return words.length;
+    return Long.bitCount(getLanes());
   }
 
   public int getLane(int index) {
-    return Lanes.getWordLane(words[index]);
+    return Lanes.getWordLane(words[getLaneOffset() + index]);
   }
 
   public long getMask(int index) {
-    return Lanes.getWordMask(words[index]);
+    return Lanes.getWordMask(words[getLaneOffset() + index]);
   }
 
   public long getSlot(int index) {
-    return Tiles.getStartSlot(period) + Lanes.getSlotOffset(getLane(index));
+    return Tiles.getStartSlot(getPeriod()) + Lanes.getSlotOffset(getLane(index));
   }
 
   public int getLayer(int index) {
-    return Lanes.getLayer(band, getLane(index));
+    return Lanes.getLayer(getBand(), getLane(index));
   }
 
   /** Returns the resources of any lane. */
   public long getUnionMask() {
-    return unionMask;
+    return words[offset + UNION_MASK];
   }
 
   public long getStartSlot() {
-    return Tiles.getStartSlot(period) + Integer.numberOfTrailingZeros(Lanes.getSlotMask(lanes));
+    return Tiles.getStartSlot(getPeriod())
+        + Integer.numberOfTrailingZeros(Lanes.getSlotMask(getLanes()));
   }
 
   public long getEndSlot() {
-    return Tiles.getStartSlot(period)
+    return Tiles.getStartSlot(getPeriod())
         + Integer.SIZE
-        - Integer.numberOfLeadingZeros(Lanes.getSlotMask(lanes));
+        - Integer.numberOfLeadingZeros(Lanes.getSlotMask(getLanes()));
+  }
+
+  long getBucketKey() {
+    return words[offset + BUCKET_KEY];
   }
 
   /** Returns one bit for each lane with resources. */
   long getLanes() {
-    return lanes;
+    return words[offset + LANES];
   }
 
-  /** Returns the lane words. Nobody modifies them. */
+  /** Returns the array whose lane words start at {@link #getLaneOffset}. */
   long[] getWords() {
     return words;
+  }
+
+  int getLaneOffset() {
+    return offset + HEADER_SIZE;
+  }
+
+  /** Returns an equal area that does not share the builder's buffer. */
+  Area copyArea() {
+    return new Area(Arrays.copyOfRange(words, offset, getLaneOffset() + getLaneCount()), 0);
   }
 }

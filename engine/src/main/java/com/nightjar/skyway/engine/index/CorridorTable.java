@@ -22,7 +22,7 @@ public final class CorridorTable {
   /** The words of one corridor in one tile, in the order of the visitor's parameters. */
   private static final int CORRIDOR_SIZE = 3;
 
-  private final RowTable rows = new RowTable(ROW_SIZE);
+  private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
   private final long[] corridorWords;
 
   public CorridorTable(AirspaceConfig config, Tiles tiles) {

@@ -36,4 +36,24 @@ final class Entries {
   static long getEnergy(long header) {
     return Noise.getEnergy(((int) (header >>> NOISE_SHIFT) & NOISE_MASK) + Noise.SILENT);
   }
+
+  /**
+   * Returns the offset after the entry at {@code offset}, in a run that ends at {@code endOffset}.
+   */
+  static int findNextHeader(long[] words, int offset, int endOffset) {
+    int nextOffset = offset + 1;
+    while (nextOffset < endOffset && !isHeader(words[nextOffset])) {
+      nextOffset++;
+    }
+    return nextOffset;
+  }
+
+  /** Returns the lanes of the entry in [startOffset, endOffset). */
+  static long getLanes(long[] words, int startOffset, int endOffset) {
+    long lanes = 0;
+    for (int offset = startOffset + 1; offset < endOffset; offset++) {
+      lanes |= 1L << Lanes.getWordLane(words[offset]);
+    }
+    return lanes;
+  }
 }

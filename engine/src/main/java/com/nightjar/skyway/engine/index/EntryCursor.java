@@ -1,110 +1,128 @@
 package com.nightjar.skyway.engine.index;
 
-/** Iterates, in position order, over the lane words of one bucket that overlap a filter. */
+import java.util.function.IntPredicate;
+
+/**
+ * Iterates, in position order, over the lane words of one bucket that overlap a filter. It collects
+ * the matches of one run at a time, in a loop without unpredictable branches.
+ */
 public final class EntryCursor {
+  private static final int NO_RUN = -1;
+
   /** The filter's mask by lane. The upper half stays 0, so that no header word matches. */
   private final long[] filterMasks = new long[2 * Lanes.LANE_COUNT];
 
+  /** Pairs of a header and a lane word. */
+  private final long[] matches = new long[2 * Buckets.MAX_RUN_SIZE];
+
   private final WordArena arena;
-  private long[] filterWords = {};
-
+  private final Buckets buckets;
+  private final IntPredicate isRemoved;
   private long filterLanes;
-  private long[] words = {};
+  private long[] rows = {};
+  private int row;
+  private boolean isPurging;
+  private int nextRunIndex;
+  private int matchOffset;
+  private int endMatchOffset;
 
-  /** Whether the current block has none of the filter's lanes. */
-  private boolean isSkipped;
-
-  private int offset;
-  private int endOffset;
-  private int nextBlock;
-  private long header;
-  private long word;
-
-  EntryCursor(WordArena arena) {
+  EntryCursor(WordArena arena, Buckets buckets, IntPredicate isRemoved) {
     this.arena = arena;
+    this.buckets = buckets;
+    this.isRemoved = isRemoved;
   }
 
-  /** Starts at {@code size} words from {@code address}, followed by the chain of {@code block}. */
-  EntryCursor openWords(Area filter, int address, int size, int block) {
-    for (long filterWord : filterWords) {
-      filterMasks[Lanes.getWordLane(filterWord)] = 0;
+  /**
+   * Moves before the first entry of a bucket.
+   *
+   * @param shouldPurge whether to drop the entries of removed plans instead of returning them
+   */
+  EntryCursor openBucket(long[] bucketRows, int bucketRow, Area filter, boolean shouldPurge) {
+    for (long rest = filterLanes; rest != 0; rest &= rest - 1) {
+      filterMasks[Long.numberOfTrailingZeros(rest)] = 0;
     }
-    filterWords = filter.getWords();
-    filterLanes = 0;
-    isSkipped = false;
-    for (long filterWord : filterWords) {
-      filterLanes |= 1L << Lanes.getWordLane(filterWord);
-      filterMasks[Lanes.getWordLane(filterWord)] = Lanes.getWordMask(filterWord);
+    filterLanes = filter.getLanes();
+    for (int index = 0; index < Long.bitCount(filterLanes); index++) {
+      filterMasks[filter.getLane(index)] = filter.getMask(index);
     }
-
-    moveToWords(address, size, block);
+    rows = bucketRows;
+    row = bucketRow;
+    isPurging = shouldPurge;
+    nextRunIndex = bucketRow == RowTable.MISSING ? NO_RUN : 0;
+    matchOffset = 0;
+    endMatchOffset = 0;
     return this;
   }
 
   /** Moves to the next lane word that overlaps the filter, and returns whether there is one. */
   public boolean advanceEntry() {
-    while (!advanceInBlock()) {
-      if (nextBlock == WordArena.NULL) {
+    matchOffset += 2;
+    while (matchOffset >= endMatchOffset) {
+      if (nextRunIndex == NO_RUN) {
         return false;
       }
-      long link = arena.getWord(nextBlock);
-      isSkipped = (arena.getWord(nextBlock + BlockChain.LANES) & filterLanes) == 0;
-      moveToWords(
-          nextBlock + BlockChain.HEADER_SIZE,
-          BlockChain.getSize(link),
-          BlockChain.getNextBlock(link));
+      scanNextRun();
     }
     return true;
   }
 
   public int getHandle() {
-    return Entries.getHandle(header);
+    return Entries.getHandle(matches[matchOffset]);
   }
 
   public int getUnits() {
-    return Entries.getUnits(header);
+    return Entries.getUnits(matches[matchOffset]);
   }
 
   public long getEnergy() {
-    return Entries.getEnergy(header);
+    return Entries.getEnergy(matches[matchOffset]);
   }
 
   public int getLane() {
-    return Lanes.getWordLane(word);
+    return Lanes.getWordLane(matches[matchOffset + 1]);
   }
 
   /** Returns the resources that the plan reserves in the lane and that the filter has. */
   public long getMask() {
-    return word & filterMasks[getLane()];
+    return matches[matchOffset + 1] & filterMasks[getLane()];
   }
 
-  private void moveToWords(int address, int size, int block) {
-    words = arena.getChunk(address);
-    offset = WordArena.getOffset(address);
-    endOffset = offset + size;
-    nextBlock = block;
+  private void scanNextRun() {
+    int runIndex = buckets.findRunIndex(rows, row, nextRunIndex, filterLanes);
+    matchOffset = 0;
+    endMatchOffset = collectMatches(buckets.getRun(rows, row, runIndex));
+    if (isPurging && hasRemovedMatch()) {
+      buckets.purgeRun(rows, row, runIndex);
+      endMatchOffset = 0;
+      nextRunIndex = runIndex;
+    } else {
+      nextRunIndex = runIndex == buckets.getOpenRunIndex(rows, row) ? NO_RUN : runIndex + 1;
+    }
   }
 
-  /** The hot loop of the engine. It looks for a header only behind a match or a block's end. */
-  private boolean advanceInBlock() {
-    long[] blockWords = words;
-    int index = isSkipped ? endOffset : offset;
-    for (int end = endOffset; index < end; index++) {
-      long next = blockWords[index];
-      if ((next & filterMasks[Lanes.getWordLane(next)]) != 0) {
-        break;
-      }
+  /** The hot loop of the engine. It returns the number of words in {@link #matches}. */
+  private int collectMatches(long run) {
+    long[] words = arena.getChunk(Runs.getAddress(run));
+    int startOffset = WordArena.getOffset(Runs.getAddress(run));
+    int endOffset = startOffset + Runs.getSize(run);
+    long header = 0;
+    int count = 0;
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      long word = words[offset];
+      header ^= (header ^ word) & (word >> (Long.SIZE - 1));
+      matches[count] = header;
+      matches[count + 1] = word;
+      count += (int) (-(word & filterMasks[Lanes.getWordLane(word)]) >> (Long.SIZE - 1)) & 2;
     }
-    boolean isMatch = index < endOffset;
-    if (isMatch || nextBlock != WordArena.NULL) {
-      int headerIndex = index - 1;
-      while (headerIndex >= offset && !Entries.isHeader(blockWords[headerIndex])) {
-        headerIndex--;
-      }
-      header = headerIndex >= offset ? blockWords[headerIndex] : header;
+    return count;
+  }
+
+  /** It does not stop early, because it also loads the rows that the caller reads next. */
+  private boolean hasRemovedMatch() {
+    boolean hasRemoved = false;
+    for (int offset = 0; offset < endMatchOffset; offset += 2) {
+      hasRemoved |= isRemoved.test(Entries.getHandle(matches[offset]));
     }
-    word = isMatch ? blockWords[index] : 0;
-    offset = isMatch ? index + 1 : index;
-    return isMatch;
+    return hasRemoved;
   }
 }

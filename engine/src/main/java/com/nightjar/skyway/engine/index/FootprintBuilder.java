@@ -11,36 +11,38 @@ import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Converts encoded plans to the footprints of one shard. It reuses its buffers. */
 public final class FootprintBuilder {
-  /** This many builders are reused and searched linearly. A larger plan gets the rest by hash. */
-  private static final int MAX_LINEAR_SEARCH_COUNT = 32;
-
-  private record BucketKey(long tile, int band, long period) {}
 
   /** Collects the masks of one reservation by tile, and then adds them to the areas. */
   private final class ReservationCollector implements PlanCodec.ReservationVisitor {
+    private static final long NO_TILE = -1;
+
     /** Pairs of a tile and its mask. */
     private long[] words = new long[16];
 
     private int wordCount;
+    private long lastTile = NO_TILE;
+    private long lastMask;
 
     @Override
     public void visitCell(long path) {
-      long tile = tiles.getPathTile(path);
-      if (wordCount == 0 || words[wordCount - 2] != tile) {
-        if (wordCount == words.length) {
-          words = Arrays.copyOf(words, 2 * wordCount);
-        }
-        words[wordCount++] = tile;
-        words[wordCount++] = 0;
+      if (wordCount + 2 > words.length) {
+        words = Arrays.copyOf(words, 2 * wordCount);
       }
-      words[wordCount - 1] |= tiles.getPathBit(path);
+      // A branch on a change of the tile would often be mispredicted.
+      long tile = tiles.getPathTile(path);
+      long difference = tile ^ lastTile;
+      long isNewTile = (difference | -difference) >> (Long.SIZE - 1);
+      wordCount += (int) isNewTile & 2;
+      lastMask = (lastMask & ~isNewTile) | tiles.getPathBit(path);
+      lastTile = tile;
+      words[wordCount - 2] = tile;
+      words[wordCount - 1] = lastMask;
     }
 
     @Override
@@ -56,11 +58,12 @@ public final class FootprintBuilder {
         for (int band = firstBand; band <= lastBand; band++) {
           long lanes = Lanes.createLaneSet(band, layerMask, slotMask);
           for (int index = 0; lanes != 0 && index < wordCount; index += 2) {
-            getOrStartBuilder(words[index], band, period).addLanes(words[index + 1], lanes);
+            builder.startArea(words[index], band, period).addLanes(words[index + 1], lanes);
           }
         }
       }
       wordCount = 0;
+      lastTile = NO_TILE;
     }
   }
 
@@ -71,13 +74,10 @@ public final class FootprintBuilder {
   private final Tiles tiles;
   private final CorridorTable corridors;
   private final CorridorTable.CorridorVisitor corridorCollector = this::addCorridor;
-  private final AreaBuilder[] builders = new AreaBuilder[MAX_LINEAR_SEARCH_COUNT];
-  private int builderCount;
+  private final AreaBuilder builder;
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
   private long prefetchSum;
-
-  private Map<BucketKey, AreaBuilder> extraBuilders = Map.of();
 
   public FootprintBuilder(
       Airspace airspace, ShardMap shardMap, int shard, Tiles tiles, CorridorTable corridors) {
@@ -86,7 +86,12 @@ public final class FootprintBuilder {
     this.shard = shard;
     this.tiles = tiles;
     this.corridors = corridors;
-    Arrays.setAll(builders, _ -> new AreaBuilder(tiles));
+    builder = new AreaBuilder(tiles);
+  }
+
+  /** Lets the next footprints overwrite the areas of all earlier ones. */
+  public void recycleBuffer() {
+    builder.recycleBuffer();
   }
 
   /** Returns the footprint of {@code encodedPlan}, whose constraints name {@code handle}. */
@@ -97,8 +102,8 @@ public final class FootprintBuilder {
   /** Saves the corridor lookups if {@code hasNetworkZone} is false for the plan in this shard. */
   public TileFootprint buildFootprint(EncodedPlan encodedPlan, int handle, boolean hasNetworkZone) {
     PlanCodec.Effects plan = PlanCodec.decodeEffects(encodedPlan.content(), reservationCollector);
-    List<Area> areas = new ArrayList<>(builderCount + 2);
-    finishAreas(areas);
+    List<Area> areas = new ArrayList<>(builder.getAreaCount() + (hasNetworkZone ? 2 : 0));
+    builder.buildAreas(areas);
     if (hasNetworkZone) {
       addCorridors(areas);
     }
@@ -124,7 +129,7 @@ public final class FootprintBuilder {
     for (int index = 0; index < areas.size(); index++) {
       corridors.visitCorridors(areas.get(index), corridorCollector);
     }
-    finishAreas(areas);
+    builder.buildAreas(areas);
   }
 
   private void addCorridor(Area area, long cellMask, long corridorTile, long corridorBit) {
@@ -133,36 +138,9 @@ public final class FootprintBuilder {
       lanes |= (long) Long.signum(area.getMask(index) & cellMask) << area.getLane(index);
     }
     // A corridor has only the first layer, whose lanes are the slot offsets.
-    getOrStartBuilder(corridorTile, 0, area.getPeriod())
+    builder
+        .startArea(corridorTile, 0, area.getPeriod())
         .addLanes(corridorBit, Lanes.getSlotMask(lanes));
-  }
-
-  private AreaBuilder getOrStartBuilder(long tile, int band, long period) {
-    for (int index = builderCount - 1; index >= 0; index--) {
-      if (builders[index].isBucket(tile, band, period)) {
-        return builders[index];
-      }
-    }
-    if (builderCount < builders.length) {
-      return builders[builderCount++].startArea(tile, band, period);
-    }
-    if (extraBuilders.isEmpty()) {
-      extraBuilders = new LinkedHashMap<>();
-    }
-    return extraBuilders.computeIfAbsent(
-        new BucketKey(tile, band, period),
-        _ -> new AreaBuilder(tiles).startArea(tile, band, period));
-  }
-
-  private void finishAreas(List<Area> output) {
-    for (int index = 0; index < builderCount; index++) {
-      output.add(builders[index].buildArea());
-    }
-    builderCount = 0;
-    if (!extraBuilders.isEmpty()) {
-      extraBuilders.values().forEach(builder -> output.add(builder.buildArea()));
-      extraBuilders = Map.of();
-    }
   }
 
   private void addConstraint(Constraint constraint, int handle, List<TileConstraint> output) {
@@ -173,7 +151,8 @@ public final class FootprintBuilder {
           maskByTile = tiles.groupCells(cellConstraint.cells());
       case Constraint.CorridorConstraint corridor -> {
         clause = CorridorClause.of(corridor, airspace);
-        maskByTile = Tiles.groupCorridors(clause.networkIndex(), clause.corridors());
+        maskByTile = new Long2LongHashMap(0);
+        Tiles.visitCorridorTiles(clause.networkIndex(), clause.corridors(), maskByTile::put);
       }
     }
     for (Map.Entry<Long, Long> entry : maskByTile.entrySet()) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -8,80 +9,91 @@ import org.agrona.collections.IntArrayList;
  */
 final class IdTable {
   private static final int PARTITION_BITS = 8;
+  private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
   private static final int MIN_PARTITION_SIZE = 4;
 
-  /** A word is 0, or 32 bits of the hash followed by the handle plus 1. */
-  private final long[][] partitions = new long[1 << PARTITION_BITS][MIN_PARTITION_SIZE];
+  private final WordArena arena;
 
-  private final int[] entryCounts = new int[1 << PARTITION_BITS];
-  private long wordCount = MIN_PARTITION_SIZE << PARTITION_BITS;
+  /** A word is 0, or 32 bits of the hash followed by the handle plus 1. */
+  private final WordArena.Block[] partitions = new WordArena.Block[PARTITION_COUNT];
+
+  private final int[] entryCounts = new int[PARTITION_COUNT];
+
+  IdTable(WordArena arena) {
+    this.arena = arena;
+    Arrays.setAll(partitions, _ -> arena.allocateBlock(MIN_PARTITION_SIZE));
+  }
 
   /** Adds to {@code output} the handles that may have {@code hash}. */
   void collectHandles(long hash, IntArrayList output) {
-    long[] words = partitions[getPartitionIndex(hash)];
-    int indexMask = words.length - 1;
-    for (int index = (int) hash & indexMask; words[index] != 0; index = (index + 1) & indexMask) {
-      if (getHashBits(words[index]) == (int) hash) {
-        output.addInt((int) words[index] - 1);
+    WordArena.Block partition = partitions[getPartitionIndex(hash)];
+    for (int index = (int) hash; getWord(partition, index) != 0; index++) {
+      if (getHashBits(getWord(partition, index)) == (int) hash) {
+        output.addInt((int) getWord(partition, index) - 1);
       }
     }
   }
 
   /** Reads the first words that a lookup of {@code hash} reads. */
   long prefetchHash(long hash) {
-    long[] words = partitions[getPartitionIndex(hash)];
-    return words[(int) hash & (words.length - 1)] + words[((int) hash + 2) & (words.length - 1)];
+    WordArena.Block partition = partitions[getPartitionIndex(hash)];
+    return getWord(partition, (int) hash) + getWord(partition, (int) hash + 4);
   }
 
   void addHandle(long hash, int handle) {
     int partitionIndex = getPartitionIndex(hash);
-    long[] words = partitions[partitionIndex];
+    WordArena.Block partition = partitions[partitionIndex];
     // Partitions fill at the same rate. Limits from 3/8 to 3/4 keep them from growing together.
     long maxEntryCount =
-        3L * words.length * (partitions.length + partitionIndex) >>> (PARTITION_BITS + 3);
+        3L * partition.size() * (PARTITION_COUNT + partitionIndex) >>> (PARTITION_BITS + 3);
     if (++entryCounts[partitionIndex] > maxEntryCount) {
-      wordCount += words.length;
-      long[] oldWords = words;
-      words = new long[2 * oldWords.length];
-      partitions[partitionIndex] = words;
-      for (long word : oldWords) {
-        if (word != 0) {
-          insertWord(words, word);
+      WordArena.Block oldPartition = partition;
+      partition = arena.allocateBlock(2 * oldPartition.size());
+      partitions[partitionIndex] = partition;
+      for (int index = 0; index < oldPartition.size(); index++) {
+        if (getWord(oldPartition, index) != 0) {
+          insertWord(partition, getWord(oldPartition, index));
         }
       }
+      arena.freeBlock(oldPartition);
     }
-    insertWord(words, createWord(hash, handle));
+    insertWord(partition, createWord(hash, handle));
   }
 
   /** Removes a handle that is present, and closes the gap in its probe sequence. */
   void removeHandle(long hash, int handle) {
-    long[] words = partitions[getPartitionIndex(hash)];
-    int indexMask = words.length - 1;
-    int gap = (int) hash & indexMask;
-    while (words[gap] != createWord(hash, handle)) {
-      gap = (gap + 1) & indexMask;
+    WordArena.Block partition = partitions[getPartitionIndex(hash)];
+    int indexMask = partition.size() - 1;
+    int gap = (int) hash;
+    while (getWord(partition, gap) != createWord(hash, handle)) {
+      gap++;
     }
-    for (int index = (gap + 1) & indexMask; words[index] != 0; index = (index + 1) & indexMask) {
-      if (((index - getHashBits(words[index])) & indexMask) >= ((index - gap) & indexMask)) {
-        words[gap] = words[index];
+    for (int index = gap + 1; getWord(partition, index) != 0; index++) {
+      long word = getWord(partition, index);
+      if (((index - getHashBits(word)) & indexMask) >= ((index - gap) & indexMask)) {
+        setWord(partition, gap, word);
         gap = index;
       }
     }
-    words[gap] = 0;
+    setWord(partition, gap, 0);
     entryCounts[getPartitionIndex(hash)]--;
   }
 
-  long getByteCount() {
-    return wordCount * Long.BYTES;
+  private static void insertWord(WordArena.Block partition, long word) {
+    int index = getHashBits(word);
+    while (getWord(partition, index) != 0) {
+      index++;
+    }
+    setWord(partition, index, word);
   }
 
-  private static void insertWord(long[] words, long word) {
-    int indexMask = words.length - 1;
-    int index = getHashBits(word) & indexMask;
-    while (words[index] != 0) {
-      index = (index + 1) & indexMask;
-    }
-    words[index] = word;
+  /** Takes {@code index} modulo the size. */
+  private static long getWord(WordArena.Block partition, int index) {
+    return partition.words()[partition.offset() + (index & (partition.size() - 1))];
+  }
+
+  private static void setWord(WordArena.Block partition, int index, long word) {
+    partition.words()[partition.offset() + (index & (partition.size() - 1))] = word;
   }
 
   private static int getPartitionIndex(long hash) {

@@ -13,27 +13,27 @@ final class LaneSums {
 
   private LaneSums() {}
 
-  static void addUnits(RowTable table, int offset, long lanes, int units) {
-    long overflows = addValue(table, offset, lanes, Math.min(units, SATURATED));
+  static void addUnits(long[] words, int offset, long lanes, int units) {
+    long overflows = addValue(words, offset, lanes, Math.min(units, SATURATED));
     for (int plane = 0; overflows != 0 && plane < WORD_COUNT; plane++) {
-      table.setWord(offset + plane, table.getWord(offset + plane) | overflows);
+      words[offset + plane] |= overflows;
     }
   }
 
-  static void subtractUnits(RowTable table, int offset, long lanes, int units) {
+  static void subtractUnits(long[] words, int offset, long lanes, int units) {
     long saturatedLanes = -1L;
     for (int plane = 0; plane < WORD_COUNT; plane++) {
-      saturatedLanes &= table.getWord(offset + plane);
+      saturatedLanes &= words[offset + plane];
     }
-    addValue(table, offset, lanes & ~saturatedLanes, -units);
+    addValue(words, offset, lanes & ~saturatedLanes, -units);
   }
 
   /** Returns the highest sum of {@code lanes}, or {@link #UNBOUNDED} if one is saturated. */
-  static long findMaximum(RowTable table, int offset, long lanes) {
+  static long findMaximum(long[] words, int offset, long lanes) {
     long maximum = 0;
     long candidates = lanes;
     for (int plane = WORD_COUNT - 1; plane >= 0; plane--) {
-      long remaining = candidates & table.getWord(offset + plane);
+      long remaining = candidates & words[offset + plane];
       long isSet = (remaining | -remaining) >> (Long.SIZE - 1);
       maximum = 2 * maximum - isSet;
       candidates = remaining | (candidates & ~isSet);
@@ -42,12 +42,12 @@ final class LaneSums {
   }
 
   /** Returns the lanes with a carry out of the highest plane. */
-  private static long addValue(RowTable table, int offset, long lanes, long value) {
+  private static long addValue(long[] words, int offset, long lanes, long value) {
     long carry = 0;
     for (int plane = 0; plane < WORD_COUNT; plane++) {
-      long word = table.getWord(offset + plane);
+      long word = words[offset + plane];
       long addend = lanes & -(value >> plane & 1);
-      table.setWord(offset + plane, word ^ addend ^ carry);
+      words[offset + plane] = word ^ addend ^ carry;
       carry = (word & addend) | (carry & (word ^ addend));
     }
     return carry;

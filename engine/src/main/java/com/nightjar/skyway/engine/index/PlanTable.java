@@ -28,8 +28,7 @@ public final class PlanTable {
   }
 
   private static final int[] NO_HANDLES = {};
-  private static final int CHUNK_BITS = 9;
-  private static final int CHUNK_ROW_COUNT = 1 << CHUNK_BITS;
+
   private static final int EXPIRY_STEP_SECONDS = 256;
 
   // The words of a row.
@@ -44,14 +43,16 @@ public final class PlanTable {
   private static final int ID_HASH_LOW = 5;
   private static final int ROW_SIZE = 6;
 
-  private final IdTable idTable = new IdTable();
+  private static final int CHUNK_ROW_COUNT = WordArena.REGION_SIZE / ROW_SIZE;
+
+  private final IdTable idTable;
   private final IntArrayList foundHandles = new IntArrayList();
 
   /** By expiry step, the first row of a list. */
   private final Long2LongHashMap firstHandleByExpiry = new Long2LongHashMap(NO_HANDLE);
 
   private final TreeSet<Long> expirySteps = new TreeSet<>();
-  private long[][] chunks = new long[1][];
+  private long[][] chunks = {new long[ROW_SIZE]};
   private int allocatedRowCount;
   private int rowCount;
 
@@ -60,6 +61,10 @@ public final class PlanTable {
 
   /** The first free row. Its position word holds the next. */
   private int freeHandle = NO_HANDLE;
+
+  public PlanTable(WordArena arena) {
+    idTable = new IdTable(arena);
+  }
 
   /** Loads what a lookup of {@code id} reads. Successive calls overlap their cache misses. */
   public void prefetchId(PlanId id) {
@@ -169,8 +174,9 @@ public final class PlanTable {
     return rowCount;
   }
 
+  /** Returns the size of the rows. The ids are in the arena. */
   public long getByteCount() {
-    return (long) allocatedRowCount * ROW_SIZE * Long.BYTES + idTable.getByteCount();
+    return (long) allocatedRowCount * ROW_SIZE * Long.BYTES;
   }
 
   private boolean hasId(int handle, PlanId id) {
@@ -185,22 +191,22 @@ public final class PlanTable {
       freeHandle = (int) getWord(handle, POSITION);
       return handle;
     }
-    if (allocatedRowCount % CHUNK_ROW_COUNT == 0) {
-      int chunkIndex = allocatedRowCount >>> CHUNK_BITS;
-      if (chunkIndex == chunks.length) {
-        chunks = Arrays.copyOf(chunks, 2 * chunkIndex);
-      }
-      chunks[chunkIndex] = new long[CHUNK_ROW_COUNT * ROW_SIZE];
+    if (allocatedRowCount == chunks.length * CHUNK_ROW_COUNT) {
+      chunks = Arrays.copyOf(chunks, chunks.length + 1);
+      chunks[chunks.length - 1] = new long[CHUNK_ROW_COUNT * ROW_SIZE];
+    } else if (chunks.length == 1 && allocatedRowCount * ROW_SIZE == chunks[0].length) {
+      chunks[0] =
+          Arrays.copyOf(chunks[0], Math.min(4 * allocatedRowCount, CHUNK_ROW_COUNT) * ROW_SIZE);
     }
     allocatedRowCount = Math.incrementExact(allocatedRowCount);
     return allocatedRowCount - 1;
   }
 
   private long getWord(int handle, int field) {
-    return chunks[handle >>> CHUNK_BITS][(handle & (CHUNK_ROW_COUNT - 1)) * ROW_SIZE + field];
+    return chunks[handle / CHUNK_ROW_COUNT][handle % CHUNK_ROW_COUNT * ROW_SIZE + field];
   }
 
   private void setWord(int handle, int field, long value) {
-    chunks[handle >>> CHUNK_BITS][(handle & (CHUNK_ROW_COUNT - 1)) * ROW_SIZE + field] = value;
+    chunks[handle / CHUNK_ROW_COUNT][handle % CHUNK_ROW_COUNT * ROW_SIZE + field] = value;
   }
 }

@@ -1,15 +1,15 @@
 package com.nightjar.skyway.engine.index;
 
+import com.nightjar.skyway.model.Noise;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedSet;
 import java.util.function.IntPredicate;
 
 /**
- * The reserved cells and corridors, in buckets of one tile, band and period. Callers add the
- * entries of a bucket in position order. A returned cursor or counter view is valid until the next
- * call.
+ * The reserved cells and corridors, in {@link Buckets} of one tile, band and period. Callers add
+ * the entries of a bucket in position order. A returned cursor or counter view is valid until the
+ * next call.
  */
 public final class ReservationIndex {
   /** Receives the buckets of one period. */
@@ -17,19 +17,24 @@ public final class ReservationIndex {
     void visitBucket(long tile, int band);
   }
 
-  /** The argument of {@link #prefetchAreas} for callers that scan every bucket. */
-  public static final long SCAN_ALL = -1;
+  private static final int PREFETCH_BATCH_SIZE = 640;
+  private static final int SLOTS_FREED_PER_CALL = 256;
 
-  private static final int PREFETCH_BATCH_SIZE = 384;
-
-  private final WordArena arena = new WordArena();
+  private final WordArena arena;
+  private final Buckets buckets;
+  private final EntryCursor cursor;
+  private final UnitCounter unitCounter = new UnitCounter();
   private final int bandCount;
-  private final SortedLongMap<PeriodIndex> periods;
-  private final PeriodIndex emptyPeriod;
-  private final ArrayDeque<PeriodIndex> evictedPeriods = new ArrayDeque<>();
+  private final SortedLongMap<RowTable> periods;
+  private final RowTable emptyPeriod;
+  private final ArrayDeque<RowTable> evictedPeriods = new ArrayDeque<>();
   private long firstLivePeriod = Long.MIN_VALUE;
-  private final PeriodIndex[] prefetchPeriods = new PeriodIndex[PREFETCH_BATCH_SIZE];
-  private final long[] prefetchBuckets = new long[PREFETCH_BATCH_SIZE];
+
+  /** The slots of the first evicted period whose buckets are freed. */
+  private int freedSlotCount;
+
+  /** The highest noise energy of any plan so far. */
+  private long maxEnergy;
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
   private long prefetchSum;
@@ -37,46 +42,41 @@ public final class ReservationIndex {
   /**
    * Creates an empty index.
    *
-   * @param isRemoved tells, by handle, the plans that were passed to {@link #removeEntry}
+   * @param isRemoved tells, by handle, the plans whose entries may be dropped
    */
-  public ReservationIndex(int layerCount, IntPredicate isRemoved) {
+  public ReservationIndex(WordArena arena, int layerCount, IntPredicate isRemoved) {
+    this.arena = arena;
+    periods = new SortedLongMap<>(() -> new RowTable(arena, Buckets.ROW_SIZE));
+    emptyPeriod = new RowTable(arena, Buckets.ROW_SIZE);
     bandCount = Lanes.getBandCount(layerCount);
-    PeriodIndex.Buffers buffers =
-        new PeriodIndex.Buffers(new EntryCursor(arena), new UnitCounter(), new SlicedCounters());
-    periods = new SortedLongMap<>(() -> new PeriodIndex(arena, isRemoved, buffers));
-    emptyPeriod = new PeriodIndex(arena, isRemoved, buffers);
+    buckets = new Buckets(arena, isRemoved);
+    cursor = new EntryCursor(arena, buckets, isRemoved);
   }
 
   /**
-   * Loads the buckets of {@code areas} into the cache. A bucket is three dependent reads away. Each
-   * loop makes one of them for all areas, so that the processor overlaps their cache misses.
+   * Loads what appending {@code areas} touches into the cache. A bucket is three dependent reads
+   * away. Each loop makes one of them for all areas, so that the processor overlaps their misses.
    *
    * @param maxUnits the highest load so far at which the caller will append without a scan
    */
   public void prefetchAreas(List<Area> areas, long maxUnits) {
-    int count = Math.min(areas.size(), PREFETCH_BATCH_SIZE);
-    for (int index = 0; index < count; index++) {
-      prefetchPeriods[index] = getPeriod(areas.get(index).getPeriod());
+    RowTable[] tables = new RowTable[Math.min(areas.size(), PREFETCH_BATCH_SIZE)];
+    for (int index = 0; index < tables.length; index++) {
+      tables[index] = getPeriod(areas.get(index).getPeriod());
     }
     long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += prefetchPeriods[index].prefetchRow(areas.get(index));
-    }
-    for (int index = 0; index < count; index++) {
-      prefetchBuckets[index] = prefetchPeriods[index].findTouchedPart(areas.get(index), maxUnits);
-    }
-    for (int index = 0; index < count; index++) {
-      sum += prefetchPeriods[index].prefetchStart(prefetchBuckets[index]);
-    }
-    for (int index = 0; index < count; index++) {
-      sum += prefetchPeriods[index].prefetchRest(prefetchBuckets[index], areas.get(index));
+    for (int index = 0; index < tables.length; index++) {
+      sum += tables[index].prefetchRow(areas.get(index).getBucketKey());
     }
     prefetchSum = sum;
-  }
-
-  /** Returns whether the area at {@code index} of the last prefetch lies in a large bucket. */
-  public boolean isPrefetchedBucketLarge(int index) {
-    return index < PREFETCH_BATCH_SIZE && PeriodIndex.isLarge(prefetchBuckets[index]);
+    for (int index = 0; index < tables.length; index++) {
+      Area area = areas.get(index);
+      int row = tables[index].findRow(area.getBucketKey());
+      if (row != RowTable.MISSING) {
+        buckets.prefetchAppend(tables[index].getWords(), row, area, maxUnits);
+      }
+    }
+    arena.flushPrefetches();
   }
 
   /**
@@ -84,40 +84,75 @@ public final class ReservationIndex {
    * upper bound on the units of all entries in each resource of the area.
    */
   public long addEntry(Area area, int handle, TileFootprint footprint) {
-    return area.getPeriod() < firstLivePeriod
-        ? LaneSums.UNBOUNDED
-        : periods
-            .getOrCreateValue(area.getPeriod())
-            .addEntry(createHeader(area, handle, footprint), area);
+    if (area.getPeriod() < firstLivePeriod) {
+      return LaneSums.UNBOUNDED;
+    }
+    maxEnergy = Math.max(maxEnergy, Noise.getEnergy(footprint.noiseDb()));
+    RowTable table = periods.getOrCreateValue(area.getPeriod());
+
+    int row = table.getOrCreateRow(area.getBucketKey());
+
+    return buckets.addEntry(table.getWords(), row, createHeader(area, handle, footprint), area);
   }
 
-  /** Removes an entry from the counters. Cursors may return it until its bucket is compacted. */
+  /** Drops the entry of a removed plan if it is recent. Otherwise a later cursor does so. */
   public void removeEntry(Area area, int handle, TileFootprint footprint) {
-    getPeriod(area.getPeriod()).removeEntry(createHeader(area, handle, footprint), area);
+    RowTable table = getPeriod(area.getPeriod());
+    int row = table.findRow(area.getBucketKey());
+    if (row != RowTable.MISSING) {
+      buckets.removeEntry(
+          table.getWords(), row, createHeader(area, handle, footprint), 1 + area.getLaneCount());
+    }
   }
 
   /** Returns the units of all entries, for the resources of {@code area}. */
   public SlicedCounters readCounters(Area area) {
-    return getPeriod(area.getPeriod()).readCounters(area);
-  }
-
-  /** Returns an upper bound on the noise energy that a bucket puts in any cell and slot. */
-  public long getTotalEnergy(long tile, int band, long period) {
-    return getPeriod(period).getTotalEnergy(tile, band);
-  }
-
-  /** Returns a cursor over the reservations that overlap {@code filter}. */
-  public EntryCursor openCursor(Area filter) {
-    PeriodIndex index = getPeriod(filter.getPeriod());
-    return index.openCursor(index.findBucket(filter.getTile(), filter.getBand()), filter);
-  }
-
-  /** Reports that a scan passed removed entries, so that repeated scans cause a compaction. */
-  public void reportSkippedEntries(Area filter, int skippedCount) {
-    if (skippedCount > 0) {
-      PeriodIndex index = getPeriod(filter.getPeriod());
-      index.addDebt(index.findBucket(filter.getTile(), filter.getBand()), skippedCount);
+    RowTable table = getPeriod(area.getPeriod());
+    int row = table.findRow(area.getBucketKey());
+    if (row != RowTable.MISSING && Buckets.isLarge(table.getWords(), row)) {
+      return buckets.getCounters(table.getWords(), row);
     }
+    unitCounter.startArea(area);
+    for (cursor.openBucket(table.getWords(), row, area, false); cursor.advanceEntry(); ) {
+      unitCounter.addEntry(cursor);
+    }
+    return unitCounter.getCounters();
+  }
+
+  /** Returns an upper bound on the units of each resource of a bucket, without a scan. */
+  public long getMaxUnits(long tile, int band, long period) {
+    RowTable table = getPeriod(period);
+    int row = table.findRow(Area.createBucketKey(tile, band));
+    return row == RowTable.MISSING ? 0 : Buckets.getMaxUnits(table.getWords(), row, -1L);
+  }
+
+  /** Returns an upper bound on the noise energy in any cell and slot of a tile, without a scan. */
+  public long getMaxEnergy(long tile, long period) {
+    long planCount = 0;
+    for (int band = 0; band < bandCount; band++) {
+      planCount += Lanes.BAND_LAYER_COUNT * getMaxUnits(tile, band, period);
+    }
+    return Math.min(planCount, Long.MAX_VALUE / Math.max(1, maxEnergy)) * maxEnergy;
+  }
+
+  /** Returns the sum of the noise energies of a bucket's entries, which needs a scan. */
+  public long getTotalEnergy(long tile, int band, long period) {
+    RowTable table = getPeriod(period);
+    int row = table.findRow(Area.createBucketKey(tile, band));
+    return row == RowTable.MISSING ? 0 : buckets.getTotalEnergy(table.getWords(), row);
+  }
+
+  /**
+   * Returns a cursor over the reservations that overlap {@code filter}. It drops those of removed
+   * plans from the index.
+   */
+  public EntryCursor openCursor(Area filter) {
+    return openCursor(filter, true);
+  }
+
+  /** Returns a cursor that reads no plan's row, and so may return removed plans. */
+  public EntryCursor openUnpurgedCursor(Area filter) {
+    return openCursor(filter, false);
   }
 
   public int getBandCount() {
@@ -125,24 +160,31 @@ public final class ReservationIndex {
   }
 
   /** Returns the periods with buckets that overlap the slots [startSlot, endSlot), rising. */
-  public SortedSet<Long> listPeriods(long startSlot, long endSlot) {
+  public long[] listPeriods(long startSlot, long endSlot) {
     return periods.listKeys(Tiles.getPeriod(startSlot), Tiles.getPeriod(endSlot - 1));
   }
 
   /** Visits the buckets of {@code sortedTiles} in {@code period}. The visitor adds no entry. */
   public void visitBuckets(long period, long[] sortedTiles, BucketVisitor visitor) {
-    PeriodIndex index = getPeriod(period);
-    if (index.getBucketCount() < sortedTiles.length) {
-      index.visitBuckets((tile, band) -> {
-        if (Arrays.binarySearch(sortedTiles, tile) >= 0) {
-          visitor.visitBucket(tile, band);
-        }
-      });
+    RowTable table = getPeriod(period);
+    if (table.getRowCount() < sortedTiles.length) {
+      table.visitRows(
+          0,
+          table.getSlotCount(),
+          row -> {
+            long tile = Area.getKeyTile(table.getKey(row));
+            if (Arrays.binarySearch(sortedTiles, tile) >= 0) {
+              visitor.visitBucket(tile, Area.getKeyBand(table.getKey(row)));
+            }
+          });
       return;
     }
     for (long tile : sortedTiles) {
+      prefetchSum += table.prefetchRow(Area.createBucketKey(tile, 0));
+    }
+    for (long tile : sortedTiles) {
       for (int band = 0; band < bandCount; band++) {
-        if (index.findBucket(tile, band) != 0) {
+        if (table.findRow(Area.createBucketKey(tile, band)) != RowTable.MISSING) {
           visitor.visitBucket(tile, band);
         }
       }
@@ -157,19 +199,27 @@ public final class ReservationIndex {
     while (periods.getFirstKey() < firstLivePeriod) {
       evictedPeriods.add(periods.removeFirst());
     }
-    if (!evictedPeriods.isEmpty() && evictedPeriods.getFirst().freeBuckets()) {
-      evictedPeriods.removeFirst();
+    RowTable table = evictedPeriods.peekFirst();
+    if (table == null) {
+      return;
+    }
+    int endSlot = Math.min(freedSlotCount + SLOTS_FREED_PER_CALL, table.getSlotCount());
+    table.visitRows(freedSlotCount, endSlot, row -> buckets.freeBucket(table.getWords(), row));
+    freedSlotCount = endSlot % table.getSlotCount();
+    if (freedSlotCount == 0) {
+      evictedPeriods.removeFirst().freeTable();
     }
   }
 
-  public long getByteCount() {
-    return arena.getByteCount()
-        + periods.listValues().stream().mapToLong(PeriodIndex::getByteCount).sum();
+  private EntryCursor openCursor(Area filter, boolean shouldPurge) {
+    RowTable table = getPeriod(filter.getPeriod());
+    return cursor.openBucket(
+        table.getWords(), table.findRow(filter.getBucketKey()), filter, shouldPurge);
   }
 
-  private PeriodIndex getPeriod(long period) {
-    PeriodIndex index = periods.findValue(period);
-    return index == null ? emptyPeriod : index;
+  private RowTable getPeriod(long period) {
+    RowTable table = periods.findValue(period);
+    return table == null ? emptyPeriod : table;
   }
 
   /** A corridor is only reserved or not, so its counters count plans. */

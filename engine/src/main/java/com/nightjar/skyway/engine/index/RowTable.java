@@ -17,26 +17,40 @@ final class RowTable {
 
   private final int slotSize;
   private int slotMask = MIN_SLOT_COUNT - 1;
+  private final WordArena arena;
+  private WordArena.Block block;
+
+  // Copies of the block's fields, which save a dependent read.
   private long[] words;
+  private int baseOffset;
+
   private int rowCount;
 
-  RowTable(int rowSize) {
+  RowTable(WordArena arena, int rowSize) {
+    this.arena = arena;
     slotSize = 1 + rowSize;
-    words = new long[MIN_SLOT_COUNT * slotSize];
+    block = arena.allocateBlock(MIN_SLOT_COUNT * slotSize);
+    words = block.words();
+    baseOffset = block.offset();
+  }
+
+  /** Returns the table's memory to the arena. The table is not used again. */
+  void freeTable() {
+    arena.freeBlock(block);
   }
 
   /** Returns the offset of a row, or {@link #MISSING}. */
   int findRow(long key) {
-    int keyOffset = findSlot(key) * slotSize;
+    int keyOffset = getKeyOffset(findSlot(key));
     return words[keyOffset] == 0 ? MISSING : keyOffset + 1;
   }
 
   int getOrCreateRow(long key) {
-    int keyOffset = findSlot(key) * slotSize;
+    int keyOffset = getKeyOffset(findSlot(key));
     if (words[keyOffset] == 0) {
       if (++rowCount > (slotMask + 1) / 8 * 5) {
         growTable();
-        keyOffset = findSlot(key) * slotSize;
+        keyOffset = getKeyOffset(findSlot(key));
       }
       words[keyOffset] = OCCUPIED_FLAG | key;
     }
@@ -47,26 +61,31 @@ final class RowTable {
   void removeRow(long key) {
     int gap = findSlot(key);
     for (int slot = (gap + 1) & slotMask;
-        words[slot * slotSize] != 0;
+        words[getKeyOffset(slot)] != 0;
         slot = (slot + 1) & slotMask) {
-      int homeSlot = getHomeSlot(words[slot * slotSize] & ~OCCUPIED_FLAG);
+      int homeSlot = getHomeSlot(words[getKeyOffset(slot)] & ~OCCUPIED_FLAG);
       if (((slot - homeSlot) & slotMask) >= ((slot - gap) & slotMask)) {
-        System.arraycopy(words, slot * slotSize, words, gap * slotSize, slotSize);
+        System.arraycopy(words, getKeyOffset(slot), words, getKeyOffset(gap), slotSize);
         gap = slot;
       }
     }
-    Arrays.fill(words, gap * slotSize, (gap + 1) * slotSize, 0);
+    Arrays.fill(words, getKeyOffset(gap), getKeyOffset(gap + 1), 0);
     rowCount--;
   }
 
   /** Reads the first words that a lookup of {@code key} reads. */
   long prefetchRow(long key) {
-    int keyOffset = getHomeSlot(key) * slotSize;
+    int keyOffset = getKeyOffset(getHomeSlot(key));
     return words[keyOffset] + words[Math.min(keyOffset + 2 * slotSize, words.length) - 1];
   }
 
   long getKey(int row) {
     return words[row - 1] & ~OCCUPIED_FLAG;
+  }
+
+  /** Returns the array that offsets refer to, until a row is created. */
+  long[] getWords() {
+    return words;
   }
 
   long getWord(int offset) {
@@ -81,18 +100,14 @@ final class RowTable {
     return rowCount;
   }
 
-  long getByteCount() {
-    return (long) words.length * Long.BYTES;
-  }
-
   int getSlotCount() {
     return slotMask + 1;
   }
 
   /** Visits the rows in the slots [startSlot, endSlot). */
   void visitRows(int startSlot, int endSlot, IntConsumer visitor) {
-    for (int keyOffset = startSlot * slotSize;
-        keyOffset < endSlot * slotSize;
+    for (int keyOffset = getKeyOffset(startSlot);
+        keyOffset < getKeyOffset(endSlot);
         keyOffset += slotSize) {
       if (words[keyOffset] != 0) {
         visitor.accept(keyOffset + 1);
@@ -100,27 +115,42 @@ final class RowTable {
     }
   }
 
-  private int getHomeSlot(long key) {
+  /** Returns a slot from 0 to {@code slotMask}, which is a power of two less 1. */
+  static int hashKey(long key, int slotMask) {
     return (int) ((key * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(slotMask));
+  }
+
+  private int getHomeSlot(long key) {
+    return hashKey(key, slotMask);
   }
 
   private int findSlot(long key) {
     int slot = getHomeSlot(key);
-    while (words[slot * slotSize] != (OCCUPIED_FLAG | key) && words[slot * slotSize] != 0) {
+    while (words[getKeyOffset(slot)] != (OCCUPIED_FLAG | key) && words[getKeyOffset(slot)] != 0) {
       slot = (slot + 1) & slotMask;
     }
     return slot;
   }
 
+  private int getKeyOffset(int slot) {
+    return baseOffset + slot * slotSize;
+  }
+
   private void growTable() {
-    long[] oldWords = words;
-    words = new long[2 * oldWords.length];
+    WordArena.Block oldBlock = block;
+    block = arena.allocateBlock(2 * oldBlock.size());
+    words = block.words();
+    baseOffset = block.offset();
     slotMask = 2 * slotMask + 1;
-    for (int offset = 0; offset < oldWords.length; offset += slotSize) {
+    long[] oldWords = oldBlock.words();
+    for (int offset = oldBlock.offset();
+        offset < oldBlock.offset() + oldBlock.size();
+        offset += slotSize) {
       if (oldWords[offset] != 0) {
         int slot = findSlot(oldWords[offset] & ~OCCUPIED_FLAG);
-        System.arraycopy(oldWords, offset, words, slot * slotSize, slotSize);
+        System.arraycopy(oldWords, offset, words, getKeyOffset(slot), slotSize);
       }
     }
+    arena.freeBlock(oldBlock);
   }
 }

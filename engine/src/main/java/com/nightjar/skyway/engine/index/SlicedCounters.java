@@ -6,20 +6,20 @@ package com.nightjar.skyway.engine.index;
  * counters therefore takes one step for each plane.
  */
 public final class SlicedCounters {
-  private long[] words = {};
-  private int offset;
-  private int laneSize;
-  private int planeCount;
+  private final long[] words;
+  private final int offset;
+  private final int laneSize;
+  private final int planeCount;
+
+  SlicedCounters(long[] words, int offset, int laneSize, int planeCount) {
+    this.words = words;
+    this.offset = offset;
+    this.laneSize = laneSize;
+    this.planeCount = planeCount;
+  }
 
   static int getPlaneCount(long maximum) {
     return Long.SIZE - Long.numberOfLeadingZeros(maximum);
-  }
-
-  void wrapWords(long[] newWords, int newOffset, int newLaneSize, int newPlaneCount) {
-    words = newWords;
-    offset = newOffset;
-    laneSize = newLaneSize;
-    planeCount = newPlaneCount;
   }
 
   /** Returns the highest counter of {@code mask}, or 0 if the mask is empty. */
@@ -37,9 +37,16 @@ public final class SlicedCounters {
 
   /** Returns the highest counter of {@code area}. */
   public long findMaximum(Area area) {
+    return findMaximum(
+        area.getWords(), area.getLaneOffset(), area.getLaneOffset() + area.getLaneCount());
+  }
+
+  /** Returns the highest counter of the lane words in [startOffset, endOffset). */
+  long findMaximum(long[] laneWords, int startOffset, int endOffset) {
     long maximum = 0;
-    for (int index = 0; planeCount > 0 && index < area.getLaneCount(); index++) {
-      maximum = Math.max(maximum, findMaximum(area.getLane(index), area.getMask(index)));
+    for (int index = startOffset; index < endOffset; index++) {
+      long word = laneWords[index];
+      maximum = Math.max(maximum, findMaximum(Lanes.getWordLane(word), Lanes.getWordMask(word)));
     }
     return maximum;
   }
@@ -75,9 +82,10 @@ public final class SlicedCounters {
     }
   }
 
-  void addValue(Area area, long value) {
-    for (int index = 0; index < area.getLaneCount(); index++) {
-      addValue(area.getLane(index), area.getMask(index), value);
+  /** Adds {@code value} to the counters of the lane words in [startOffset, endOffset). */
+  void addValue(long[] laneWords, int startOffset, int endOffset, long value) {
+    for (int index = startOffset; index < endOffset; index++) {
+      addValue(Lanes.getWordLane(laneWords[index]), Lanes.getWordMask(laneWords[index]), value);
     }
   }
 }

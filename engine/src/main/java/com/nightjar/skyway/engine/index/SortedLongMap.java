@@ -1,12 +1,10 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +19,9 @@ final class SortedLongMap<T> {
 
   private final long[] cachedKeys = new long[CACHE_SIZE];
   private final Long2ObjectHashMap<T> valueByKey = new Long2ObjectHashMap<>();
-  private final TreeSet<Long> keys = new TreeSet<>();
+
   private final Supplier<T> createValue;
-  private long firstKey = Long.MAX_VALUE;
+  private long[] keys = {};
 
   SortedLongMap(Supplier<T> createValue) {
     this.createValue = createValue;
@@ -45,30 +43,34 @@ final class SortedLongMap<T> {
     if (value == null) {
       value = createValue.get();
       valueByKey.put(key, value);
-      keys.add(key);
-      firstKey = keys.first();
+      int index = findKeyIndex(key);
+      keys = Arrays.copyOf(keys, keys.length + 1);
+      System.arraycopy(keys, index, keys, index + 1, keys.length - 1 - index);
+      keys[index] = key;
     }
     return value;
   }
 
   /** Returns the lowest key, or {@link Long#MAX_VALUE} if the map is empty. */
   long getFirstKey() {
-    return firstKey;
+    return keys.length == 0 ? Long.MAX_VALUE : keys[0];
   }
 
   T removeFirst() {
+    long firstKey = keys[0];
+    keys = Arrays.copyOfRange(keys, 1, keys.length);
     cachedValues.set((int) firstKey & (CACHE_SIZE - 1), null);
-    T value = Objects.requireNonNull(valueByKey.remove((long) keys.removeFirst()));
-    firstKey = keys.isEmpty() ? Long.MAX_VALUE : keys.first();
-    return value;
+    return Objects.requireNonNull(valueByKey.remove(firstKey));
   }
 
-  /** Returns a view of the keys from {@code firstKey} to {@code lastKey}, inclusive. */
-  SortedSet<Long> listKeys(long firstKey, long lastKey) {
-    return keys.subSet(firstKey, true, lastKey, true);
+  /** Returns the keys from {@code minKey} to {@code maxKey}, inclusive. */
+  long[] listKeys(long minKey, long maxKey) {
+    return Arrays.copyOfRange(keys, findKeyIndex(minKey), findKeyIndex(maxKey + 1));
   }
 
-  Collection<T> listValues() {
-    return valueByKey.values();
+  /** Returns the index of the first key at or above {@code key}. */
+  private int findKeyIndex(long key) {
+    int index = Arrays.binarySearch(keys, key);
+    return index < 0 ? ~index : index;
   }
 }

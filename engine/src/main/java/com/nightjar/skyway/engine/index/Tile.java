@@ -38,6 +38,16 @@ public final class Tile {
     return classMask;
   }
 
+  /** Returns the capacity of the cell of {@code bit}. */
+  public long getCapacity(long bit) {
+    for (int index = 0; (classMask & bit) != 0 && index < getClassCount(); index++) {
+      if ((getClassMask(index) & bit) != 0) {
+        return getClassCapacity(index);
+      }
+    }
+    return defaultCapacity;
+  }
+
   public long getMinClassCapacity() {
     return minClassCapacity;
   }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.engine.index;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Rule;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,5 +28,14 @@ public record TileFootprint(
       case CORRIDOR -> 1;
       case TARGET_INACTIVE -> 0;
     };
+  }
+
+  /** Returns an equal footprint that outlives {@link FootprintBuilder#recycleBuffer}. */
+  public TileFootprint copyFootprint() {
+    List<Area> copies = new ArrayList<>(areas.size());
+    for (int index = 0; index < areas.size(); index++) {
+      copies.add(areas.get(index).copyArea());
+    }
+    return new TileFootprint(units, noiseDb, isEmergency, copies, constraints, targets);
   }
 }

@@ -20,7 +20,7 @@ public final class TileTable {
   private static final int CONSTRAINED_PERIODS = 2;
   private static final int ROW_SIZE = 3;
 
-  private final RowTable rows = new RowTable(ROW_SIZE);
+  private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
   private final long defaultCapacity;
   private final Tile defaultTile;
   private final Long2ObjectHashMap<Tile> tileByKey = new Long2ObjectHashMap<>();

@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Zones;
 import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongLongConsumer;
 
 /**
  * The coordinates of the index. A <em>tile</em> is the resources that share one bit mask: the 49
@@ -24,9 +25,17 @@ public final class Tiles {
   private final int resolution;
   private final int offsetBitCount;
 
+  /** The shifts that turn a tile into the path of its zone, and that path into the zone. */
+  private final int zonePathShift;
+
+  private final int zoneShift;
+
   public Tiles(int cellResolution) {
     resolution = cellResolution;
     offsetBitCount = Cells.DIGIT_BITS * Math.min(cellResolution, MAX_TILE_DEPTH);
+    int zoneResolution = Zones.getZoneResolution(cellResolution);
+    zonePathShift = Cells.DIGIT_BITS * (cellResolution - zoneResolution) - offsetBitCount;
+    zoneShift = Cells.DIGIT_BITS * (Zones.getZoneResolution(Cells.MAX_RESOLUTION) - zoneResolution);
   }
 
   /** Returns the tile of {@code cell}. Tiles, and the bits in a tile, sort as their cells do. */
@@ -65,7 +74,11 @@ public final class Tiles {
   public int getZone(long tile) {
     return isCorridorTile(tile)
         ? Zones.getNetworkZone(getNetworkIndex(tile))
-        : Zones.getCellZone(getCell(tile, 1));
+        : (int) (tile >>> zonePathShift) << zoneShift;
+  }
+
+  int getCoarseZone(long tile) {
+    return Zones.getCoarseZone(getZone(tile));
   }
 
   public static long getCorridorTile(int networkIndex, int corridorIndex) {
@@ -77,19 +90,29 @@ public final class Tiles {
     return 1L << (corridorIndex % TILE_CORRIDOR_COUNT);
   }
 
-  /** Returns the mask of each tile that contains one of {@code corridors}. */
-  public static Long2LongHashMap groupCorridors(int networkIndex, BitSet corridors) {
-    Long2LongHashMap maskByTile = new Long2LongHashMap(0);
-    for (int index = corridors.nextSetBit(0); index >= 0; index = corridors.nextSetBit(index + 1)) {
+  /** Visits, rising, each tile that contains one of {@code corridors}, with their mask. */
+  public static void visitCorridorTiles(
+      int networkIndex, BitSet corridors, LongLongConsumer visitor) {
+    for (int index = corridors.nextSetBit(0); index >= 0; ) {
       long tile = getCorridorTile(networkIndex, index);
-      maskByTile.put(tile, maskByTile.get(tile) | getCorridorBit(index));
+      long mask = 0;
+      for (;
+          index >= 0 && getCorridorTile(networkIndex, index) == tile;
+          index = corridors.nextSetBit(index + 1)) {
+        mask |= getCorridorBit(index);
+      }
+      visitor.accept(tile, mask);
     }
-    return maskByTile;
+  }
+
+  /** Returns the index of a corridor tile among those of its network. */
+  public static int getTileIndex(long corridorTile) {
+    return (int) (corridorTile % NETWORK_TILE_COUNT);
   }
 
   /** Sets in {@code corridors} the indexes of the corridors of {@code mask}. */
   public static void addCorridors(BitSet corridors, long corridorTile, long mask) {
-    int firstIndex = (int) (corridorTile % NETWORK_TILE_COUNT) * TILE_CORRIDOR_COUNT;
+    int firstIndex = getTileIndex(corridorTile) * TILE_CORRIDOR_COUNT;
     for (long rest = mask; rest != 0; rest &= rest - 1) {
       corridors.set(firstIndex + Long.numberOfTrailingZeros(rest));
     }

@@ -5,7 +5,7 @@ import com.nightjar.skyway.model.PlanValidator;
 /** Sums the units of some entries over one area after another, in a reused buffer. */
 public final class UnitCounter {
   /** The most entries that one area takes. A small bucket has no more. */
-  public static final int MAX_ENTRY_COUNT = WordArena.MAX_RUN_SIZE;
+  public static final int MAX_ENTRY_COUNT = Buckets.MAX_RUN_SIZE;
 
   private static final int MAX_PLANE_COUNT =
       SlicedCounters.getPlaneCount((long) MAX_ENTRY_COUNT * PlanValidator.MAX_UNITS);
@@ -13,15 +13,14 @@ public final class UnitCounter {
   /** Enough planes for usual loads. Starting with a fixed number keeps the loops predictable. */
   private static final int MIN_PLANE_COUNT = 4;
 
-  private final SlicedCounters counters = new SlicedCounters();
   private final long[] words = new long[Lanes.LANE_COUNT * MAX_PLANE_COUNT];
-  private long[] laneWords = {};
+  private long lanes;
   private int planeCount;
   private long totalUnits;
 
   /** Sets the counters of {@code area} to 0. */
   public void startArea(Area area) {
-    laneWords = area.getWords();
+    lanes = area.getLanes();
     planeCount = 0;
     totalUnits = 0;
     addPlanes(MIN_PLANE_COUNT);
@@ -33,21 +32,20 @@ public final class UnitCounter {
     if (totalUnits >>> planeCount != 0) {
       addPlanes(SlicedCounters.getPlaneCount(totalUnits));
     }
-    counters.addValue(entry.getLane(), entry.getMask(), entry.getUnits());
+    getCounters().addValue(entry.getLane(), entry.getMask(), entry.getUnits());
   }
 
   public SlicedCounters getCounters() {
-    return counters;
+    return new SlicedCounters(words, 0, MAX_PLANE_COUNT, planeCount);
   }
 
   private void addPlanes(int newPlaneCount) {
-    for (long laneWord : laneWords) {
-      int offset = Lanes.getWordLane(laneWord) * MAX_PLANE_COUNT;
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      int offset = Long.numberOfTrailingZeros(rest) * MAX_PLANE_COUNT;
       for (int plane = planeCount; plane < newPlaneCount; plane++) {
         words[offset + plane] = 0;
       }
     }
     planeCount = newPlaneCount;
-    counters.wrapWords(words, 0, MAX_PLANE_COUNT, planeCount);
   }
 }

@@ -1,34 +1,57 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.Arrays;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Allocates short runs of 64-bit words in a few large arrays, which the garbage collector need not
- * trace. An address is an array index and an offset; {@link #NULL} is no address.
+ * Allocates short runs and longer blocks of 64-bit words in a few large arrays, which the garbage
+ * collector neither traces nor copies. An address is an array index and an offset; {@link #NULL} is
+ * no address.
  */
-final class WordArena {
+public final class WordArena {
+  /** The words of a hash table, which start at {@code offset}. A large one has no address. */
+  @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
+  record Block(long[] words, int offset, int size, int address) {}
+
   static final int NULL = 0;
 
-  private static final int OFFSET_BITS = 17;
+  /** An array of this many words fills one 4 MiB region of the heap, and is never copied. */
+  static final int REGION_SIZE = (1 << 19) - 4;
+
+  private static final int OFFSET_BITS = 19;
+
   private static final int MAX_CHUNK_SIZE = 1 << OFFSET_BITS;
   private static final int MIN_CHUNK_SIZE = 1024;
 
   /** Every run's size is a multiple of it. */
   static final int SIZE_STEP = 8;
 
-  static final int MAX_RUN_SIZE = 256;
+  static final int MAX_RUN_SIZE = 4096;
+
+  private static final int CACHE_LINE_SIZE = 8;
+  private static final int PREFETCH_BATCH_SIZE = 512;
 
   /** By size, the addresses of the free runs. A list through the runs would miss the cache. */
-  private final IntArrayList[] freeRuns =
-      Stream.generate(IntArrayList::new)
-          .limit(MAX_RUN_SIZE / SIZE_STEP + 1)
-          .toArray(IntArrayList[]::new);
+  private final @Nullable IntArrayList[] freeRuns = new IntArrayList[MAX_RUN_SIZE / SIZE_STEP + 1];
+
+  private final int[] prefetchAddresses = new int[PREFETCH_BATCH_SIZE];
+  private int prefetchCount;
+
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private long prefetchSum;
 
   private long[][] chunks = {new long[MIN_CHUNK_SIZE]};
   private int chunkCount = 1;
-  private int nextOffset = 1;
+
+  /** By size, the free blocks. Runs use them up before the arena grows. */
+  private final TreeMap<Integer, IntArrayList> freeBlocks = new TreeMap<>();
+
+  /** The unused words from which runs and blocks are cut. */
+  private int nextAddress = 1;
+
+  private int remainingCount = MIN_CHUNK_SIZE - 1;
   private long wordCount = MIN_CHUNK_SIZE;
 
   static int getOffset(int address) {
@@ -43,14 +66,10 @@ final class WordArena {
     return getChunk(address)[getOffset(address)];
   }
 
-  void setWord(int address, long value) {
-    getChunk(address)[getOffset(address)] = value;
-  }
-
   /** Returns the address of a free run of {@code size} words, or {@link #NULL}. */
   int reuseRun(int size) {
     IntArrayList addresses = freeRuns[size / SIZE_STEP];
-    return addresses.isEmpty() ? NULL : addresses.popInt();
+    return addresses == null || addresses.isEmpty() ? NULL : addresses.popInt();
   }
 
   /** Returns the address of {@code size} words with arbitrary values. */
@@ -59,18 +78,78 @@ final class WordArena {
     if (address != NULL) {
       return address;
     }
-    if (nextOffset + size > chunks[chunkCount - 1].length) {
-      addChunk(Math.clamp(wordCount, MIN_CHUNK_SIZE, MAX_CHUNK_SIZE));
+    if (size > remainingCount) {
+      Integer blockSize = freeBlocks.ceilingKey(size);
+      remainingCount = blockSize == null ? getNextChunkSize(size) : blockSize;
+      nextAddress = blockSize == null ? addChunk(remainingCount) : reuseBlock(blockSize);
     }
-    nextOffset += size;
-    return (chunkCount - 1) << OFFSET_BITS | (nextOffset - size);
+    return cutWords(size);
+  }
+
+  /** Returns {@code size} words that are 0. */
+  Block allocateBlock(int size) {
+    if (size > MAX_CHUNK_SIZE / 2) {
+      wordCount += size;
+      return new Block(new long[size], 0, size, NULL);
+    }
+    int address = reuseBlock(size);
+    if (address == NULL && size <= remainingCount) {
+      address = cutWords(size);
+    } else if (address == NULL) {
+      addFreeBlock(nextAddress, remainingCount);
+      remainingCount = getNextChunkSize(size);
+      nextAddress = addChunk(remainingCount);
+      address = cutWords(size);
+    }
+    Arrays.fill(getChunk(address), getOffset(address), getOffset(address) + size, 0);
+    return new Block(getChunk(address), getOffset(address), size, address);
+  }
+
+  void freeBlock(Block block) {
+    if (block.address() == NULL) {
+      wordCount -= block.size();
+    } else {
+      addFreeBlock(block.address(), block.size());
+    }
   }
 
   /** Makes a run available again. Its words keep their values until then. */
-  void freeRun(int address, int size) {
-    if (size > 0) {
-      freeRuns[size / SIZE_STEP].addInt(address);
+  void freeRun(long run) {
+    int sizeClass = Runs.getCapacity(run) / SIZE_STEP;
+    if (sizeClass > 0) {
+      IntArrayList addresses = freeRuns[sizeClass];
+      if (addresses == null) {
+        addresses = new IntArrayList();
+        freeRuns[sizeClass] = addresses;
+      }
+      addresses.addInt(Runs.getAddress(run));
     }
+  }
+
+  /** Queues the cache line of one word for {@link #flushPrefetches}. */
+  void prefetchWord(int address) {
+    if (prefetchCount == PREFETCH_BATCH_SIZE) {
+      flushPrefetches();
+    }
+    prefetchAddresses[prefetchCount++] = address;
+  }
+
+  /** Queues the cache lines of the words that a run holds. */
+  void prefetchRun(long run) {
+    for (int index = Runs.getSize(run) - 1; index > 0; index -= CACHE_LINE_SIZE) {
+      prefetchWord(Runs.getAddress(run) + index);
+    }
+    prefetchWord(Runs.getAddress(run));
+  }
+
+  /** Reads the queued words in a loop so short that the processor overlaps many cache misses. */
+  void flushPrefetches() {
+    long sum = 0;
+    for (int index = 0; index < prefetchCount; index++) {
+      sum += getWord(prefetchAddresses[index]);
+    }
+    prefetchSum = sum;
+    prefetchCount = 0;
   }
 
   void copyWords(int sourceAddress, int targetAddress, int count) {
@@ -82,19 +161,45 @@ final class WordArena {
         count);
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return wordCount * Long.BYTES;
   }
 
-  private void addChunk(int size) {
+  private int cutWords(int size) {
+    nextAddress += size;
+    remainingCount -= size;
+    return nextAddress - size;
+  }
+
+  private void addFreeBlock(int address, int size) {
+    freeBlocks.computeIfAbsent(size, _ -> new IntArrayList()).addInt(address);
+  }
+
+  private int reuseBlock(int size) {
+    IntArrayList addresses = freeBlocks.get(size);
+    if (addresses == null) {
+      return NULL;
+    }
+    if (addresses.size() == 1) {
+      freeBlocks.remove(size);
+    }
+    return addresses.popInt();
+  }
+
+  private int getNextChunkSize(int minSize) {
+    return Math.clamp(wordCount, minSize, REGION_SIZE);
+  }
+
+  /** Returns the address of a new chunk. */
+  private int addChunk(int size) {
     if (chunkCount > Integer.MAX_VALUE >>> OFFSET_BITS) {
       throw new IllegalStateException("the arena is full at %d words".formatted(wordCount));
     }
     if (chunkCount == chunks.length) {
       chunks = Arrays.copyOf(chunks, 2 * chunkCount);
     }
-    chunks[chunkCount++] = new long[size];
+    chunks[chunkCount] = new long[size];
     wordCount += size;
-    nextOffset = 0;
+    return chunkCount++ << OFFSET_BITS;
   }
 }

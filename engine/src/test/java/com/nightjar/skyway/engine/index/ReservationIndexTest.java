@@ -20,12 +20,12 @@ class ReservationIndexTest {
 
   private final AreaBuilder builder = new AreaBuilder(new Tiles(9));
 
-  /** The bucket grows from small to large, and then removals force compactions. */
+  /** The bucket grows from small to large, and then cursors purge the removed entries. */
   @Property(tries = 20, seed = "1", shrinking = ShrinkingMode.OFF)
   void keepsCountersAndOrderEqualToPlainList(@ForAll long seed) {
     Random random = new Random(seed);
     BitSet removed = new BitSet();
-    ReservationIndex index = new ReservationIndex(4, removed::get);
+    ReservationIndex index = new ReservationIndex(new WordArena(), 4, removed::get);
     TreeMap<Integer, TileFootprint> footprints = new TreeMap<>();
     for (int handle = 0; handle < 600; handle++) {
       int startSlot = random.nextInt(Tiles.PERIOD_SLOT_COUNT);
@@ -39,18 +39,21 @@ class ReservationIndexTest {
         int target = List.copyOf(footprints.keySet()).get(random.nextInt(footprints.size()));
         TileFootprint footprint = footprints.remove(target);
         removed.set(target);
-        index.removeEntry(footprint.areas().getFirst(), target, footprint);
+        if (random.nextBoolean()) {
+          index.removeEntry(footprint.areas().getFirst(), target, footprint);
+        }
       }
       long slot = random.nextInt(Tiles.PERIOD_SLOT_COUNT);
       Area resource =
           createArea(0, 1L << random.nextInt(8), 1L << random.nextInt(4), slot, slot + 1);
-      checkResource(index, resource, footprints, removed);
+      checkResource(index, resource, footprints);
     }
   }
 
   @Test
   void reusesMemoryOfEvictedPeriods() {
-    ReservationIndex index = new ReservationIndex(4, _ -> false);
+    WordArena arena = new WordArena();
+    ReservationIndex index = new ReservationIndex(arena, 4, _ -> false);
     List<Long> byteCounts = new ArrayList<>();
     for (int period = 0; period < 40; period++) {
       long startSlot = Tiles.getStartSlot(period);
@@ -59,16 +62,13 @@ class ReservationIndexTest {
       for (int handle = 0; handle < 2000; handle++) {
         index.addEntry(area, handle, createFootprint(1, area));
       }
-      byteCounts.add(index.getByteCount());
+      byteCounts.add(arena.getByteCount());
     }
     assertThat(byteCounts.getLast()).isLessThan(2 * byteCounts.getFirst());
   }
 
   private static void checkResource(
-      ReservationIndex index,
-      Area resource,
-      Map<Integer, TileFootprint> footprints,
-      BitSet removed) {
+      ReservationIndex index, Area resource, Map<Integer, TileFootprint> footprints) {
     List<Integer> expectedHandles =
         footprints.keySet().stream()
             .filter(handle -> isOverlapping(footprints.get(handle).areas().getFirst(), resource))
@@ -79,7 +79,7 @@ class ReservationIndexTest {
     for (EntryCursor entry = index.openCursor(resource); entry.advanceEntry(); ) {
       handles.add(entry.getHandle());
     }
-    handles.removeIf(removed::get);
+
     assertThat(handles).isEqualTo(expectedHandles);
 
     SlicedCounters counters = index.readCounters(resource);

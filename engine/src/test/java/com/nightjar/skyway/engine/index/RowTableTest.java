@@ -11,7 +11,7 @@ class RowTableTest {
   @Test
   void keepsRowsEqualToMapUnderGrowthAndRemoval() {
     Random random = new Random(1);
-    RowTable table = new RowTable(2);
+    RowTable table = new RowTable(new WordArena(), 2);
     Map<Long, Long> expected = new HashMap<>();
     for (int step = 0; step < 20_000; step++) {
       long key = random.nextInt(1 + step / 50);
@@ -30,15 +30,14 @@ class RowTableTest {
 
   @Test
   void keepsLaneSumUnboundedOnceItIsSaturated() {
-    RowTable table = new RowTable(LaneSums.WORD_COUNT);
-    int row = table.getOrCreateRow(0);
-    LaneSums.addUnits(table, row, 0b11, 9);
-    LaneSums.addUnits(table, row, 0b10, 8);
-    assertThat(LaneSums.findMaximum(table, row, 0b01)).isEqualTo(9);
+    long[] words = new long[LaneSums.WORD_COUNT];
+    LaneSums.addUnits(words, 0, 0b11, 9);
+    LaneSums.addUnits(words, 0, 0b10, 8);
+    assertThat(LaneSums.findMaximum(words, 0, 0b01)).isEqualTo(9);
 
-    LaneSums.subtractUnits(table, row, 0b11, 9);
+    LaneSums.subtractUnits(words, 0, 0b11, 9);
 
-    assertThat(LaneSums.findMaximum(table, row, 0b01)).isZero();
-    assertThat(LaneSums.findMaximum(table, row, 0b10)).isEqualTo(LaneSums.UNBOUNDED);
+    assertThat(LaneSums.findMaximum(words, 0, 0b01)).isZero();
+    assertThat(LaneSums.findMaximum(words, 0, 0b10)).isEqualTo(LaneSums.UNBOUNDED);
   }
 }

@@ -1,0 +1,327 @@
+package com.nightjar.skyway.engine.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * The operations on a bucket, which is the words from {@code row} on in the array {@code rows}.
+ *
+ * <p>Its first word is the <em>open run</em>, to which {@link Entries} are appended. A small bucket
+ * has only that run, which moves when it grows, and then its {@link LaneSums}. A large bucket has
+ * the sign bit in that word. It keeps exact counters, so that the guard does not scan it, and seals
+ * a full run instead of moving it. No entry spans two runs.
+ *
+ * <p>The entry of a removed plan may stay, and count, until a scan meets it.
+ */
+final class Buckets {
+  static final int ROW_SIZE = 1 + LaneSums.WORD_COUNT;
+  static final int MAX_RUN_SIZE = 256;
+  static final int MAX_SMALL_SIZE = MAX_RUN_SIZE;
+
+  private static final long LARGE_FLAG = Long.MIN_VALUE;
+  private static final int LANE_SUMS = 1;
+
+  // The other words of a large bucket.
+  /** A run whose size is the number of planes. */
+  private static final int COUNTERS = 1;
+
+  /** A superset of the lanes in the open run. */
+  private static final int OPEN_LANES = 2;
+
+  private static final int ENERGY = 3;
+  private static final int DIRECTORY = 4;
+
+  /** A sum of energies that reaches it stays there. */
+  private static final long SATURATED_ENERGY = Long.MAX_VALUE / 2;
+
+  /** Each doubling of a small run's capacity takes 2^this steps. */
+  private static final int GROWTH_BITS = 1;
+
+  private static final int MIN_GROWTH_STEP = 2 * WordArena.SIZE_STEP;
+  private static final int MIN_PLANE_COUNT = 3;
+
+  /** A large bucket's next run is the first of these that small ones have freed, or the last. */
+  private static final int[] RUN_CAPACITIES = {256, 192, 96, 128};
+
+  private final WordArena arena;
+  private final IntPredicate isRemoved;
+
+  /** For each large bucket, its sealed runs in order, each followed by a superset of its lanes. */
+  private final List<LongArrayList> directories = new ArrayList<>();
+
+  private final IntArrayList freeDirectories = new IntArrayList();
+
+  Buckets(WordArena arena, IntPredicate isRemoved) {
+    this.arena = arena;
+    this.isRemoved = isRemoved;
+  }
+
+  static boolean isLarge(long[] rows, int row) {
+    return rows[row] < 0;
+  }
+
+  /** Returns an upper bound on the units of each resource in {@code lanes}, without a scan. */
+  static long getMaxUnits(long[] rows, int row, long lanes) {
+    return isLarge(rows, row)
+        ? (1L << Runs.getSize(rows[row + COUNTERS])) - 1
+        : LaneSums.findMaximum(rows, row + LANE_SUMS, lanes);
+  }
+
+  /**
+   * Queues the prefetches for appending {@code area}.
+   *
+   * @param maxUnits the highest lane sum at which the caller will not scan a small bucket
+   */
+  void prefetchAppend(long[] rows, int row, Area area, long maxUnits) {
+    long run = rows[row];
+    int laneCount = area.getLaneCount();
+    boolean hasSpace = Runs.hasSpace(run, 1 + laneCount);
+    if (isLarge(rows, row)) {
+      int address = Runs.getAddress(rows[row + COUNTERS]);
+      int planeCount = Runs.getSize(rows[row + COUNTERS]);
+      for (long rest = area.getLanes(); rest != 0; rest &= rest - 1) {
+        arena.prefetchWord(
+            address + Long.numberOfTrailingZeros(rest) * planeCount + planeCount / 2);
+      }
+    } else if (!hasSpace || getMaxUnits(rows, row, area.getLanes()) > maxUnits) {
+      arena.prefetchRun(run);
+    }
+    if (hasSpace) {
+      arena.prefetchWord(Runs.getAddress(run) + Runs.getSize(run));
+      arena.prefetchWord(Runs.getAddress(run) + Runs.getSize(run) + laneCount);
+    }
+  }
+
+  /** Appends an entry, and returns an upper bound on the units of each resource of {@code area}. */
+  long addEntry(long[] rows, int row, long header, Area area) {
+    long lanes = area.getLanes();
+    int laneCount = Long.bitCount(lanes);
+    if (!Runs.hasSpace(rows[row], 1 + laneCount)) {
+      makeSpace(rows, row, 1 + laneCount);
+    }
+    long run = rows[row];
+    long[] words = arena.getChunk(Runs.getAddress(run));
+    int offset = WordArena.getOffset(Runs.getAddress(run)) + Runs.getSize(run);
+    words[offset] = header;
+    System.arraycopy(area.getWords(), area.getLaneOffset(), words, offset + 1, laneCount);
+    rows[row] = Runs.addSize(run, 1 + laneCount);
+    if (isLarge(rows, row)) {
+      rows[row + OPEN_LANES] |= lanes;
+      return countEntry(rows, row, words, offset, offset + 1 + laneCount);
+    }
+    LaneSums.addUnits(rows, row + LANE_SUMS, lanes, Entries.getUnits(header));
+    return LaneSums.findMaximum(rows, row + LANE_SUMS, lanes);
+  }
+
+  /** Removes an entry if it is in the open run. */
+  void removeEntry(long[] rows, int row, long header, int entrySize) {
+    long run = rows[row];
+    long[] words = arena.getChunk(Runs.getAddress(run));
+    int startOffset = WordArena.getOffset(Runs.getAddress(run));
+    int lastOffset = startOffset + Runs.getSize(run) - entrySize;
+    for (int offset = lastOffset; offset >= startOffset; offset--) {
+      if (words[offset] == header) {
+        uncountEntry(rows, row, words, offset, offset + entrySize);
+        System.arraycopy(words, offset + entrySize, words, offset, lastOffset - offset);
+        rows[row] = Runs.addSize(run, -entrySize);
+        return;
+      }
+    }
+  }
+
+  /** Returns the index of the open run, which follows the sealed ones. */
+  int getOpenRunIndex(long[] rows, int row) {
+    return isLarge(rows, row) ? getDirectory(rows, row).size() / 2 : 0;
+  }
+
+  /**
+   * Returns the first index from {@code startIndex} on of a sealed run that may have one of {@code
+   * lanes}, or else that of the open run.
+   */
+  int findRunIndex(long[] rows, int row, int startIndex, long lanes) {
+    if (!isLarge(rows, row)) {
+      return 0;
+    }
+    LongArrayList directory = getDirectory(rows, row);
+    int index = startIndex;
+    while (2 * index < directory.size() && (directory.getLong(2 * index + 1) & lanes) == 0) {
+      index++;
+    }
+    return index;
+  }
+
+  long getRun(long[] rows, int row, int runIndex) {
+    return runIndex == getOpenRunIndex(rows, row)
+        ? rows[row]
+        : getDirectory(rows, row).getLong(2 * runIndex);
+  }
+
+  /**
+   * Drops the entries of removed plans from a run. A sealed run that becomes empty is freed, and
+   * the next run takes its index.
+   */
+  void purgeRun(long[] rows, int row, int runIndex) {
+    long run = getRun(rows, row, runIndex);
+    long[] words = arena.getChunk(Runs.getAddress(run));
+    int targetOffset = WordArena.getOffset(Runs.getAddress(run));
+    int endOffset = targetOffset + Runs.getSize(run);
+    for (int offset = targetOffset; offset < endOffset; ) {
+      int nextOffset = Entries.findNextHeader(words, offset, endOffset);
+      if (isRemoved.test(Entries.getHandle(words[offset]))) {
+        uncountEntry(rows, row, words, offset, nextOffset);
+      } else {
+        System.arraycopy(words, offset, words, targetOffset, nextOffset - offset);
+        targetOffset += nextOffset - offset;
+      }
+      offset = nextOffset;
+    }
+    run = Runs.addSize(run, targetOffset - endOffset);
+    if (runIndex == getOpenRunIndex(rows, row)) {
+      rows[row] = run;
+    } else if (Runs.getSize(run) > 0) {
+      getDirectory(rows, row).setLong(2 * runIndex, run);
+    } else {
+      getDirectory(rows, row).subList(2 * runIndex, 2 * runIndex + 2).clear();
+      arena.freeRun(run);
+    }
+  }
+
+  /** Returns the counters of a large bucket. They move when an entry is added. */
+  SlicedCounters getCounters(long[] rows, int row) {
+    int address = Runs.getAddress(rows[row + COUNTERS]);
+    int planeCount = Runs.getSize(rows[row + COUNTERS]);
+    return new SlicedCounters(
+        arena.getChunk(address), WordArena.getOffset(address), planeCount, planeCount);
+  }
+
+  /** Returns an upper bound on the sum of the noise energies of all entries. */
+  long getTotalEnergy(long[] rows, int row) {
+    if (isLarge(rows, row)) {
+      return rows[row + ENERGY];
+    }
+    long[] words = arena.getChunk(Runs.getAddress(rows[row]));
+    int startOffset = WordArena.getOffset(Runs.getAddress(rows[row]));
+    long energy = 0;
+    for (int offset = startOffset; offset < startOffset + Runs.getSize(rows[row]); offset++) {
+      energy += Entries.isHeader(words[offset]) ? Entries.getEnergy(words[offset]) : 0;
+    }
+    return energy;
+  }
+
+  void freeBucket(long[] rows, int row) {
+    for (int index = getOpenRunIndex(rows, row); index >= 0; index--) {
+      arena.freeRun(getRun(rows, row, index));
+    }
+    if (isLarge(rows, row)) {
+      arena.freeRun(rows[row + COUNTERS]);
+      getDirectory(rows, row).clear();
+      freeDirectories.addInt((int) rows[row + DIRECTORY]);
+    }
+  }
+
+  private LongArrayList getDirectory(long[] rows, int row) {
+    return directories.get((int) rows[row + DIRECTORY]);
+  }
+
+  private void makeSpace(long[] rows, int row, int entrySize) {
+    long run = rows[row];
+    int minCapacity = Runs.getSize(run) + entrySize;
+    if (!isLarge(rows, row) && minCapacity <= MAX_SMALL_SIZE) {
+      int step = Math.max(MIN_GROWTH_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
+      int capacity = (minCapacity + step - 1) & -step;
+      int address = arena.allocateRun(capacity);
+      arena.copyWords(Runs.getAddress(run), address, Runs.getSize(run));
+      arena.freeRun(run);
+      rows[row] = Runs.createRun(address, Runs.getSize(run), capacity);
+    } else {
+      sealRun(rows, row);
+    }
+  }
+
+  private void sealRun(long[] rows, int row) {
+    if (!isLarge(rows, row)) {
+      convertToLarge(rows, row);
+    }
+    getDirectory(rows, row).addLong(rows[row]);
+    getDirectory(rows, row).addLong(rows[row + OPEN_LANES]);
+    int address = WordArena.NULL;
+    int capacity = 0;
+    for (int index = 0; address == WordArena.NULL && index < RUN_CAPACITIES.length; index++) {
+      capacity = RUN_CAPACITIES[index];
+      address = arena.reuseRun(capacity);
+    }
+    address = address == WordArena.NULL ? arena.allocateRun(capacity) : address;
+    rows[row] = LARGE_FLAG | Runs.createRun(address, 0, capacity);
+    rows[row + OPEN_LANES] = 0;
+  }
+
+  private void convertToLarge(long[] rows, int row) {
+    long run = rows[row];
+    if (freeDirectories.isEmpty()) {
+      freeDirectories.addInt(directories.size());
+      directories.add(new LongArrayList());
+    }
+    Arrays.fill(rows, row + 1, row + ROW_SIZE, 0);
+    rows[row] |= LARGE_FLAG;
+    rows[row + DIRECTORY] = freeDirectories.popInt();
+    growCounters(rows, row, MIN_PLANE_COUNT);
+    long[] words = arena.getChunk(Runs.getAddress(run));
+    int offset = WordArena.getOffset(Runs.getAddress(run));
+    for (int endOffset = offset + Runs.getSize(run); offset < endOffset; ) {
+      int nextOffset = Entries.findNextHeader(words, offset, endOffset);
+      countEntry(rows, row, words, offset, nextOffset);
+      rows[row + OPEN_LANES] |= Entries.getLanes(words, offset, nextOffset);
+      offset = nextOffset;
+    }
+  }
+
+  /**
+   * Adds the entry in [startOffset, endOffset) to the counters of a large bucket, and returns the
+   * highest counter of its resources.
+   */
+  private long countEntry(long[] rows, int row, long[] words, int startOffset, int endOffset) {
+    int units = Entries.getUnits(words[startOffset]);
+    long peakUnits = getCounters(rows, row).findMaximum(words, startOffset + 1, endOffset) + units;
+    if (peakUnits > getMaxUnits(rows, row, -1L)) {
+      growCounters(rows, row, SlicedCounters.getPlaneCount(peakUnits));
+    }
+    getCounters(rows, row).addValue(words, startOffset + 1, endOffset, units);
+    rows[row + ENERGY] =
+        Math.min(rows[row + ENERGY] + Entries.getEnergy(words[startOffset]), SATURATED_ENERGY);
+    return peakUnits;
+  }
+
+  private void uncountEntry(long[] rows, int row, long[] words, int startOffset, int endOffset) {
+    int units = Entries.getUnits(words[startOffset]);
+    if (!isLarge(rows, row)) {
+      LaneSums.subtractUnits(
+          rows, row + LANE_SUMS, Entries.getLanes(words, startOffset, endOffset), units);
+      return;
+    }
+    getCounters(rows, row).addValue(words, startOffset + 1, endOffset, -units);
+    if (rows[row + ENERGY] < SATURATED_ENERGY) {
+      rows[row + ENERGY] -= Entries.getEnergy(words[startOffset]);
+    }
+  }
+
+  private void growCounters(long[] rows, int row, int planeCount) {
+    long oldRun = rows[row + COUNTERS];
+    int oldPlaneCount = Runs.getSize(oldRun);
+    long[] oldWords = arena.getChunk(Runs.getAddress(oldRun));
+    int oldOffset = WordArena.getOffset(Runs.getAddress(oldRun));
+    int address = arena.allocateRun(Lanes.LANE_COUNT * planeCount);
+    long[] words = arena.getChunk(address);
+    int offset = WordArena.getOffset(address);
+    for (int lane = 0; lane < Lanes.LANE_COUNT; lane++) {
+      for (int plane = 0; plane < planeCount; plane++) {
+        words[offset++] = plane < oldPlaneCount ? oldWords[oldOffset++] : 0;
+      }
+    }
+    arena.freeRun(oldRun);
+    rows[row + COUNTERS] = Runs.createRun(address, planeCount, Lanes.LANE_COUNT * planeCount);
+  }
+}

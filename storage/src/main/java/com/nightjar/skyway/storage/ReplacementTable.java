@@ -1,0 +1,77 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Replacement;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The replacements by the plans of one batch, as rows of words. */
+final class ReplacementTable {
+  /**
+   * Receives a replacement. The target's position is {@link PlanIndex#NO_POSITION} without a hint.
+   */
+  interface Visitor {
+    void visitReplacement(PlanId target, long targetPosition, Replacement replacement);
+  }
+
+  // The words of a row. An id has three.
+  private static final int TARGET = 0;
+  private static final int TARGET_POSITION = 3;
+  private static final int REPLACEMENT = 4;
+  private static final int REPLACEMENT_POSITION = 7;
+  private static final int ROW_SIZE = 8;
+
+  private final IdTable rowByTarget = new IdTable();
+  private final LongArrayList words = new LongArrayList();
+
+  void addReplacement(PlanId target, PlanId id, long position) {
+    rowByTarget.addId(target, words.size());
+    addId(target);
+    words.addLong(PlanIndex.NO_POSITION);
+    addId(id);
+    words.addLong(position);
+  }
+
+  /** Records the position of a target of the last plan, which is at {@code lastPosition}. */
+  void setTargetPosition(PlanId target, long position, long lastPosition) {
+    for (int row = words.size() - ROW_SIZE;
+        row >= 0 && words.getLong(row + REPLACEMENT_POSITION) == lastPosition;
+        row -= ROW_SIZE) {
+      if (getId(row + TARGET).equals(target)) {
+        words.setLong(row + TARGET_POSITION, position);
+        return;
+      }
+    }
+  }
+
+  @Nullable Replacement findReplacement(PlanId target) {
+    int row = rowByTarget.findIndex(target, candidate -> getId(candidate + TARGET).equals(target));
+    return row == IdTable.NO_INDEX ? null : getReplacement(row);
+  }
+
+  void visitReplacements(Visitor visitor) {
+    for (int row = 0; row < words.size(); row += ROW_SIZE) {
+      visitor.visitReplacement(
+          getId(row + TARGET), words.getLong(row + TARGET_POSITION), getReplacement(row));
+    }
+  }
+
+  void clearTable() {
+    rowByTarget.clearTable();
+    words.clear();
+  }
+
+  private void addId(PlanId id) {
+    words.addLong(id.prefix());
+    words.addLong(id.hashHigh());
+    words.addLong(id.hashLow());
+  }
+
+  private PlanId getId(int offset) {
+    return new PlanId(words.getLong(offset), words.getLong(offset + 1), words.getLong(offset + 2));
+  }
+
+  private Replacement getReplacement(int row) {
+    return new Replacement(getId(row + REPLACEMENT), words.getLong(row + REPLACEMENT_POSITION));
+  }
+}

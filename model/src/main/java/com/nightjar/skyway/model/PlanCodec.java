@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 
 /**
  * The canonical encoding of a plan, from which its id derives. Ids are permanent, so the encoding
@@ -282,9 +281,16 @@ public final class PlanCodec {
     if (values.size() < 2) {
       return values;
     }
-    TreeSet<T> sorted = new TreeSet<>(comparator);
-    sorted.addAll(values);
-    return new ArrayList<>(sorted);
+    List<T> sorted = new ArrayList<>(values);
+    sorted.sort(comparator);
+    int distinctCount = 1;
+    for (int index = 1; index < sorted.size(); index++) {
+      if (comparator.compare(sorted.get(distinctCount - 1), sorted.get(index)) != 0) {
+        sorted.set(distinctCount++, sorted.get(index));
+      }
+    }
+    sorted.subList(distinctCount, sorted.size()).clear();
+    return sorted;
   }
 
   private static ByteBuffer computeHash(byte[] bytes) {

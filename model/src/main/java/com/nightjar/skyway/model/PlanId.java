@@ -17,7 +17,7 @@ public record PlanId(long prefix, long hashHigh, long hashLow) implements Compar
   private static final int TEXT_LENGTH = 48;
 
   public static PlanId parseId(String text) {
-    if (text.length() != TEXT_LENGTH || !text.chars().allMatch(HexFormat::isHexDigit)) {
+    if (text.length() != TEXT_LENGTH || !isHexadecimal(text)) {
       throw new RequestException(
           ErrorCode.NOT_FOUND,
           "no plan has id \"%.64s\": an id is 48 hexadecimal digits".formatted(text));
@@ -26,6 +26,15 @@ public record PlanId(long prefix, long hashHigh, long hashLow) implements Compar
         HexFormat.fromHexDigitsToLong(text, 0, 16),
         HexFormat.fromHexDigitsToLong(text, 16, 32),
         HexFormat.fromHexDigitsToLong(text, 32, 48));
+  }
+
+  static boolean isHexadecimal(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (!HexFormat.isHexDigit(text.charAt(index))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public static PlanId readFrom(BinaryReader reader) {

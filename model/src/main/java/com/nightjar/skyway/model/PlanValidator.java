@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -116,7 +117,7 @@ public final class PlanValidator {
           "%s has %d characters, expected 1 to %d", fieldName, length, MAX_LABEL_LENGTH);
     }
     // UTF-8 encodes every unpaired surrogate as '?', which would give different labels one id.
-    if (label.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+    if (!label.equals(new String(label.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8))) {
       throw RequestException.createInvalid("%s has an unpaired UTF-16 surrogate", fieldName);
     }
   }

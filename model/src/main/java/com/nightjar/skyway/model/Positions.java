@@ -34,9 +34,7 @@ public final class Positions {
 
   /** Parses a position or a session token. {@code fieldName} is for the error message. */
   public static long parsePosition(String fieldName, String text) {
-    if (text.length() != TEXT_LENGTH
-        || !text.chars().allMatch(HexFormat::isHexDigit)
-        || text.charAt(0) > '7') {
+    if (text.length() != TEXT_LENGTH || !PlanId.isHexadecimal(text) || text.charAt(0) > '7') {
       throw RequestException.createInvalid(
           "%s is \"%.64s\", expected 16 hexadecimal digits that the service issued",
           fieldName, text);

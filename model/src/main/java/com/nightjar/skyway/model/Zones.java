@@ -1,8 +1,8 @@
 package com.nightjar.skyway.model;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Zones, the units of sharding, and coarse zones, the units of quiet promises. A zone is a
@@ -57,7 +57,7 @@ public final class Zones {
 
   /** Returns the sorted, distinct zones of {@code cells}, without corridor networks. */
   public static int[] listCellZones(CellSet cells) {
-    TreeSet<Integer> zones = new TreeSet<>();
+    IntHashSet zones = new IntHashSet();
     addCellZones(cells, zones);
     return copyZones(zones);
   }
@@ -68,7 +68,7 @@ public final class Zones {
    */
   public static int[] listPlanZones(
       PlanId id, Plan plan, List<EncodedPlan> targets, Airspace airspace) {
-    TreeSet<Integer> zones = new TreeSet<>();
+    IntHashSet zones = new IntHashSet();
     addPlanZones(id, plan, airspace, zones);
     for (EncodedPlan target : targets) {
       addPlanZones(target.id(), target.decodePlan(), airspace, zones);
@@ -76,12 +76,11 @@ public final class Zones {
     return copyZones(zones);
   }
 
-  private static int[] copyZones(TreeSet<Integer> zones) {
+  private static int[] copyZones(IntHashSet zones) {
     int[] result = new int[zones.size()];
-    int index = 0;
-    for (int zone : zones) {
-      result[index++] = zone;
-    }
+    IntHashSet.IntIterator iterator = zones.iterator();
+    Arrays.setAll(result, _ -> iterator.nextValue());
+    Arrays.sort(result);
     return result;
   }
 
@@ -94,7 +93,7 @@ public final class Zones {
     };
   }
 
-  private static void addPlanZones(PlanId id, Plan plan, Airspace airspace, Set<Integer> zones) {
+  private static void addPlanZones(PlanId id, Plan plan, Airspace airspace, IntHashSet zones) {
     zones.add(id.getHomeZone());
     for (Reservation reservation : plan.reservations()) {
       addCellZones(reservation.cells(), zones);
@@ -115,7 +114,7 @@ public final class Zones {
     }
   }
 
-  private static void addCellZones(CellSet cells, Set<Integer> zones) {
+  private static void addCellZones(CellSet cells, IntHashSet zones) {
     int previousZone = -1;
     for (int index = 0; index < cells.size(); index++) {
       int zone = getCellZone(cells.getCell(index));

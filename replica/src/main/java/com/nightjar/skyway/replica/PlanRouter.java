@@ -37,7 +37,7 @@ final class PlanRouter {
   }
 
   void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
-    Window window = submission.plan().findEnclosingWindow();
+    Window window = submission.window();
     try {
       condition.requireServing();
       validateTimes(submission.session(), window);
@@ -47,14 +47,12 @@ final class PlanRouter {
     }
     List<PlanId> targetIds = submission.plan().replaces();
     if (targetIds.isEmpty()) {
-      filePlan(submission, window, List.of(), handler);
+      filePlan(submission, List.of(), handler);
       return;
     }
     ResponseHandler<DecidedPlan> targetHandler =
         ResponseHandlers.createJoiningHandler(
-            targetIds.size(),
-            targets -> filePlan(submission, window, targets, handler),
-            handler::onError);
+            targetIds.size(), targets -> filePlan(submission, targets, handler), handler::onError);
     long deadlineMicros = condition.getMonotonicMicros() + TARGET_TIMEOUT_MICROS;
     for (PlanId id : targetIds) {
       new TargetLookup(id, submission, deadlineMicros, targetHandler).readTarget(Positions.ORIGIN);
@@ -75,11 +73,9 @@ final class PlanRouter {
   }
 
   private void filePlan(
-      Submission submission,
-      @Nullable Window window,
-      List<DecidedPlan> targets,
-      ResponseHandler<Acknowledgement> handler) {
+      Submission submission, List<DecidedPlan> targets, ResponseHandler<Acknowledgement> handler) {
     EncodedPlan plan = submission.encodedPlan();
+    Window window = submission.window();
     long after = submission.session();
     List<EncodedPlan> targetPlans = new ArrayList<>(targets.size());
     for (DecidedPlan target : targets) {
@@ -88,7 +84,9 @@ final class PlanRouter {
     }
     int[] zones =
         EntryPayload.selectZones(
-            Zones.listPlanZones(plan.id(), submission.plan(), targetPlans, config.airspace()),
+            targets.isEmpty()
+                ? submission.zones()
+                : Zones.listPlanZones(plan.id(), submission.plan(), targetPlans, config.airspace()),
             config.shardMap());
     try {
       EntryPayload.validateSize(plan, zones);

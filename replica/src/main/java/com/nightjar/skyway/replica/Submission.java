@@ -1,14 +1,47 @@
 package com.nightjar.skyway.replica;
 
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated plan to file. The replica checks the age of its windows.
  *
+ * @param window {@link Plan#findEnclosingWindow}
+ * @param zones the zones of the plan without those of its targets
  * @param session the request's session token, or {@link Positions#ORIGIN}
  * @param waitMillis how long to wait for the verdict before an acknowledgement alone is the answer
  * @param mayReplaceAnyPlan whether the plan may replace the plans of other operators
  */
+@SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
 public record Submission(
-    Plan plan, EncodedPlan encodedPlan, long session, long waitMillis, boolean mayReplaceAnyPlan) {}
+    Plan plan,
+    EncodedPlan encodedPlan,
+    @Nullable Window window,
+    int[] zones,
+    long session,
+    long waitMillis,
+    boolean mayReplaceAnyPlan) {
+
+  /** Derives the window and zones on the caller's thread, whose cache still holds the plan. */
+  public static Submission create(
+      Plan plan,
+      EncodedPlan encodedPlan,
+      Airspace airspace,
+      long session,
+      long waitMillis,
+      boolean mayReplaceAnyPlan) {
+    return new Submission(
+        plan,
+        encodedPlan,
+        plan.findEnclosingWindow(),
+        Zones.listPlanZones(encodedPlan.id(), plan, List.of(), airspace),
+        session,
+        waitMillis,
+        mayReplaceAnyPlan);
+  }
+}

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** One entry of a stream. Index and ballot identify it. */
 final class LogEntry {
   /** The approximate memory of an entry without its payload. */
-  private static final int OVERHEAD_BYTES = 64;
+  static final int OVERHEAD_BYTES = 64;
 
   private static final byte[] EMPTY_PAYLOAD = new byte[0];
 
@@ -18,9 +18,6 @@ final class LogEntry {
 
   /** The listener's handle while the entry is seen and undecided. */
   @Nullable Object handle;
-
-  /** A lower bound on the sequence number of the log record that holds the entry. */
-  long recordSequence;
 
   LogEntry(long ballot, EntryKind kind, long position, byte[] payload) {
     this.ballot = ballot;

@@ -82,8 +82,8 @@ final class LogReplay {
       resetLog(stream, base, base.index() > 0);
     }
     for (LogEntry entry : segment.entries()) {
-      entry.recordSequence = sequence;
       stream.log.appendEntry(entry);
+      stream.log.getPackedEntries().setRecordSequence(stream.log.getLastIndex(), sequence);
     }
     long commitIndex = Math.min(segment.commitIndex(), segment.getLastIndex());
     commitIndexes[stream.stream] = Math.max(commitIndexes[stream.stream], commitIndex);

@@ -46,17 +46,17 @@ final class LogRetention {
   private void dropPrefix(StreamReplica stream, long expiredPosition) {
     StreamLog log = stream.log;
     long index = log.getBase().index();
-    long retainedBytes = log.getByteCount();
+    PackedEntries entries = log.getPackedEntries();
     while (index < stream.getCommitIndex()) {
-      LogEntry entry = log.getEntry(index + 1);
+      long position = entries.getPosition(index + 1);
       boolean isCovered =
-          entry.kind != EntryKind.PAYLOAD || entry.position <= member.releasedPosition;
+          entries.getKind(index + 1) != EntryKind.PAYLOAD || position <= member.releasedPosition;
       boolean isExpired =
-          entry.position <= expiredPosition || retainedBytes > MAX_RETAINED_BYTES_PER_STREAM;
+          position <= expiredPosition
+              || entries.getByteCountAfter(index) > MAX_RETAINED_BYTES_PER_STREAM;
       if (!isCovered || !isExpired) {
         break;
       }
-      retainedBytes -= entry.getByteCount();
       index++;
     }
     if (index > log.getBase().index()) {

@@ -87,7 +87,7 @@ final class LogWriter {
       writePromise(stream);
       writeBase(RecordFormat.BASE, stream);
       if (log.getLastIndex() > log.getBase().index()) {
-        long sequence = log.getEntry(log.getBase().index() + 1).recordSequence;
+        long sequence = log.getPackedEntries().getRecordSequence(log.getBase().index() + 1);
         firstSequence = Math.min(firstSequence, sequence);
       }
     }
@@ -148,10 +148,9 @@ final class LogWriter {
       FieldCodec.writeSegment(
           startOperation(RecordFormat.SEGMENT, segment.getByteCount()), segment);
       for (LogEntry entry : segment.entries()) {
-        entry.recordSequence = lastSequence;
+        log.getPackedEntries().setRecordSequence(++index, lastSequence);
         isUrgent |= entry.kind == EntryKind.PAYLOAD;
       }
-      index = segment.getLastIndex();
     }
     stream.markLoggedThrough(index);
     StreamReport report = new StreamReport(stream.getPromisedBallot(), log.getTail(), 0);

@@ -5,15 +5,19 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The retained entries of one stream, in a ring. Ballots never decrease with the index. */
+/**
+ * The retained entries of one stream. Ballots never decrease with the index. An entry keeps its
+ * identity as an object until {@link #releaseObjectsThrough}; after that, readers get copies.
+ */
 final class StreamLog {
   private static final int INITIAL_CAPACITY = 256;
 
   private @Nullable LogEntry[] ring = new LogEntry[INITIAL_CAPACITY];
   private LogBase base = LogBase.EMPTY;
+  private PackedEntries packed = new PackedEntries(base.index());
+  private long releasedIndex;
   private long lastIndex;
   private long lastBallot;
-  private long byteCount;
 
   LogBase getBase() {
     return base;
@@ -31,21 +35,20 @@ final class StreamLog {
     return new LogTail(lastBallot, lastIndex);
   }
 
-  long getByteCount() {
-    return byteCount;
+  /** Returns the fields of the entries. Only this class appends and removes them. */
+  PackedEntries getPackedEntries() {
+    return packed;
   }
 
   LogEntry getEntry(long index) {
-    if (index <= base.index() || index > lastIndex) {
-      throw new IllegalStateException(
-          "index " + index + " is outside the log (" + base.index() + ", " + lastIndex + "]");
-    }
-    return Objects.requireNonNull(ring[getSlot(index)]);
+    return index > releasedIndex && index <= lastIndex
+        ? Objects.requireNonNull(ring[getSlot(index)])
+        : packed.copyEntry(index);
   }
 
   /** Returns the ballot at {@code index}, which may be the base index. */
   long getBallot(long index) {
-    return index == base.index() ? base.ballot() : getEntry(index).ballot;
+    return index == base.index() ? base.ballot() : packed.getBallot(index);
   }
 
   boolean containsEntry(long index, long ballot) {
@@ -92,19 +95,27 @@ final class StreamLog {
   }
 
   void appendEntry(LogEntry entry) {
-    if (lastIndex - base.index() == ring.length) {
+    if (lastIndex - releasedIndex == ring.length) {
       growRing();
     }
     ring[getSlot(++lastIndex)] = entry;
     lastBallot = entry.ballot;
-    byteCount += entry.getByteCount();
+    packed.appendEntry(entry);
   }
 
   void truncateAfter(long index) {
     for (; lastIndex > index; lastIndex--) {
-      removeEntry(lastIndex);
+      ring[getSlot(lastIndex)] = null;
     }
+    packed.truncateAfter(lastIndex);
+    releasedIndex = Math.min(releasedIndex, lastIndex);
     lastBallot = getBallot(lastIndex);
+  }
+
+  void releaseObjectsThrough(long index) {
+    while (releasedIndex < index) {
+      ring[getSlot(++releasedIndex)] = null;
+    }
   }
 
   /** Drops the entries through {@code index} and adds them to the base. */
@@ -113,12 +124,14 @@ final class StreamLog {
     long maxPosition = base.maxPosition();
     long maxPayloadPosition = base.maxPayloadPosition();
     for (long next = base.index() + 1; next <= index; next++) {
-      LogEntry entry = removeEntry(next);
-      maxPosition = Math.max(maxPosition, entry.position);
-      if (entry.kind == EntryKind.PAYLOAD) {
-        maxPayloadPosition = Math.max(maxPayloadPosition, entry.position);
+      long position = packed.getPosition(next);
+      maxPosition = Math.max(maxPosition, position);
+      if (packed.getKind(next) == EntryKind.PAYLOAD) {
+        maxPayloadPosition = Math.max(maxPayloadPosition, position);
       }
     }
+    releaseObjectsThrough(index);
+    packed.dropThrough(index);
     base = new LogBase(index, ballot, maxPosition, maxPayloadPosition);
   }
 
@@ -138,14 +151,8 @@ final class StreamLog {
     base = newBase;
     lastIndex = newBase.index();
     lastBallot = newBase.ballot();
-    byteCount = 0;
-  }
-
-  private LogEntry removeEntry(long index) {
-    LogEntry entry = getEntry(index);
-    ring[getSlot(index)] = null;
-    byteCount -= entry.getByteCount();
-    return entry;
+    releasedIndex = lastIndex;
+    packed = new PackedEntries(lastIndex);
   }
 
   private int getSlot(long index) {
@@ -154,7 +161,7 @@ final class StreamLog {
 
   private void growRing() {
     @Nullable LogEntry[] grown = new LogEntry[ring.length * 2];
-    for (long index = base.index() + 1; index <= lastIndex; index++) {
+    for (long index = releasedIndex + 1; index <= lastIndex; index++) {
       grown[(int) index & (grown.length - 1)] = ring[getSlot(index)];
     }
     ring = grown;

@@ -191,6 +191,7 @@ final class StreamReplica {
     while (commitIndex < index) {
       commitEntry(log.getEntry(++commitIndex));
     }
+    log.releaseObjectsThrough(commitIndex);
     discardContradictedEntries();
   }
 

@@ -85,7 +85,8 @@ final class History {
     Airspace airspace = cluster.getAirspace().getAirspace();
     PlanValidator.validatePlan(plan, airspace);
     Submission submission =
-        new Submission(plan, PlanCodec.encodePlan(plan, airspace), session, waitMillis, true);
+        Submission.create(
+            plan, PlanCodec.encodePlan(plan, airspace), airspace, session, waitMillis, true);
     Exchange<Submission, Acknowledgement> exchange =
         new Exchange<>(submission, session, cluster, onAnswer);
     submissions.add(exchange);

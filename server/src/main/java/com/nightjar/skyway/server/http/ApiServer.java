@@ -41,11 +41,7 @@ public final class ApiServer implements AutoCloseable {
 
   private ApiServer(ApiConfig config, ReplicaService replica, PrometheusMeterRegistry registry) {
     services = ApiServices.create(config, replica, registry);
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            config.eventLoopCount(),
-            new DefaultThreadFactory("skyway-api", Thread.MAX_PRIORITY),
-            EpollIoHandler.newFactory(0, BatchingSelectStrategy::new));
+    eventLoops = new ApiEventLoops(config.eventLoopCount());
   }
 
   /** Returns once the ports are bound. */

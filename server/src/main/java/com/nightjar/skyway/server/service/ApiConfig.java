@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of one node's APIs.
  *
  * @param security null in an insecure cluster
- * @param eventLoopCount the threads that parse requests. Each one more adds wake-ups, so the
- *     default is 1; raise it when that thread uses most of a core. See journal/http-api.md
+ * @param eventLoopCount the most threads that parse requests
  * @param idleTimeout how long a client may take to send a request or to accept a part of an answer
  */
 public record ApiConfig(
@@ -37,7 +36,8 @@ public record ApiConfig(
         shardMap,
         nodeIndex,
         security,
-        Integer.getInteger("skyway.api.threads", 1),
+        Integer.getInteger(
+            "skyway.api.threads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)),
         Duration.ofMinutes(2));
   }
 

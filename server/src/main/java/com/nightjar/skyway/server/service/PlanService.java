@@ -62,9 +62,10 @@ public final class PlanService {
       RequestContext context, Plan plan, long waitMillis) {
     long startNanos = System.nanoTime();
     Submission submission =
-        new Submission(
+        Submission.create(
             plan,
             encodePermittedPlan(context.caller(), plan),
+            airspace,
             context.session(),
             Math.min(waitMillis, MAX_WAIT_MILLIS),
             context.caller().isAuthority());

@@ -74,7 +74,8 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   /** Saves a plan without the API. */
   public void savePlan(Plan plan) {
     Submission submission =
-        new Submission(plan, PlanCodec.encodePlan(plan, TestServer.AIRSPACE), 0, 1, true);
+        Submission.create(
+            plan, PlanCodec.encodePlan(plan, TestServer.AIRSPACE), TestServer.AIRSPACE, 0, 1, true);
     thread.execute(() -> applySubmission(submission));
   }
 

@@ -1,0 +1,46 @@
+package com.nightjar.skyway.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The threads of the API. Each busy one costs a wake-up in every poll interval, so connections fill
+ * one before they use the next. See journal/http-api.md.
+ */
+final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
+  /** Waiting a round trip for each verdict, this many connections use a third of a core. */
+  private static final int CONNECTIONS_PER_LOOP = 512;
+
+  private record LoopUsage(EventLoop eventLoop, AtomicInteger connectionCount) {}
+
+  private final List<LoopUsage> usages = new ArrayList<>();
+
+  ApiEventLoops(int eventLoopCount) {
+    super(
+        eventLoopCount,
+        new DefaultThreadFactory("skyway-api", Thread.MAX_PRIORITY),
+        EpollIoHandler.newFactory(0, BatchingSelectStrategy::new));
+    forEach(executor -> usages.add(new LoopUsage((EventLoop) executor, new AtomicInteger())));
+  }
+
+  @Override
+  public ChannelFuture register(Channel channel) {
+    LoopUsage usage =
+        usages.stream()
+            .min(
+                Comparator.comparingInt(
+                    loop -> loop.connectionCount().get() / CONNECTIONS_PER_LOOP))
+            .orElseThrow();
+    usage.connectionCount().incrementAndGet();
+    channel.closeFuture().addListener(_ -> usage.connectionCount().decrementAndGet());
+    return usage.eventLoop().register(channel);
+  }
+}

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli;
 
+import com.nightjar.skyway.server.runtime.ThreadPlacement;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.cli.warmup.WarmUp;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.replica.ZonePolicy;
@@ -123,6 +125,8 @@ final class NodeCommand implements Callable<Integer> {
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));
     NodeRuntime node = NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit));
+    Topology topology = cluster.getTopology();
+    ThreadPlacement.startPlacement(topology.findNodeIndex(nodeName), topology.nodes().size());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
     if (stopsOnEndOfInput) {
       Thread.ofPlatform().name("input").daemon().start(NodeCommand::exitAtEndOfInput);

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.http;
 
+import java.util.concurrent.ThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -26,9 +28,18 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
   ApiEventLoops(int eventLoopCount) {
     super(
         eventLoopCount,
-        new DefaultThreadFactory("skyway-api", Thread.MAX_PRIORITY),
+        createThreadFactory(),
         EpollIoHandler.newFactory(0, BatchingSelectStrategy::new));
     forEach(executor -> usages.add(new LoopUsage((EventLoop) executor, new AtomicInteger())));
+  }
+
+  private static ThreadFactory createThreadFactory() {
+    AtomicInteger threadCount = new AtomicInteger();
+    return task -> {
+      Thread thread = new FastThreadLocalThread(task, "skyway-api-" + threadCount.incrementAndGet());
+      thread.setPriority(Thread.MAX_PRIORITY);
+      return thread;
+    };
   }
 
   @Override

@@ -71,6 +71,15 @@ public interface Engine {
    */
   void evaluateAttempts();
 
+  /** Reports that a client or another shard waits for the attempt. It affects only timing. */
+  void prioritizeAttempt(Attempt attempt);
+
+  /** Does the part of {@link #evaluateAttempts} that prioritized attempts need in their zones. */
+  void evaluatePriorityAttempts();
+
+  /** Does a short part of {@link #evaluateAttempts}, and returns whether more remains. */
+  boolean evaluateNextAttempts();
+
   /** Returns the position at or below which every plan is decided and applied. */
   long getThrough();
 

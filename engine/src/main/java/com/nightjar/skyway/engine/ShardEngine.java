@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Engine}. It connects the parts, and applies decided plans in position order. */
 final class ShardEngine implements Engine {
+  /** A step releases about one frame's attempts in each zone. */
+  private static final long STEP_SPAN = Positions.createPosition(2_500, 0);
+
+  /** Older attempts are not deferred, so that a lasting overload reaches the admission control. */
+  private static final long MAX_DEFERRAL_SPAN = Positions.createPosition(300_000, 0);
+
   private final EngineState state;
   private final EngineListener listener;
   private final Watermarks watermarks;
@@ -134,10 +140,34 @@ final class ShardEngine implements Engine {
 
   @Override
   public void evaluateAttempts() {
+    evaluateThrough(Long.MAX_VALUE);
+  }
+
+  @Override
+  public void prioritizeAttempt(Attempt attempt) {
+    if (attempt instanceof TrackedAttempt tracked && tracked.openZoneCount > 0) {
+      sweep.prioritizeAttempt(tracked);
+    }
+  }
+
+  @Override
+  public void evaluatePriorityAttempts() {
     scheduler.runPendingSteps();
-    sweep.sweepZones();
+    sweep.sweepPriorityZones();
     scheduler.runPendingSteps();
-    long closedPosition = watermarks.getClosedPosition();
+  }
+
+  @Override
+  public boolean evaluateNextAttempts() {
+    return evaluateThrough(watermarks.getHighestWatermark() - MAX_DEFERRAL_SPAN);
+  }
+
+  /** Returns whether attempts above {@code minPosition} were deferred. */
+  private boolean evaluateThrough(long minPosition) {
+    scheduler.runPendingSteps();
+    long deferredPosition = sweep.sweepZones(minPosition, STEP_SPAN);
+    scheduler.runPendingSteps();
+    long closedPosition = Math.min(watermarks.getClosedPosition(), deferredPosition - 1);
     List<TrackedAttempt> applicableAttempts = removeDecidedAttempts(closedPosition);
     int appliedCount = applicableAttempts.size();
     state.prefetcher.prefetchAttempts(applicableAttempts);
@@ -148,6 +178,7 @@ final class ShardEngine implements Engine {
     long decidedPosition = Math.min(closedPosition, unappliedAttempts.getFirstPosition() - 1);
     state.through = Math.max(state.through, decidedPosition);
     retention.reclaimMemory(appliedCount);
+    return deferredPosition != Long.MAX_VALUE;
   }
 
   @Override

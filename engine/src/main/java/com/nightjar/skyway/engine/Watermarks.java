@@ -156,6 +156,14 @@ final class Watermarks {
     return watermarks[getSlowestStream()];
   }
 
+  long getHighestWatermark() {
+    long highestWatermark = 0;
+    for (long watermark : watermarks) {
+      highestWatermark = Math.max(highestWatermark, watermark);
+    }
+    return highestWatermark;
+  }
+
   ZonePromises createZonePromises(int coarseZone) {
     return new ZonePromises(coarseZone);
   }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -58,6 +59,11 @@ final class ZoneSweep {
   private long[] awaitedPositions = {};
   private long sweptPromiseVersion;
 
+  /** By queue index: the position through which no release is deferred. */
+  private long[] priorityPositions = {};
+
+  private long deferredPosition = Long.MAX_VALUE;
+
   ZoneSweep(AttemptTable attempts, Watermarks watermarks, Visitor visitor) {
     this.attempts = attempts;
     this.watermarks = watermarks;
@@ -86,21 +92,33 @@ final class ZoneSweep {
     }
   }
 
+  void prioritizeAttempt(TrackedAttempt attempt) {
+    for (int coarseZone : attempt.coarseZones) {
+      int index = getOrCreateQueue(coarseZone).index;
+      priorityPositions[index] = Math.max(priorityPositions[index], attempt.position);
+    }
+  }
+
+  /** Sweeps each zone through its highest prioritized attempt. */
+  void sweepPriorityZones() {
+    sweepQueues(index -> priorityPositions[index] >= awaitedPositions[index], 0, -1);
+  }
+
   /**
-   * Sweeps every zone. Networks go first, so that a flight is usually complete, and doomed if it
-   * must be, before the next flight in its cells is indexed.
+   * Sweeps each zone through {@code minPosition}, and through {@code span} above its first attempt.
+   * Returns the lowest position that is closed but not released, or {@link Long#MAX_VALUE}.
    */
-  void sweepZones() {
-    sweepQueues(pendingNetworkQueues);
-    sweepQueues(pendingCellQueues);
+  long sweepZones(long minPosition, long span) {
+    deferredPosition = Long.MAX_VALUE;
+    sweepQueues(_ -> true, minPosition, span);
     sweptPromiseVersion = watermarks.getPromiseVersion();
-    visitBatch();
+    return deferredPosition;
   }
 
   /** Sweeps the zones of {@code attempt} only. */
   void sweepZonesOf(TrackedAttempt attempt) {
     for (int coarseZone : Arrays.copyOf(attempt.coarseZones, attempt.openZoneCount)) {
-      sweepQueue(getOrCreateQueue(coarseZone));
+      sweepQueue(getOrCreateQueue(coarseZone), attempt.position);
     }
     visitBatch();
   }
@@ -114,23 +132,35 @@ final class ZoneSweep {
             && queue.attempts.getFirstPosition() > position;
   }
 
-  private void sweepQueues(BitSet pendingQueues) {
-    for (int index = pendingQueues.nextSetBit(0);
-        index >= 0;
-        index = pendingQueues.nextSetBit(index + 1)) {
-      if (watermarks.mayHaveClosed(
-          awaitedStreams[index], awaitedPositions[index], sweptPromiseVersion)) {
-        ZoneQueue queue = queues.get(index);
-        sweepQueue(queue);
-        pendingQueues.set(index, !queue.attempts.isEmpty());
+  /**
+   * Networks go first, so that a flight is usually complete, and doomed if it must be, before the
+   * next flight in its cells is indexed.
+   */
+  private void sweepQueues(IntPredicate isSelected, long minPosition, long span) {
+    for (BitSet pendingQueues : List.of(pendingNetworkQueues, pendingCellQueues)) {
+      for (int index = pendingQueues.nextSetBit(0);
+          index >= 0;
+          index = pendingQueues.nextSetBit(index + 1)) {
+        if (isSelected.test(index)
+            && watermarks.mayHaveClosed(
+                awaitedStreams[index], awaitedPositions[index], sweptPromiseVersion)) {
+          ZoneQueue queue = queues.get(index);
+          if (!queue.attempts.isEmpty()) {
+            long limit = Math.max(minPosition, queue.attempts.getFirstPosition() + span);
+            sweepQueue(queue, Math.max(limit, priorityPositions[index]));
+          }
+          pendingQueues.set(index, !queue.attempts.isEmpty());
+        }
       }
     }
+    visitBatch();
   }
 
-  private void sweepQueue(ZoneQueue queue) {
+  private void sweepQueue(ZoneQueue queue, long limit) {
     int slowestStream = queue.promises.findSlowestStream();
     long closedPosition = queue.promises.getClosedPosition(slowestStream);
-    while (!queue.attempts.isEmpty() && queue.attempts.getFirstPosition() <= closedPosition) {
+    while (!queue.attempts.isEmpty()
+        && queue.attempts.getFirstPosition() <= Math.min(closedPosition, limit)) {
       queue.sweptPosition = queue.attempts.getFirstPosition();
       batchZones[batchSize] = queue.coarseZone;
       batchPositions[batchSize] = queue.sweptPosition;
@@ -140,8 +170,13 @@ final class ZoneSweep {
         visitBatch();
       }
     }
+    long firstPosition = queue.attempts.getFirstPosition();
     awaitedStreams[queue.index] = slowestStream;
-    awaitedPositions[queue.index] = queue.attempts.getFirstPosition();
+    awaitedPositions[queue.index] = firstPosition;
+    if (firstPosition <= closedPosition) {
+      awaitedPositions[queue.index] = Long.MIN_VALUE;
+      deferredPosition = Math.min(deferredPosition, firstPosition);
+    }
   }
 
   private void visitBatch() {
@@ -168,6 +203,7 @@ final class ZoneSweep {
       if (queues.size() > awaitedStreams.length) {
         awaitedStreams = Arrays.copyOf(awaitedStreams, 2 * queues.size());
         awaitedPositions = Arrays.copyOf(awaitedPositions, 2 * queues.size());
+        priorityPositions = Arrays.copyOf(priorityPositions, 2 * queues.size());
       }
       queueByZone.put(coarseZone, queue);
     }

@@ -117,7 +117,7 @@ final class RandomRegion {
       } else if (choice < 57) {
         deliverOutcome(shard);
       } else if (choice < 69) {
-        shard.engine.evaluateAttempts();
+        evaluateShard(shard);
       } else if (choice >= 70) {
         settleEntry(shard);
       } else if (hasRecoveries && random.nextInt(8) == 0) {
@@ -126,6 +126,20 @@ final class RandomRegion {
         restoreSnapshot(shard);
       }
       afterStep.run();
+    }
+  }
+
+  private void evaluateShard(Shard shard) {
+    switch (random.nextInt(4)) {
+      case 0 -> shard.engine.evaluateAttempts();
+      case 1 -> {
+        Entry entry = history.entries.get(random.nextInt(history.entries.size()));
+        if (shard.attemptByEntry.containsKey(entry)) {
+          shard.engine.prioritizeAttempt(shard.attemptByEntry.get(entry));
+        }
+        shard.engine.evaluatePriorityAttempts();
+      }
+      default -> shard.engine.evaluateNextAttempts();
     }
   }
 

@@ -45,6 +45,7 @@ public final class Executor {
   private final EventDecoder decoder;
   private long checkpointPeriod;
   private boolean isEvaluating;
+  private boolean hasDeferredWork;
   private long releasedPosition;
   private long unacknowledgedEventCount;
 
@@ -146,8 +147,12 @@ public final class Executor {
   /** Evaluates, answers, runs timers and sends. Called after each batch of inputs. */
   public void flushOutput() {
     isEvaluating = true;
+    engine.evaluatePriorityAttempts();
+    isEvaluating = false;
+    waiters.answerDecidedPlans(condition.getMonotonicMicros());
+    isEvaluating = true;
     do {
-      engine.evaluateAttempts();
+      hasDeferredWork = engine.evaluateNextAttempts();
     } while (votes.resolveVotedAttempts());
     isEvaluating = false;
     long nowMicros = condition.getMonotonicMicros();
@@ -167,6 +172,11 @@ public final class Executor {
       releasedPosition = durableThrough;
       context.environment().postToSequencer(sequencer -> sequencer.releaseThrough(durableThrough));
     }
+  }
+
+  /** Returns whether {@link #flushOutput} should be called again although no input has arrived. */
+  public boolean hasDeferredWork() {
+    return hasDeferredWork;
   }
 
   /** Builds an immutable report. */
@@ -258,6 +268,7 @@ public final class Executor {
     entry.attempt = null;
     engine.commitAttempt(attempt);
     if (entry.isShared) {
+      engine.prioritizeAttempt(attempt);
       votes.handleCommit(attempt);
     } else {
       waiters.handleCommit(attempt);

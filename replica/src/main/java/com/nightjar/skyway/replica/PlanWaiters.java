@@ -128,6 +128,7 @@ final class PlanWaiters {
   void handleCommit(Attempt attempt) {
     Waiter waiter = waitersById.get(attempt.getPlan().id());
     if (waiter != null && !waiter.isAcknowledged()) {
+      engine.prioritizeAttempt(attempt);
       waiter.committedPosition = attempt.getPosition();
       waiter.commitMicros = condition.getMonotonicMicros();
       changedWaiters.add(waiter);
@@ -148,10 +149,7 @@ final class PlanWaiters {
     }
   }
 
-  /**
-   * Answers the requests that the last evaluation or the time settles, and retries lost proposals.
-   */
-  void flushAnswers(long nowMicros) {
+  void answerDecidedPlans(long nowMicros) {
     while (!decidedPlans.isEmpty()) {
       DecidedPlan plan = decidedPlans.removeFirst();
       Waiter waiter = waitersById.get(plan.getId());
@@ -160,6 +158,13 @@ final class PlanWaiters {
         completeWaiter(waiter, plan);
       }
     }
+  }
+
+  /**
+   * Answers the requests that the last evaluation or the time settles, and retries lost proposals.
+   */
+  void flushAnswers(long nowMicros) {
+    answerDecidedPlans(nowMicros);
     if (condition.hasMajority()) {
       lastMajorityMicros = nowMicros;
     }

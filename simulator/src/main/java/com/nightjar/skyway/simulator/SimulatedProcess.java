@@ -48,7 +48,7 @@ final class SimulatedProcess implements SequencerEnvironment, ExecutorEnvironmen
                     BuggyEngine.createEngine(bug, engineConfig, history, listener))
             : new Executor(config, this, disk.getStore());
     protocolThread = new SimulatedThread(cluster.getLoop(), sequencer::publishEvents);
-    executorThread = new SimulatedThread(cluster.getLoop(), executor::flushOutput);
+    executorThread = new SimulatedThread(cluster.getLoop(), this::flushExecutor);
     diskThread = new SimulatedThread(cluster.getLoop(), () -> {});
   }
 
@@ -69,6 +69,13 @@ final class SimulatedProcess implements SequencerEnvironment, ExecutorEnvironmen
             store.requestCheckpoint();
           }
         });
+  }
+
+  private void flushExecutor() {
+    executor.flushOutput();
+    if (executor.hasDeferredWork()) {
+      executorThread.postTask(() -> {});
+    }
   }
 
   void stopProcess() {

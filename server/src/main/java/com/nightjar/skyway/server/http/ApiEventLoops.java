@@ -1,16 +1,15 @@
 package com.nightjar.skyway.server.http;
 
-import java.util.concurrent.ThreadFactory;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -36,7 +35,8 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
   private static ThreadFactory createThreadFactory() {
     AtomicInteger threadCount = new AtomicInteger();
     return task -> {
-      Thread thread = new FastThreadLocalThread(task, "skyway-api-" + threadCount.incrementAndGet());
+      Thread thread =
+          new FastThreadLocalThread(task, "skyway-api-" + threadCount.incrementAndGet());
       thread.setPriority(Thread.MAX_PRIORITY);
       return thread;
     };

@@ -24,7 +24,7 @@ final class ExecutorLoop {
    * A task is about a millisecond of stream events. Short steps keep proposals and answers flowing
    * during a backlog; long ones would pass it on to every region as a burst of entries.
    */
-  private static final int MAX_TASKS_PER_STEP = 3;
+  private static final int MAX_TASKS_PER_STEP = 12;
 
   private static final int MAX_REQUESTS_PER_STEP = 2_048;
   private static final int SNAPSHOT_BYTES_PER_STEP = 1 << 20;
@@ -84,7 +84,7 @@ final class ExecutorLoop {
   }
 
   private void runStep() {
-    if (hasQueuedWork()) {
+    if (hasQueuedWork() || executor.hasDeferredWork()) {
       thread.getEventLoop().runNow();
     } else {
       thread.getEventLoop().run(MAX_WAIT_NANOS);

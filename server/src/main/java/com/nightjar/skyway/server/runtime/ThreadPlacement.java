@@ -44,7 +44,11 @@ public final class ThreadPlacement {
   /** Starts placing the threads of this process, which runs one node. */
   public static void startPlacement(int nodeIndex, int nodeCount) {
     ThreadPlacement placement = new ThreadPlacement(nodeIndex, nodeCount);
-    Thread.ofPlatform().name("placement").daemon().priority(Thread.MAX_PRIORITY).start(placement::runPolls);
+    Thread.ofPlatform()
+        .name("placement")
+        .daemon()
+        .priority(Thread.MAX_PRIORITY)
+        .start(placement::runPolls);
   }
 
   private void runPolls() {
@@ -70,10 +74,14 @@ public final class ThreadPlacement {
     try (Stream<Path> listing = Files.list(THREAD_DIRECTORY)) {
       listing.forEach(threads::add);
     }
-    pinnedThreadsById.keySet().removeIf(id -> !threads.contains(THREAD_DIRECTORY.resolve(id.toString())));
+    pinnedThreadsById
+        .keySet()
+        .removeIf(id -> !threads.contains(THREAD_DIRECTORY.resolve(id.toString())));
     for (Path thread : threads) {
       if (!knownThreads.contains(thread)) {
-        placeThread(Long.parseLong(thread.getFileName().toString()), Files.readString(thread.resolve("comm")).strip());
+        placeThread(
+            Long.parseLong(thread.getFileName().toString()),
+            Files.readString(thread.resolve("comm")).strip());
       }
     }
     knownThreads = threads;
@@ -82,8 +90,13 @@ public final class ThreadPlacement {
   private void placeThread(long threadId, String name) {
     boolean isExecutor = name.equals("executor");
     boolean isApi = name.startsWith("skyway-api");
-    boolean isPoller = name.equals("protocol") || name.equals("log") || (isApi && name.endsWith("-1"));
-    if (isExecutor || isPoller || isApi || name.startsWith("GC Thread") || name.equals("VM Thread")) {
+    boolean isPoller =
+        name.equals("protocol") || name.equals("log") || (isApi && name.endsWith("-1"));
+    if (isExecutor
+        || isPoller
+        || isApi
+        || name.startsWith("GC Thread")
+        || name.equals("VM Thread")) {
       LinuxScheduler.setTimeSlice(threadId, isExecutor ? EXECUTOR_SLICE_NANOS : SHORT_SLICE_NANOS);
     }
     if (!isPinningEnabled) {

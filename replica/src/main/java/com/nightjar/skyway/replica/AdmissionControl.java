@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the plans that wait at this node. The limit is large until queueing delay persists, and
@@ -10,6 +11,7 @@ import java.util.function.LongSupplier;
  * left, so those that cause a backlog are refused first. See journal/overload-control.md.
  */
 final class AdmissionControl {
+  static final long INTERVAL_MICROS = 50_000;
   static final int MAX_LIMIT = 50_000;
 
   private static final int MIN_LIMIT = 32;
@@ -37,54 +39,113 @@ final class AdmissionControl {
   /** One operator or zone alone can fill SHARE_FACTOR / (SHARE_FACTOR + 1) of the limit. */
   private static final int SHARE_FACTOR = 2;
 
+  /** The usual wait of a plan without queueing. It converts limits between nodes. */
+  private static final long BASE_WAIT_MICROS = 100_000;
+
+  /**
+   * Peers can lower this node's limit to this fraction of the group's peak throughput, so that one
+   * degraded machine cannot stop the group.
+   */
+  private static final int MAX_PEER_SLOWDOWN = 4;
+
+  /** A node with a longer delay counts as failed, and asks nothing of its peers. */
+  private static final long MAX_ANNOUNCED_DELAY_MICROS = 4_000_000;
+
   private final Map<String, Integer> countByOperator = new HashMap<>();
   private final Map<Integer, Integer> countByZone = new HashMap<>();
+  private final int regionCount;
+  private final GroupLimit groupLimit;
+  private int ownLimit = MAX_LIMIT;
   private int limit = MAX_LIMIT;
   private int waitingCount;
   private int releasedCount;
+  private int appliedCount;
+  private double meanShareCount;
+  private double peakShareCount;
+  private boolean hasRefused;
   private long minQueueDelayMicros = Long.MAX_VALUE;
   private long previousDelayMicros;
   private int congestedIntervalCount;
   private int idleIntervalCount;
+
+  AdmissionControl(int regionCount) {
+    this.regionCount = regionCount;
+    groupLimit = new GroupLimit(regionCount);
+  }
 
   /** Records how long a batch of events waited for the executor. */
   void recordQueueDelay(long delayMicros) {
     minQueueDelayMicros = Math.min(minQueueDelayMicros, delayMicros);
   }
 
+  /** Counts a plan of any stream. */
+  void countAppliedPlan() {
+    appliedCount++;
+  }
+
+  void receiveAnnouncement(int region, GroupLimit.Announcement announcement) {
+    groupLimit.receiveAnnouncement(region, announcement);
+  }
+
   /**
-   * Adjusts the limit. Called for each report of the sequencer, whose period is the interval.
+   * Adjusts the limit once each {@link #INTERVAL_MICROS}, and returns what to tell the group.
    *
    * @param replicationDelayMicros the sequencer's queueing delay
    * @param groupBacklog the undecided attempts of all streams. Every node starts from this limit,
    *     so that the nodes with the most traffic reach it first
    */
-  void updateLimit(long replicationDelayMicros, LongSupplier groupBacklog) {
+  GroupLimit.@Nullable Announcement updateLimit(
+      long replicationDelayMicros, LongSupplier groupBacklog) {
     long delayMicros =
         Math.max(
             replicationDelayMicros,
             minQueueDelayMicros == Long.MAX_VALUE ? 0 : minQueueDelayMicros);
+    meanShareCount += ((double) appliedCount / regionCount - meanShareCount) / 4;
+    groupLimit.advanceInterval(ownLimit < MAX_LIMIT);
+    updateOwnLimit(delayMicros, groupBacklog);
+
+    peakShareCount = Math.max(meanShareCount, groupLimit.isActive() ? peakShareCount : 0);
+    double waitRatio = (double) (BASE_WAIT_MICROS + delayMicros) / BASE_WAIT_MICROS;
+    double minPeerLimit =
+        Math.max(MIN_LIMIT, MIN_INTERVAL_COUNT * peakShareCount / MAX_PEER_SLOWDOWN);
+    limit = (int) Math.min(ownLimit, waitRatio * Math.max(groupLimit.getLimit(), minPeerLimit));
+    GroupLimit.Announcement announcement =
+        ownLimit < MAX_LIMIT && delayMicros < MAX_ANNOUNCED_DELAY_MICROS
+            ? new GroupLimit.Announcement((int) (ownLimit / waitRatio), hasRefused)
+            : null;
+
+    previousDelayMicros = delayMicros;
+    releasedCount = 0;
+    appliedCount = 0;
+    hasRefused = false;
+    minQueueDelayMicros = Long.MAX_VALUE;
+    return announcement;
+  }
+
+  private void updateOwnLimit(long delayMicros, LongSupplier groupBacklog) {
     boolean isCongested = delayMicros > TARGET_DELAY_MICROS;
     congestedIntervalCount = isCongested ? congestedIntervalCount + 1 : 0;
-    idleIntervalCount = isCongested ? 0 : idleIntervalCount + 1;
-    if (limit == MAX_LIMIT) {
-      if (congestedIntervalCount >= START_INTERVAL_COUNT
+    idleIntervalCount =
+        isCongested || hasRefused || groupLimit.isAnyPeerRefusing() ? 0 : idleIntervalCount + 1;
+    if (ownLimit == MAX_LIMIT) {
+      if (groupLimit.isActive() && (isCongested || hasRefused)) {
+        ownLimit = Math.min(limit, MAX_LIMIT - 1);
+      } else if (congestedIntervalCount >= START_INTERVAL_COUNT
           && delayMicros >= Math.max(START_DELAY_MICROS, previousDelayMicros)) {
-        limit =
+        ownLimit =
             Math.clamp(Math.max(waitingCount, groupBacklog.getAsLong()), MIN_LIMIT, MAX_LIMIT - 1);
       }
     } else if (idleIntervalCount >= END_INTERVAL_COUNT) {
-      limit = MAX_LIMIT;
+      ownLimit = MAX_LIMIT;
     } else if (!isCongested) {
-      limit = Math.min(MAX_LIMIT, limit + limit / 16 + 1);
+      // A limit far above the one in force would react late to this node's own delay.
+      ownLimit = Math.min(Math.min(MAX_LIMIT - 1, 2 * limit), ownLimit + ownLimit / 16 + 1);
     } else if (delayMicros > previousDelayMicros * 0.9) {
       // A delay that is already falling needs no further cut.
-      int minLimit = Math.min(limit, Math.max(MIN_LIMIT, MIN_INTERVAL_COUNT * releasedCount));
-      limit = Math.max(minLimit, limit - limit / 5);
+      int decidedCount = Math.max(releasedCount, groupLimit.isActive() ? (int) meanShareCount : 0);
+      int minLimit = Math.min(ownLimit, Math.max(MIN_LIMIT, MIN_INTERVAL_COUNT * decidedCount));
+      ownLimit = Math.max(minLimit, ownLimit - ownLimit / 5);
     }
-    previousDelayMicros = delayMicros;
-    releasedCount = 0;
-    minQueueDelayMicros = Long.MAX_VALUE;
   }
 
   /** Counts a plan as waiting, unless it must be refused. */
@@ -92,7 +153,7 @@ final class AdmissionControl {
     long share = SHARE_FACTOR * (long) (limit - waitingCount);
     if (countByOperator.getOrDefault(operator, 0) >= share
         || countByZone.getOrDefault(zone, 0) >= share) {
-      idleIntervalCount = 0;
+      hasRefused = true;
       return false;
     }
     waitingCount++;

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.model.BinaryReader;
-import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import java.util.BitSet;
@@ -32,15 +31,9 @@ final class DigestMonitor {
     long position = through - through % INTERVAL;
     if (position > ownReport.position()) {
       ownReport = new Report(position, context.store().getSummary(position));
-      for (int region = 0; region < config.getRegionCount(); region++) {
-        if (region != config.getRegion()) {
-          BinaryWriter writer =
-              context
-                  .batcher()
-                  .startMessage(config.getPeerNode(region), ExecutorMessageType.DIGEST);
-          ownReport.summary().writeTo(writer.writeLong(position));
-        }
-      }
+      context.sendToGroup(
+          ExecutorMessageType.DIGEST,
+          writer -> ownReport.summary().writeTo(writer.writeLong(position)));
     }
     if (!uncheckedReportsByRegion.isEmpty()) {
       uncheckedReportsByRegion

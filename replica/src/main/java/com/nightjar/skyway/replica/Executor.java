@@ -33,7 +33,8 @@ public final class Executor {
   private final Engine engine;
   private final PlanStore store;
   private final NodeCondition condition;
-  private final AdmissionControl admission = new AdmissionControl();
+  private final AdmissionControl admission;
+  private final IntervalTimer admissionTimer = new IntervalTimer(AdmissionControl.INTERVAL_MICROS);
   private final PlanWaiters waiters;
   private final VoteExchange votes;
   private final ShardReader reader;
@@ -75,6 +76,7 @@ public final class Executor {
     context =
         new ExecutorContext(
             config, environment, engine, store, condition, directory, batcher, new Counters());
+    admission = new AdmissionControl(config.getRegionCount());
     waiters = new PlanWaiters(context, admission);
     votes = new VoteExchange(context, this::confirmAttempt);
     reader = new ShardReader(context);
@@ -139,6 +141,10 @@ public final class Executor {
             votes.receiveConditionalVote(senderNode, ConditionalVoteMessage.readFrom(batch));
         case REQUEST -> calls.receiveRequest(senderNode, batch);
         case RESPONSE -> calls.receiveResponse(senderNode, batch);
+        case ADMISSION_LIMIT ->
+            admission.receiveAnnouncement(
+                context.config().topology().getRegion(senderNode),
+                GroupLimit.Announcement.readFrom(batch));
         case DIGEST -> digests.receiveDigest(senderNode, batch);
       }
     }
@@ -164,6 +170,9 @@ public final class Executor {
     reader.retryReads(nowMicros);
     calls.runTimers(nowMicros);
     snapshots.runTimers(nowMicros);
+    if (admissionTimer.pollExpiry(nowMicros) && condition.isServing()) {
+      updateAdmission();
+    }
     digests.advanceThrough(engine.getThrough());
     context.batcher().flushBatches();
     requestDueCheckpoint();
@@ -194,9 +203,6 @@ public final class Executor {
 
   void receiveReport(SequencerReport report) {
     condition.updateReport(report);
-    admission.updateLimit(
-        condition.isServing() ? report.getReplicationDelayMicros() : 0,
-        () -> engine.getStatistics().undecidedCount());
     long eventCount = unacknowledgedEventCount;
     unacknowledgedEventCount = 0;
     boolean isBacklogFull = condition.getBacklog().isFull();
@@ -230,6 +236,16 @@ public final class Executor {
         case StreamEvent.SnapshotRequired(int region, long position) ->
             snapshots.requireSnapshot(region, position);
       }
+    }
+  }
+
+  private void updateAdmission() {
+    GroupLimit.Announcement announcement =
+        admission.updateLimit(
+            condition.getReport().getReplicationDelayMicros(),
+            () -> engine.getStatistics().undecidedCount());
+    if (announcement != null) {
+      context.sendToGroup(ExecutorMessageType.ADMISSION_LIMIT, announcement::writeTo);
     }
   }
 
@@ -313,6 +329,7 @@ public final class Executor {
     @Override
     public void onApplied(DecidedPlan plan) {
       store.appendPlan(plan);
+      admission.countAppliedPlan();
       if (!isEvaluating) {
         // A snapshot decides plans whose entries this node never saw.
         waiters.handleDecision(plan);

@@ -16,7 +16,7 @@ final class AdmissionControlTest {
 
   private record WaitingPlan(String operator, int zone, long startMillis) {}
 
-  private final AdmissionControl control = new AdmissionControl();
+  private final AdmissionControl control = new AdmissionControl(1);
   private final ArrayDeque<WaitingPlan> waitingPlans = new ArrayDeque<>();
   private final Map<String, Integer> refusalCountByOperator = new HashMap<>();
   private long nowMillis;

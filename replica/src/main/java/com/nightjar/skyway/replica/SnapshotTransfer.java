@@ -6,6 +6,8 @@ import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Copies decided plans from a peer's store when that peer's log no longer reaches back to this
@@ -13,111 +15,118 @@ import java.nio.ByteBuffer;
  * continues from this node's {@code through}.
  */
 final class SnapshotTransfer {
-  /** Serving one chunk takes the peer's executor a few milliseconds. */
-  private static final int CHUNK_BYTES = 2 << 20;
+  /** The ordinals are the wire format. */
+  enum MessageType {
+    CHUNK,
+    REQUEST,
+    ACKNOWLEDGEMENT;
 
-  private static final long REQUEST_TIMEOUT_MICROS = 1_500_000;
+    BinaryWriter startMessage(int capacityBytes) {
+      return new BinaryWriter(capacityBytes).writeVarint(MESSAGE_TYPES.indexOf(this));
+    }
+  }
+
+  private static final List<MessageType> MESSAGE_TYPES = List.of(MessageType.values());
+  private static final long CHUNK_TIMEOUT_MICROS = 1_500_000;
 
   /** An attempt this far below every watermark lacks a vote, which a peer may have received. */
   private static final long MAX_UNDECIDED_MICROS = 5_000_000;
 
   private final ExecutorContext context;
   private final Engine engine;
+  private final SnapshotSender sender;
 
   /** The position that the log needs the store to cover. */
   private long requiredPosition = Positions.ORIGIN;
 
-  private int sourceNode;
-  private int polledRegion;
+  /** A region whose store is known to cover {@link #requiredPosition}. */
+  private int offeringRegion;
+
+  private int sourceRegion;
+  private boolean isFirstRequest;
   private boolean isRequestOutstanding;
-  private long requestMicros;
+  private long progressMicros;
 
   SnapshotTransfer(ExecutorContext context) {
     this.context = context;
     engine = context.engine();
+    sender = new SnapshotSender(context);
   }
 
   void requireSnapshot(int region, long position) {
+    isFirstRequest |= engine.getThrough() >= requiredPosition;
     requiredPosition = Math.max(requiredPosition, position);
-    sourceNode = context.config().getPeerNode(region);
+    offeringRegion = region;
     if (engine.getThrough() >= position && !isRequestOutstanding) {
       checkpointStore();
     }
   }
 
   void runTimers(long nowMicros) {
-    if (isRequestOutstanding && nowMicros - requestMicros > REQUEST_TIMEOUT_MICROS) {
-      isRequestOutstanding = false;
-    }
-    if (isRequestOutstanding) {
+    sender.sendChunks();
+    if (isRequestOutstanding && nowMicros - progressMicros <= CHUNK_TIMEOUT_MICROS) {
       return;
     }
+    isRequestOutstanding = false;
     long through = engine.getThrough();
     if (through < requiredPosition) {
-      requestChunk(sourceNode, through);
+      sourceRegion = chooseSource();
+      isFirstRequest = false;
+      requestPlans(through);
     } else if (Positions.getMicros(context.condition().getLowestWatermark() - through)
         > MAX_UNDECIDED_MICROS) {
-      polledRegion = (polledRegion + 1) % context.config().getRegionCount();
-      if (polledRegion != context.config().getRegion()) {
-        requestChunk(context.config().getPeerNode(polledRegion), through);
+      sourceRegion = (sourceRegion + 1) % context.config().getRegionCount();
+      if (sourceRegion != context.config().getRegion()) {
+        requestPlans(through);
       }
     }
   }
 
   void receiveMessage(int senderNode, BinaryReader reader) {
-    if (reader.readBoolean()) {
-      sendChunk(senderNode, reader.readLong());
-    } else {
-      applyChunk(senderNode, reader);
+    switch (reader.readElement(MESSAGE_TYPES)) {
+      case CHUNK -> applyChunk(senderNode, reader);
+      case REQUEST -> sender.startTransfer(senderNode, reader.readLong());
+      case ACKNOWLEDGEMENT -> sender.acknowledgeChunk(senderNode);
     }
   }
 
-  private void requestChunk(int node, long after) {
+  /** Returns the next healthy region after the last source, or else the one that offered. */
+  private int chooseSource() {
+    ReplicaConfig config = context.config();
+    // Asking for every peer has all of them probed before the next choice.
+    int[] usableRegions =
+        IntStream.rangeClosed(1, config.getRegionCount())
+            .map(step -> (sourceRegion + step) % config.getRegionCount())
+            .filter(region -> region != config.getRegion())
+            .filter(region -> context.directory().isUsable(config.getPeerNode(region)))
+            .toArray();
+    return isFirstRequest || usableRegions.length == 0 ? offeringRegion : usableRegions[0];
+  }
+
+  private void requestPlans(long after) {
     isRequestOutstanding = true;
-    requestMicros = context.condition().getMonotonicMicros();
-    sendMessage(node, new BinaryWriter(16).writeBoolean(true).writeLong(after));
+    progressMicros = context.condition().getMonotonicMicros();
+    sendToSource(MessageType.REQUEST.startMessage(16).writeLong(after));
   }
 
-  /** Sends all plans in (after, chunkThrough], and whether more follow. */
-  private void sendChunk(int node, long after) {
-    long through = engine.getThrough();
-    if (through <= after || context.condition().hasFailed()) {
-      return;
-    }
-    BinaryWriter plans = new BinaryWriter(CHUNK_BYTES + (CHUNK_BYTES >> 3));
-    long[] lastPosition = {after};
-    context
-        .store()
-        .scanPlans(
-            after,
-            through,
-            plan -> {
-              plan.writeTo(plans);
-              lastPosition[0] = plan.position();
-              return plans.getByteCount() < CHUNK_BYTES;
-            });
-    boolean hasMore = plans.getByteCount() >= CHUNK_BYTES;
-    sendMessage(
-        node,
-        new BinaryWriter(plans.getByteCount() + 64)
-            .writeBoolean(false)
-            .writeLong(after)
-            .writeLong(hasMore ? lastPosition[0] : through)
-            .writeBoolean(hasMore)
-            .writeBytes(plans.toByteArray()));
-  }
-
+  /** An empty range ends the transfer of a busy source. */
   private void applyChunk(int senderNode, BinaryReader reader) {
     long after = reader.readLong();
     long chunkThrough = reader.readLong();
     boolean hasMore = reader.readBoolean();
     // A chunk that starts above through would leave a gap.
-    if (after > engine.getThrough() || chunkThrough <= engine.getThrough()) {
+    if (after > engine.getThrough()) {
       return;
     }
-    isRequestOutstanding = false;
-    if (hasMore) {
-      requestChunk(senderNode, chunkThrough);
+    if (isRequestOutstanding && senderNode == context.config().getPeerNode(sourceRegion)) {
+      progressMicros = context.condition().getMonotonicMicros();
+      isRequestOutstanding = hasMore && chunkThrough > after;
+      if (isRequestOutstanding) {
+        sendToSource(MessageType.ACKNOWLEDGEMENT.startMessage(1));
+      }
+    }
+    if (chunkThrough <= engine.getThrough()) {
+      return;
     }
     BinaryReader plans = new BinaryReader(reader.readBytes());
     while (plans.hasRemaining()) {
@@ -138,7 +147,8 @@ final class SnapshotTransfer {
     context.store().requestCheckpoint();
   }
 
-  private void sendMessage(int node, BinaryWriter message) {
+  private void sendToSource(BinaryWriter message) {
+    int node = context.config().getPeerNode(sourceRegion);
     context.environment().sendMessage(node, Lane.SNAPSHOT, ByteBuffer.wrap(message.toByteArray()));
   }
 }

@@ -60,6 +60,9 @@ final class BuggyEngine {
     String name = method.getName();
     if (bug == PlantedBug.OVERBROAD_PROMISE && name.equals("addQuietPromise")) {
       arguments[2] = new int[0];
+    } else if (bug == PlantedBug.IGNORED_VOTES && name.equals("doomAttempt")) {
+      // The engine would otherwise stop itself at the admission, before the checker sees it.
+      return null;
     } else if (bug == PlantedBug.IGNORED_VOTES && name.equals("resolveAttempt")) {
       arguments[1] = ownVotes.getOrDefault((Attempt) arguments[0], (Verdict) arguments[1]);
     }

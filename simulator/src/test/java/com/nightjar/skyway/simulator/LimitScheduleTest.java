@@ -110,6 +110,34 @@ final class LimitScheduleTest {
         .isNotNull();
   }
 
+  @Test
+  void copiesStoreLargerThanTransferWindowDespiteLostChunk() {
+    ScriptedCluster group = new ScriptedCluster(3, 1, ZonePolicy.ALWAYS_ACTIVE);
+    List<Reservation> reservations = createReservations(group.getCell(0), 10_000);
+    int planCount = 0;
+    for (long byteCount = 0; byteCount < 16 << 20; planCount++) {
+      History.Exchange<Submission, Acknowledgement> exchange =
+          group.sendPlan(group.getNode(0, 0), group.createPlan(4, reservations, List.of()));
+      group.awaitResult(exchange);
+      byteCount += exchange.request.encodedPlan().content().length;
+    }
+    group.loop.runFor(15 * SECOND_MICROS);
+    SimulatedNode emptyNode = group.getNode(0, 2);
+    int[] chunkCount = {0};
+    group
+        .cluster
+        .getNetwork()
+        .setFilter((_, target, lane) ->
+            lane == Lane.SNAPSHOT && target == emptyNode.getIndex() && ++chunkCount[0] == 3);
+
+    emptyNode.replaceDisk(emptyNode.createEmptyDisk());
+    emptyNode.startNode();
+    group.loop.runFor(5 * SECOND_MICROS);
+
+    assertThat(emptyNode.isServing()).isTrue();
+    assertThat(group.checkPromises()).containsEntry("snapshot_plans", (long) planCount);
+  }
+
   /** Returns overlapping reservations of one triple, which are large only in their encoding. */
   private static List<Reservation> createReservations(long cell, int count) {
     long startNanos = ScriptedCluster.WINDOW.endNanos();

@@ -12,6 +12,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.JWTParser;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
@@ -39,7 +40,7 @@ public final class ConnectionOptions {
           "API addresses, nearest first (SKYWAY_ENDPOINT). Default: the nodes of --cluster, or else 127.0.0.1:"
               + DEFAULT_API_PORT
               + " of 'skyway dev'.")
-  private @Nullable List<URI> endpoints;
+  private @Nullable List<String> endpoints;
 
   @Option(
       names = "--cluster",
@@ -145,10 +146,14 @@ public final class ConnectionOptions {
     return claims == null ? null : claims.getSubject();
   }
 
-  /** Returns whether a token is given and, unverified, lacks {@code scope}. */
-  public boolean isScopeMissing(Scope scope) {
+  /** Fails if a token is given and, unverified, lacks {@code scope}. */
+  public void requireScope(Scope scope, String purpose) {
     JWTClaimsSet claims = findTokenClaims();
-    return claims != null && !TokenVerifier.readScopes(claims).contains(scope);
+    if (claims != null && !TokenVerifier.readScopes(claims).contains(scope)) {
+      throw new RequestException(
+          ErrorCode.FORBIDDEN,
+          "the token lacks scope %s, which %s needs".formatted(scope.getApiName(), purpose));
+    }
   }
 
   private @Nullable JWTClaimsSet findTokenClaims() {
@@ -164,7 +169,7 @@ public final class ConnectionOptions {
 
   private List<URI> listEndpoints(boolean isSecure) throws IOException {
     if (endpoints != null) {
-      return endpoints;
+      return endpoints.stream().map(ConnectionOptions::parseEndpoint).toList();
     }
     if (clusterDirectory != null) {
       return TopologyJson.readFile(clusterDirectory.resolve("topology.json")).nodes().stream()
@@ -172,6 +177,15 @@ public final class ConnectionOptions {
           .toList();
     }
     return List.of(URI.create((isSecure ? "https" : "http") + "://127.0.0.1:" + DEFAULT_API_PORT));
+  }
+
+  private static URI parseEndpoint(String text) {
+    try {
+      return new URI(text.strip());
+    } catch (URISyntaxException _) {
+      throw RequestException.createInvalid(
+          "--endpoint has \"%s\", expected https://HOST:PORT or http://HOST:PORT", text);
+    }
   }
 
   /** Either option overrides both environment variables. */

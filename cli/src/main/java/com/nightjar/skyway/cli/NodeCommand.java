@@ -112,6 +112,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    ExtractedLibraries.deleteH3Library();
     Duration warmUpLimit = selectWarmUpLimit();
     ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
     NodeSettings settings =

@@ -11,6 +11,7 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,12 @@ final class RequestSender {
           case ConnectException _ -> "cannot connect";
           case SSLException _ ->
               "TLS failed, check the scheme and the CA certificate (" + error.getMessage() + ")";
-          default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
+          case HttpTimeoutException _ -> error.getMessage();
+          default ->
+              Objects.requireNonNullElse(error.getMessage(), error.toString())
+                  + (endpoint.getScheme().equals("http")
+                      ? " (a secure cluster needs https://)"
+                      : "");
         };
   }
 
@@ -156,7 +162,12 @@ final class RequestSender {
             }
           }
           if (!hasReachedCluster) {
-            throw lastFailure;
+            throw endpoints.size() == 1
+                ? lastFailure
+                : new RequestException(
+                    lastFailure.getCode(),
+                    "none of the %d endpoints answers; the last was %s"
+                        .formatted(endpoints.size(), lastFailure.getMessage()));
           }
           requireRemainingTime(retryDelay);
           sleepWithJitter(retryDelay);

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -158,7 +159,7 @@ final class CorridorEdges {
     return entry == null ? List.of() : entry.getValue();
   }
 
-  private TreeMap<Long, List<Vertex>> getConstrainers(int networkIndex) {
+  private NavigableMap<Long, List<Vertex>> getConstrainers(int networkIndex) {
     return constrainersByNetwork.computeIfAbsent(networkIndex, _ -> new TreeMap<>());
   }
 }

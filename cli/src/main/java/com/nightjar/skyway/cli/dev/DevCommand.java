@@ -5,6 +5,7 @@ import com.nightjar.skyway.bench.workload.GeneratedWorkload;
 import com.nightjar.skyway.bench.workload.Profile;
 import com.nightjar.skyway.bench.workload.WorkloadConfig;
 import com.nightjar.skyway.cli.Directories;
+import com.nightjar.skyway.cli.ExtractedLibraries;
 import com.nightjar.skyway.cli.SkywayCommand;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.model.Airspace;
@@ -81,6 +82,7 @@ public final class DevCommand implements Callable<Integer> {
   public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
     PlanValidator.requireRange("--regions", regionCount, 1, ReferenceNetwork.REGIONS.size());
     PlanValidator.requireRange("--shards", shardCount, 1, MAX_SHARD_COUNT);
+    ExtractedLibraries.deleteH3Library();
     Topology topology =
         LocalCluster.createTopology(
             ReferenceNetwork.REGIONS.subList(0, regionCount), shardCount, firstPort);

@@ -101,6 +101,8 @@ public final class ReconfigureCommand {
   private void printNextStep(String result, Path clusterDirectory) {
     spec.commandLine()
         .getOut()
-        .printf("%s. Copy %s to every node and restart it.%n", result, clusterDirectory);
+        .printf(
+            "%s. Copy %s to each node, without private/ and other nodes' keys, and restart the node.%n",
+            result, clusterDirectory);
   }
 }

@@ -8,16 +8,15 @@ import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -62,22 +61,27 @@ final class AreaClosure {
     return ids;
   }
 
-  /** Returns the active plans that reserve the area. After the freeze only emergencies can join. */
-  List<ListedPlan> listFlights() {
-    Map<String, ListedPlan> flightsByPosition = new TreeMap<>();
+  /** Returns the active plans in the area. After the freeze only emergency flights can join. */
+  List<ListedPlan> listActivePlans() {
+    Map<String, ListedPlan> plansByPosition = new TreeMap<>();
     for (CellSet part : PlanSplitter.splitCells(cells, PlanValidator.MAX_QUERY_CELL_COUNT)) {
-      for (ListedPlan listed : client.listActivePlans(part, window)) {
-        if (listed.plan() == null) {
-          throw new RequestException(
-              ErrorCode.FORBIDDEN,
-              "the area is frozen, but listing other operators' flights needs the scope authority");
-        }
-        if (listed.plan().reservations().stream().anyMatch(this::isInArea)) {
-          flightsByPosition.put(listed.position(), listed);
-        }
-      }
+      client
+          .listActivePlans(part, window)
+          .forEach(plan -> plansByPosition.put(plan.position(), plan));
     }
-    return List.copyOf(flightsByPosition.values());
+    return List.copyOf(plansByPosition.values());
+  }
+
+  boolean reservesArea(ListedPlan listed) {
+    return Objects.requireNonNull(listed.plan()).reservations().stream()
+        .anyMatch(reservation -> overlapsArea(reservation.cells(), reservation.window()));
+  }
+
+  boolean freezesArea(ListedPlan listed) {
+    return Objects.requireNonNull(listed.plan()).constraints().stream()
+        .anyMatch(constraint ->
+            constraint instanceof Constraint.Freeze freeze
+                && overlapsArea(freeze.cells(), freeze.window()));
   }
 
   /** Returns the flights that this call withdrew. The others were replaced concurrently. */
@@ -116,11 +120,11 @@ final class AreaClosure {
     withdrawBatch(remaining.subList(remaining.size() / 2, remaining.size()), withdrawn);
   }
 
-  private boolean isInArea(Reservation reservation) {
+  private boolean overlapsArea(CellSet otherCells, Window otherWindow) {
     Airspace airspace = client.getAirspace();
-    return airspace.getStartSlot(reservation.window()) < airspace.getEndSlot(window)
-        && airspace.getStartSlot(window) < airspace.getEndSlot(reservation.window())
-        && reservation.cells().stream().anyMatch(cells::contains);
+    return airspace.getStartSlot(otherWindow) < airspace.getEndSlot(window)
+        && airspace.getStartSlot(window) < airspace.getEndSlot(otherWindow)
+        && otherCells.stream().anyMatch(cells::contains);
   }
 
   private static SubmitAnswer joinAnswer(CompletableFuture<SubmitAnswer> future) {

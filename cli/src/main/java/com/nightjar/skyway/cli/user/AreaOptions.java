@@ -9,7 +9,6 @@ import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,8 +41,7 @@ final class AreaOptions {
   private @Nullable List<String> cells;
 
   /** Returns every cell that the area touches. */
-  CellSet coverArea(Airspace airspace, Instant start, Instant end, Output output)
-      throws IOException {
+  CellSet coverArea(Airspace airspace, WindowOptions times, Output output) throws IOException {
     if (Stream.of(center, areaFile, cells).filter(Objects::nonNull).count() != 1) {
       throw RequestException.createInvalid("expected exactly one of --at, --area and --cells");
     }
@@ -58,7 +56,9 @@ final class AreaOptions {
     }
     Importer importer =
         new Importer(
-            airspace, new ImportOptions(start, end, null, null, null, AreaRole.CLOSURE), start);
+            airspace,
+            new ImportOptions(times.getStart(), times.getEnd(), null, null, null, AreaRole.CLOSURE),
+            times.getStart());
     try (InputStream input = InputFiles.openFile(Objects.requireNonNull(areaFile))) {
       return importer.coverAreas(input);
     } finally {

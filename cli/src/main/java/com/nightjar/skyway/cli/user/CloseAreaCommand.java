@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.security.Scope;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Closes an area in an emergency. */
 @Command(
@@ -37,24 +40,15 @@ public final class CloseAreaCommand implements Callable<Integer> {
   private record Flight(
       PlanId id, @Nullable String operator, @Nullable String reference, FlightState state) {}
 
+  private record Freeze(PlanId id, @Nullable String operator, @Nullable String reference) {}
+
   private record Report(
-      int cellCount, Instant start, Instant end, List<PlanId> freezes, List<Flight> flights) {}
-
-  @Option(
-      names = "--start",
-      paramLabel = "TIME",
-      defaultValue = "now",
-      converter = TimeConverter.class,
-      description = TimeConverter.FORMATS + ". Default: now.")
-  private Instant start;
-
-  @Option(
-      names = "--end",
-      paramLabel = "TIME",
-      required = true,
-      converter = TimeConverter.class,
-      description = "When the area opens again.")
-  private Instant end;
+      int cellCount,
+      Instant start,
+      Instant end,
+      List<PlanId> freezes,
+      List<Freeze> otherFreezes,
+      List<Flight> flights) {}
 
   @Option(
       names = "--withdraw",
@@ -73,19 +67,27 @@ public final class CloseAreaCommand implements Callable<Integer> {
       description = "The label of the closure. Default: 'closure' and a cell of the area.")
   private @Nullable String reference;
 
+  @Spec private CommandSpec spec;
+  @Mixin private WindowOptions times;
   @Mixin private AreaOptions area;
   @Mixin private ConnectionOptions connection;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
-    Window window = TimeConverter.createWindow(start, end);
+    if (!times.hasEnd()) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(), "--end is required: the time when the area opens again");
+    }
+    Window window = times.createWindow();
+    connection.requireScope(Scope.CONSTRAINTS, "freezing an area");
+    connection.requireScope(Scope.AUTHORITY, "listing the flights in an area");
     String owner =
         operator != null
             ? operator
             : Objects.requireNonNullElse(connection.findTokenSubject(), "authority");
     try (SkywayClient client = connection.openClient()) {
-      CellSet cells = area.coverArea(client.getAirspace(), start, end, output);
+      CellSet cells = area.coverArea(client.getAirspace(), times, output);
       AreaClosure closure =
           new AreaClosure(
               client,
@@ -96,7 +98,17 @@ public final class CloseAreaCommand implements Callable<Integer> {
               window);
       List<PlanId> freezes = closure.freezeArea();
       try {
-        printReport(new Report(cells.size(), start, end, freezes, processFlights(closure)));
+        List<ListedPlan> plans = closure.listActivePlans();
+        List<Freeze> otherFreezes =
+            plans.stream()
+                .filter(plan -> closure.freezesArea(plan) && !freezes.contains(plan.id()))
+                .map(plan -> new Freeze(plan.id(), plan.operator(), plan.reference()))
+                .toList();
+        List<Flight> flights =
+            processFlights(closure, plans.stream().filter(closure::reservesArea).toList());
+        printReport(
+            new Report(
+                cells.size(), times.getStart(), times.getEnd(), freezes, otherFreezes, flights));
       } catch (RuntimeException error) {
         output.printWarning("the area is frozen by " + freezes + ", but its flights may remain");
         throw error;
@@ -105,8 +117,7 @@ public final class CloseAreaCommand implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  private List<Flight> processFlights(AreaClosure closure) {
-    List<ListedPlan> flights = closure.listFlights();
+  private List<Flight> processFlights(AreaClosure closure, List<ListedPlan> flights) {
     Set<PlanId> withdrawn =
         isWithdrawing
             ? closure.withdrawFlights(
@@ -138,10 +149,15 @@ public final class CloseAreaCommand implements Callable<Integer> {
 
   private void printReport(Report report) {
     List<String> lines = new ArrayList<>();
-    lines.add("%d cell(s) are frozen from %s to %s".formatted(report.cellCount(), start, end));
+    lines.add("%d cell(s) are frozen %s".formatted(report.cellCount(), times.formatWindow()));
     lines.add(
         "to reopen them: skyway cancel "
             + report.freezes().stream().map(PlanId::toString).collect(Collectors.joining(" ")));
+    for (Freeze freeze : report.otherFreezes()) {
+      lines.add(
+          "also frozen, until it ends or is cancelled, by %s  %s"
+              .formatted(freeze.id(), PlanText.formatLabel(freeze.operator(), freeze.reference())));
+    }
     lines.add("flights in the area: " + report.flights().size());
     report
         .flights()

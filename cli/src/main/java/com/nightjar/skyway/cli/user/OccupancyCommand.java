@@ -8,14 +8,10 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,39 +20,22 @@ import picocli.CommandLine.Option;
 /** Prints the load of an area, or its active plans. */
 @Command(name = "occupancy", description = "Shows the reserved units and the capacity in an area.")
 public final class OccupancyCommand implements Callable<Integer> {
-  private static final Duration DEFAULT_DURATION = Duration.ofHours(1);
-
   private record ActivePlans(List<ListedPlan> plans) {}
-
-  @Option(
-      names = "--start",
-      paramLabel = "TIME",
-      defaultValue = "now",
-      converter = TimeConverter.class,
-      description = TimeConverter.FORMATS + ". Default: now.")
-  private Instant start;
-
-  @Option(
-      names = "--end",
-      paramLabel = "TIME",
-      converter = TimeConverter.class,
-      description = "Default: 1 hour after --start.")
-  private @Nullable Instant end;
 
   @Option(names = "--plans", description = "List the active flights and constraints instead.")
   private boolean isListingPlans;
 
+  @Mixin private WindowOptions times;
   @Mixin private AreaOptions area;
   @Mixin private ConnectionOptions connection;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
-    Instant endTime = Objects.requireNonNullElse(end, start.plus(DEFAULT_DURATION));
-    Window window = TimeConverter.createWindow(start, endTime);
+    Window window = times.createWindow();
     try (SkywayClient client = connection.openClient()) {
-      CellSet cells = area.coverArea(client.getAirspace(), start, endTime, output);
-      String scope = "%d cell(s) from %s to %s".formatted(cells.size(), start, endTime);
+      CellSet cells = area.coverArea(client.getAirspace(), times, output);
+      String scope = "%d cell(s) %s".formatted(cells.size(), times.formatWindow());
       if (isListingPlans) {
         List<ListedPlan> plans = client.listActivePlans(cells, window);
         output.printAnswer(

@@ -8,7 +8,6 @@ import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -75,10 +74,7 @@ public final class OrderCommand implements Callable<Integer> {
           Positions.formatPosition(throughPosition), after);
     }
     // Without the scope the listing omits other operators' plans, and the order would be wrong.
-    if (connection.isScopeMissing(Scope.AUTHORITY)) {
-      throw new RequestException(
-          ErrorCode.FORBIDDEN, "the token lacks scope authority, which reading all plans needs");
-    }
+    connection.requireScope(Scope.AUTHORITY, "reading all plans");
     PartialOrder order;
     try (SkywayClient client = connection.openClient()) {
       List<DecidedPlan> range = new ArrayList<>();

@@ -18,10 +18,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Reads the input of {@code skyway submit}: one plan, an array of plans, or JSON Lines. */
 final class PlanFileReader {
   private static final long MAX_FILE_BYTES = 256L << 20;
+
+  /** The JSON pointers of fields with which the formats of {@code skyway import} usually start. */
+  private static final Set<String> IMPORT_FIELDS =
+      Set.of("/type", "/features", "/fileType", "/extents", "/title");
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder(
@@ -64,8 +69,13 @@ final class PlanFileReader {
       PlanValidator.validatePlan(plan, airspace);
       return plan;
     } catch (RequestException error) {
+      String hint =
+          IMPORT_FIELDS.contains(parser.getParsingContext().pathAsPointer().toString())
+              ? "; convert a route or zone file with 'skyway import' first"
+              : "";
       throw new RequestException(
-          error.getCode(), "the plan at line %d: %s".formatted(lineNumber, error.getMessage()));
+          error.getCode(),
+          "the plan at line %d: %s%s".formatted(lineNumber, error.getMessage(), hint));
     }
   }
 }

@@ -4,13 +4,17 @@ import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
 import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Describes plans and verdicts for people. */
@@ -52,16 +56,23 @@ final class PlanText {
                   Rfc3339.formatTime(window.startNanos()),
                   Rfc3339.formatTime(window.endNanos()),
                   plan.isEmergency() ? ", emergency" : ""));
+    }
+    if (!plan.reservations().isEmpty()) {
       lines.add(
-          "  reserved cells: %d, units: %d, constraints: %d"
+          "  reserves %d unit(s) in %d cell(s)"
               .formatted(
+                  plan.units(),
                   plan.reservations().stream()
                       .flatMapToLong(reservation -> reservation.cells().stream())
                       .distinct()
-                      .count(),
-                  plan.units(),
-                  plan.constraints().size()));
+                      .count()));
     }
+    plan.constraints().stream()
+        .collect(
+            Collectors.groupingBy(
+                PlanText::describeConstraint, TreeMap::new, Collectors.counting()))
+        .forEach((text, count) ->
+            lines.add("  " + text + (count == 1 ? "" : " (%d times)".formatted(count))));
     plan.replaces().forEach(target -> lines.add("  replaces " + target));
     return lines;
   }
@@ -69,6 +80,24 @@ final class PlanText {
   static String formatCellCenter(String cell) {
     LatLng center = Cells.H3.cellToLatLng(cell);
     return String.format(Locale.ROOT, "%.5f,%.5f", center.lat, center.lng);
+  }
+
+  private static String describeConstraint(Constraint constraint) {
+    return switch (constraint) {
+      case Constraint.Freeze freeze -> "freezes %d cell(s)".formatted(freeze.cells().size());
+      case Constraint.CapacityCap cap ->
+          "caps layers %s of %d cell(s) at %d unit(s)"
+              .formatted(
+                  BitSet.valueOf(new long[] {cap.layerMask()}), cap.cells().size(), cap.limit());
+      case Constraint.NoiseCap cap ->
+          "caps the noise of %d cell(s) at %d dB".formatted(cap.cells().size(), cap.limitDb());
+      case Constraint.CorridorConstraint corridor ->
+          "%s %d of the corridors %s"
+              .formatted(
+                  corridor.isClosure() ? "closes" : "keeps open",
+                  corridor.atLeast(),
+                  corridor.corridors());
+    };
   }
 
   private static String describeConflict(ConflictAnswer conflict) {

@@ -56,7 +56,8 @@ public final class SubmitCommand implements Callable<Integer> {
       arity = "0..1",
       paramLabel = "FILE",
       defaultValue = "-",
-      description = "A plan, an array of plans or JSON Lines. Default: standard input.")
+      description =
+          "A plan, an array of plans or JSON Lines, as from 'skyway import'. Default: standard input.")
   private Path file;
 
   @Option(
@@ -102,6 +103,7 @@ public final class SubmitCommand implements Callable<Integer> {
     AtomicBoolean isStopped = new AtomicBoolean();
     int sentCount = 0;
     int worstRank = 0;
+    boolean hasExclusion = false;
     do {
       while (sentCount < plans.size() && reports.size() < concurrency && !isStopped.get()) {
         Plan plan = plans.get(sentCount++);
@@ -109,8 +111,13 @@ public final class SubmitCommand implements Callable<Integer> {
       }
       Report report = reports.remove().join();
       output.printAnswer(report.json(), report.lines());
+      hasExclusion |= report.json().has("conflict") && !isDryRun;
       worstRank = Math.max(worstRank, EXIT_CODE_ORDER.indexOf(report.exitCode()));
     } while (!reports.isEmpty() || (sentCount < plans.size() && !isStopped.get()));
+    if (hasExclusion) {
+      output.printWarning(
+          "the same plan always gets the same verdict; to try an excluded one again, change its reference");
+    }
     if (sentCount < plans.size()) {
       output.printWarning(
           "the last %d of %d plans were not sent; submitting the same file again is safe"

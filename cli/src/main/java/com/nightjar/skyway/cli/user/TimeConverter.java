@@ -2,7 +2,6 @@ package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Window;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -27,15 +26,5 @@ final class TimeConverter implements ITypeConverter<Instant> {
     } catch (RequestException error) {
       throw new TypeConversionException(error.getMessage() + ", 'now', or an offset such as +30m");
     }
-  }
-
-  static Window createWindow(Instant start, Instant end) {
-    if (!end.isAfter(start)) {
-      throw RequestException.createInvalid(
-          "--end is %s, expected a time after --start %s", end, start);
-    }
-    return new Window(
-        ChronoUnit.NANOS.between(Instant.EPOCH, start),
-        ChronoUnit.NANOS.between(Instant.EPOCH, end));
   }
 }

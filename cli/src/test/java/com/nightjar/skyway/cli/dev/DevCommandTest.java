@@ -3,11 +3,14 @@ package com.nightjar.skyway.cli.dev;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +43,13 @@ final class DevCommandTest {
       assertThat(text)
           .contains("http://127.0.0.1:" + port)
           .containsSubsequence("admitted", "admitted", "excluded", "rule capacity, core [");
+      assertThat(listListenAddresses(port, 12))
+          .hasSize(12)
+          .allMatch(address -> address.endsWith("0100007F"));
+      assertThat(Files.readAllLines(Path.of("/proc/" + nodes.getFirst().pid() + "/maps")))
+          .filteredOn(mapping -> mapping.contains("libh3-java"))
+          .isNotEmpty()
+          .allMatch(mapping -> mapping.endsWith("(deleted)"));
       try (InputStream metrics =
           URI.create("http://127.0.0.1:" + port + "/metrics").toURL().openStream()) {
         assertThat(new String(metrics.readAllBytes(), StandardCharsets.UTF_8))
@@ -52,5 +62,20 @@ final class DevCommandTest {
     assertThat(nodes).hasSize(4);
     nodes.forEach(node -> node.onExit().join());
     assertThat(directory.resolve("logs/seattle-0.log")).content().contains("\"stopped\"");
+  }
+
+  /** Returns the kernel's hexadecimal addresses of the sockets that listen in a port range. */
+  private static List<String> listListenAddresses(int firstPort, int portCount) throws IOException {
+    return Pattern.compile(": (\\w+):(\\w{4}) \\w+:0000 0A ")
+        .matcher(
+            Files.readString(Path.of("/proc/net/tcp"))
+                + Files.readString(Path.of("/proc/net/tcp6")))
+        .results()
+        .filter(socket -> {
+          int port = Integer.parseInt(socket.group(2), 16);
+          return firstPort <= port && port < firstPort + portCount;
+        })
+        .map(socket -> socket.group(1))
+        .toList();
   }
 }

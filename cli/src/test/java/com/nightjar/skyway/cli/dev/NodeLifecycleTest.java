@@ -41,6 +41,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 final class NodeLifecycleTest {
   private static final long CELL = 0x8926cb91287ffffL;
+
+  @SuppressWarnings("TimeInStaticInitializer") // All tests share one cluster and its windows.
   private static final long START_SECONDS = Instant.now().getEpochSecond() + 3_600;
 
   @TempDir static Path directory;

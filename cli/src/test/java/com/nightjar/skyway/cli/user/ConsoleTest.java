@@ -36,7 +36,10 @@ final class ConsoleTest {
   private static final String HOSTILE_OPERATOR = "<img src=x onerror=alert(1)>";
   private static final String HOSTILE_REFERENCE = "</textarea><script>alert('é')</script>&amp;";
   private static final long CELL = 0x8926cb91287ffffL;
+
+  @SuppressWarnings("TimeInStaticInitializer") // All tests share one cluster and its windows.
   private static final long START_SECONDS = (Instant.now().getEpochSecond() / 60 + 600) * 60;
+
   private static final String WINDOW = "\"start\": 0, \"end\": 60";
 
   @TempDir static Path directory;
@@ -55,10 +58,10 @@ final class ConsoleTest {
                 "{\"name\": \"c%d\", \"cells\": %s}".formatted(index, formatRing(8 + 3 * index)))
             .collect(Collectors.joining(", "));
     String airspaceJson =
-        "{\"max_linked_corridors\": 2, \"corridor_networks\": [{\"name\": \"ring\", \"corridors\": [%s]}]}";
+        "{\"max_linked_corridors\": 2, \"corridor_networks\": [{\"name\": \"ring\", \"corridors\": [%s]}]}"
+            .formatted(corridors);
     airspace =
-        AirspaceJson.readFile(
-            Files.writeString(directory.resolve("airspace"), airspaceJson.formatted(corridors)));
+        AirspaceJson.readFile(Files.writeString(directory.resolve("airspace"), airspaceJson));
     cluster = new SecureCluster(directory, 1, airspace);
     submitFlight(HOSTILE_OPERATOR, HOSTILE_REFERENCE, PlanStatus.ADMITTED);
     submitFlight("bolt", "private", PlanStatus.ADMITTED);

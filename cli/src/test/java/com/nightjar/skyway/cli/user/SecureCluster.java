@@ -16,12 +16,14 @@ import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -42,6 +44,11 @@ final class SecureCluster {
   }
 
   SecureCluster(Path directory, int shardCount, Airspace airspace) throws Exception {
+    this(directory, shardCount, airspace, "[]");
+  }
+
+  SecureCluster(Path directory, int shardCount, Airspace airspace, String issuersJson)
+      throws Exception {
     this.directory = directory;
     Topology topology =
         LocalCluster.createTopology(
@@ -55,6 +62,7 @@ final class SecureCluster {
             airspace,
             ShardMap.createHashed(shardCount, airspace),
             true);
+    Files.writeString(cluster.getPath().resolve(ApiSecurity.ISSUERS_FILE_NAME), issuersJson);
     nodes = new LocalCluster(cluster, directory, List.of());
     nodes.startAllNodes();
     nodes.waitUntilHealthy();
@@ -71,6 +79,12 @@ final class SecureCluster {
             operator,
             operator.equals("authority") ? EnumSet.allOf(Scope.class) : Set.of(Scope.PLANS),
             expiry);
+  }
+
+  /** Returns the directory of a cluster with the same nodes and addresses, and other keys. */
+  ClusterDirectory createForeignCluster(Path path) throws IOException, GeneralSecurityException {
+    return ClusterDirectory.create(
+        path, cluster.getTopology(), cluster.getAirspace(), cluster.getShardMap(), true);
   }
 
   URI getEndpoint(int nodeIndex) {

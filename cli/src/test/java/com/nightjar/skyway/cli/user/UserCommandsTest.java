@@ -18,6 +18,7 @@ import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs each command against a secure cluster of two shards. Each test has its own latitude. */
 class UserCommandsTest {
@@ -74,6 +77,63 @@ class UserCommandsTest {
         .startsWith("nothing is reserved");
   }
 
+  /** Each file is saved with a byte order mark, CRLF and no extension. */
+  @ParameterizedTest
+  @CsvSource({
+    "route.kml,       --start +30m --speed-mps 15,           1, '32.70,-97.10', reserves 1 unit",
+    "mission.plan,    --start +30m,                          1, '32.90,-97.04', reserves 1 unit",
+    "volume.json,     --start +30m --ground-elevation-m 100, 1, '32.60,-96.60', reserves 1 unit",
+    "stadium.geojson, --start +30m --end +2h,                1, '32.747,-97.093', freezes",
+    "zone-ed269.json, --start now,                           1, '32.847,-96.852', freezes",
+    "zone-ed318.json, --start now,                           2, '33.20,-97.20', 'caps layers {0, 1}'",
+  })
+  void importsAndSubmitsEachFormat(
+      String name, String options, int minPlanCount, String point, String expectedEffect)
+      throws IOException {
+    String file =
+        cluster.writeFile(
+            "\uFEFF" + Files.readString(EXAMPLES.resolve(name)).replace("\n", "\r\n"));
+    CommandResult plans =
+        CommandResult.runCommand(
+            Stream.concat(
+                    Stream.of("import", file, "--operator", "authority"),
+                    Stream.of(options.split(" ")))
+                .toArray());
+
+    CommandResult submission =
+        cluster.runAs("authority", "submit", "--json", cluster.writeFile(plans.output()));
+
+    assertThat(submission.exitCode()).as("%s %s", plans.errors(), submission).isZero();
+    assertThat(submission.parseLines()).hasSizeGreaterThanOrEqualTo(minPlanCount);
+    assertThat(plans.errors().contains("outlasts the 30-day horizon"))
+        .isEqualTo(name.startsWith("zone"));
+    assertThat(
+            cluster
+                .runAs("authority", "occupancy", "--plans", "--at", point, "--end", "+2d")
+                .output())
+        .contains(expectedEffect);
+  }
+
+  @Test
+  void namesTheRemedyOfCommonMistakes() throws IOException {
+    assertThat(
+            cluster.runAs("acme", "submit", EXAMPLES.resolve("route.geojson").toString()).errors())
+        .contains("skyway import");
+    assertThat(cluster.runAs("acme", "cluster", "status", "--endpoint", "127.0.0.1:1").errors())
+        .contains("expected https://HOST:PORT");
+    assertThat(
+            CommandResult.runCommand(
+                    "cluster",
+                    "status",
+                    "--no-session",
+                    "--endpoint",
+                    "http://" + cluster.getEndpoint(0).getAuthority())
+                .errors())
+        .contains("needs https://");
+    assertThat(cluster.runAs("authority", "close-area", "--at", "0,0").errors())
+        .contains("--end is required");
+  }
+
   @Test
   void refusesAPlanThatWasImportedForAnotherAirspace() throws IOException {
     String plans =
@@ -100,6 +160,7 @@ class UserCommandsTest {
     assertThat(answers.get(2).at("/conflict/core"))
         .containsExactly(answers.get(0).get("id"), answers.get(1).get("id"));
     assertThat(result.exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
+    assertThat(result.errors()).contains("change its reference");
   }
 
   @Test
@@ -138,13 +199,7 @@ class UserCommandsTest {
   void refusesMissingExpiredForeignAndWronglyScopedTokens(@TempDir Path directory)
       throws Exception {
     String file = cluster.writePlans(createFlight("acme", "denied", 34, 1, false));
-    ClusterDirectory other =
-        ClusterDirectory.create(
-            directory,
-            cluster.cluster.getTopology(),
-            cluster.cluster.getAirspace(),
-            cluster.cluster.getShardMap(),
-            true);
+    ClusterDirectory other = cluster.createForeignCluster(directory);
     String foreignToken =
         new TokenSigner(other.getSecurityFiles().getTokenSigningKey())
             .signToken("acme", Set.of(Scope.PLANS), Instant.now().plusSeconds(600));
@@ -195,6 +250,7 @@ class UserCommandsTest {
     JsonNode report =
         cluster.runAs("authority", closure.toArray(String[]::new)).parseLines().getFirst();
     assertThat(report.path("freezes")).hasSize(2);
+    String firstFreeze = report.at("/freezes/0").asText();
     assertThat(report.findValuesAsText("state")).containsExactly("active", "emergency");
     assertThat(
             cluster
@@ -222,6 +278,13 @@ class UserCommandsTest {
             .getFirst();
     assertThat(report.findValuesAsText("state"))
         .containsExactly("withdrawn", "emergency", "emergency");
+    // The second run's freezes are new unless both runs started in the same second.
+    assertThat(report.path("freezes").toString() + report.path("other_freezes"))
+        .contains(firstFreeze);
+    assertThat(cluster.runAs("authority", "close-area", "--at", "36,-100", "--end", "+1h").output())
+        .contains("also frozen");
+    assertThat(cluster.runAs("authority", "occupancy", "--plans", "--at", "36,-100").output())
+        .contains("freezes 1 cell(s)", "reserves 1 unit(s) in 1 cell(s)");
     assertThat(
             cluster
                 .runAs(
@@ -258,7 +321,11 @@ class UserCommandsTest {
           new AreaClosure(
               authority, "authority", "race", cells, flights.getFirst().findEnclosingWindow());
       List<PlanId> freezes = closure.freezeArea();
-      List<PlanId> listed = closure.listFlights().stream().map(ListedPlan::id).toList();
+      List<PlanId> listed =
+          closure.listActivePlans().stream()
+              .filter(closure::reservesArea)
+              .map(ListedPlan::id)
+              .toList();
       List<PlanId> cancelled = List.of(listed.get(3), listed.get(200), listed.get(299));
       assertThat(
               operator
@@ -269,7 +336,7 @@ class UserCommandsTest {
       assertThat(closure.withdrawFlights(listed))
           .hasSize(297)
           .doesNotContainAnyElementsOf(cancelled);
-      assertThat(closure.listFlights()).isEmpty();
+      assertThat(closure.listActivePlans()).noneMatch(closure::reservesArea);
       authority.submitPlan(CancelCommand.createCancellation("authority", "reopen", freezes));
       assertThatThrownBy(closure::freezeArea).hasMessageContaining("the area is open");
     }

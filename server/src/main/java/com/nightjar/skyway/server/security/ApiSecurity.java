@@ -35,7 +35,7 @@ public record ApiSecurity(Path certificate, Path key, Path caCertificate, TokenV
         new TokenVerifier(issuers));
   }
 
-  /** Returns a client context that trusts only the cluster's certificate authority. */
+  /** Returns a client context that trusts only {@code caCertificate}. */
   public static SSLContext createClientContext(Path caCertificate) throws SSLException {
     SslContext context =
         SslContextBuilder.forClient()

@@ -37,7 +37,8 @@ public record Caller(@Nullable String operator, Set<Scope> scopes, Instant expir
   public void authorizeFiling(Plan plan) {
     if (operator != null && !operator.equals(plan.operator())) {
       throw createForbidden(
-          "operator is \"%.128s\", expected the token's subject \"%s\"", plan.operator(), operator);
+          "operator is \"%.128s\", expected the token's subject \"%s\""
+              .formatted(plan.operator(), operator));
     }
     if (!plan.reservations().isEmpty()) {
       requireScope(Scope.PLANS, "reservations");
@@ -63,14 +64,16 @@ public record Caller(@Nullable String operator, Set<Scope> scopes, Instant expir
   public void authorizeAccess(DecidedPlan plan) {
     if (!mayAccess(plan)) {
       throw createForbidden(
-          "plan %s belongs to another operator; access needs scope authority", plan.getId());
+          "plan %s belongs to another operator; access needs scope authority"
+              .formatted(plan.getId()));
     }
   }
 
   public void authorizeAccess(String owner) {
     if (!mayAccess(owner)) {
       throw createForbidden(
-          "operator is \"%.128s\"; the plans of another operator need scope authority", owner);
+          "operator is \"%.128s\"; the plans of another operator need scope authority"
+              .formatted(owner));
     }
   }
 
@@ -83,12 +86,15 @@ public record Caller(@Nullable String operator, Set<Scope> scopes, Instant expir
   private void requireScope(Scope scope, String purpose) {
     if (!scopes.contains(scope)) {
       throw createForbidden(
-          "the token has scopes %s, expected scope %s for %s",
-          scopes.stream().sorted().map(Scope::getApiName).toList(), scope.getApiName(), purpose);
+          "the token has scopes %s, expected scope %s for %s"
+              .formatted(
+                  scopes.stream().sorted().map(Scope::getApiName).toList(),
+                  scope.getApiName(),
+                  purpose));
     }
   }
 
-  private static RequestException createForbidden(String format, Object... arguments) {
-    return new RequestException(ErrorCode.FORBIDDEN, format.formatted(arguments));
+  private static RequestException createForbidden(String message) {
+    return new RequestException(ErrorCode.FORBIDDEN, message);
   }
 }

@@ -10,18 +10,22 @@ import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An issuer whose tokens are accepted if they name {@code audience} and one of its keys signed
  * them.
  */
 record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> keys) {
-  private static final List<String> FIELDS = List.of("issuer", "audience", "jwks_file", "jwks_url");
+  private static final List<String> FIELDS =
+      List.of("issuer", "audience", "jwks_file", "jwks_url", "ca_file");
   private static final int FETCH_TIMEOUT_MILLIS = 3000;
   private static final int MAX_KEY_SET_BYTES = 256 << 10;
 
@@ -39,17 +43,23 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
     String issuer = "";
     String audience = "";
     List<JWKSource<SecurityContext>> sources = new ArrayList<>();
+    URL url = null;
+    SSLSocketFactory socketFactory = null;
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
         case "issuer" -> issuer = input.readString();
         case "audience" -> audience = input.readString();
         case "jwks_file" -> sources.add(readFileSource(input, path));
-        case "jwks_url" -> sources.add(readUrlSource(input));
+        case "jwks_url" -> url = readUrl(input);
+        case "ca_file" -> socketFactory = readSocketFactory(input, path);
         default -> throw fields.createUnhandled();
       }
     }
     fields.requireFields(List.of("issuer", "audience"));
+    if (url != null) {
+      sources.add(createUrlSource(url, socketFactory));
+    }
     if (sources.size() != 1) {
       throw RequestException.createInvalid(
           "%s needs exactly one of jwks_file and jwks_url", input.getPath());
@@ -67,15 +77,30 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
     }
   }
 
-  private static JWKSource<SecurityContext> readUrlSource(JsonInput input) throws IOException {
+  private static URL readUrl(JsonInput input) throws IOException {
     String url = input.readString();
     if (!url.startsWith("https://")) {
       throw input.createMismatch("an https:// URL");
     }
+    return URI.create(url).toURL();
+  }
+
+  private static SSLSocketFactory readSocketFactory(JsonInput input, Path path) throws IOException {
+    try {
+      return ApiSecurity.createClientContext(path.resolveSibling(input.readString()))
+          .getSocketFactory();
+    } catch (IllegalArgumentException exception) {
+      throw input.createMismatch("a readable PEM certificate (" + exception.getMessage() + ")");
+    }
+  }
+
+  /** Without a {@code socketFactory}, the JVM's trust store applies. */
+  private static JWKSource<SecurityContext> createUrlSource(
+      URL url, @Nullable SSLSocketFactory socketFactory) {
     return JWKSourceBuilder.create(
-            URI.create(url).toURL(),
+            url,
             new DefaultResourceRetriever(
-                FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES))
+                FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES, true, socketFactory))
         .refreshAheadCache(false)
         .outageTolerant(true)
         .build();

@@ -64,8 +64,19 @@ final class TransportContext {
       LOGGER
           .atWarn()
           .addKeyValue("address", channel.remoteAddress())
-          .addKeyValue("reason", Objects.requireNonNullElse(error.getCause(), error).getMessage())
+          .addKeyValue("reason", describeError(error))
           .log("rejected a peer connection");
     }
+  }
+
+  /** BoringSSL's own message for an untrusted certificate is "General OpenSslEngine problem". */
+  private static String describeError(Throwable error) {
+    boolean isTls = error instanceof SSLException;
+    Throwable root = error;
+    while (root.getCause() != null) {
+      root = root.getCause();
+      isTls |= root instanceof SSLException;
+    }
+    return (isTls ? "TLS failed, check both nodes' certificates: " : "") + root.getMessage();
   }
 }

@@ -31,9 +31,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
-import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,8 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An outside issuer whose keys come from an HTTPS server on loopback. */
 class KeySetUrlTest {
-  private final SSLSocketFactory originalSocketFactory =
-      HttpsURLConnection.getDefaultSSLSocketFactory();
   private final AtomicReference<ECKey> publishedKey = new AtomicReference<>();
   private HttpsServer issuer;
   private TokenVerifier verifier;
@@ -57,11 +53,9 @@ class KeySetUrlTest {
                 SslContextBuilder.forServer(
                         files.getNodeCertificate("issuer").toFile(),
                         files.getNodeKey("issuer").toFile())
-                    .trustManager(files.getCaCertificate().toFile())
                     .sslProvider(SslProvider.JDK)
                     .build())
             .context();
-    HttpsURLConnection.setDefaultSSLSocketFactory(context.getSocketFactory());
     issuer = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     issuer.setHttpsConfigurator(new HttpsConfigurator(context));
     issuer.createContext(
@@ -78,14 +72,13 @@ class KeySetUrlTest {
     Path path =
         Files.writeString(
             directory.resolve(ApiSecurity.ISSUERS_FILE_NAME),
-            "[{\"issuer\": \"login\", \"audience\": \"skyway\", \"jwks_url\": \"https://127.0.0.1:%d/keys\"}]"
+            "[{\"issuer\": \"login\", \"audience\": \"skyway\", \"ca_file\": \"ca.crt\", \"jwks_url\": \"https://127.0.0.1:%d/keys\"}]"
                 .formatted(issuer.getAddress().getPort()));
     verifier = new TokenVerifier(TrustedIssuer.readFile(path));
   }
 
   @AfterEach
   void stopIssuer() {
-    HttpsURLConnection.setDefaultSSLSocketFactory(originalSocketFactory);
     issuer.stop(0);
   }
 

@@ -105,7 +105,7 @@ final class AttemptIndexer implements ZoneSweep.Visitor {
       TileConstraint constraint = footprint.constraints().get(index);
       if (constraint.coarseZone() == coarseZone) {
         attempt.suspectRuleMask |= LoadGuard.getRuleBit(constraint.rule());
-        state.tileTable.addConstraint(constraint);
+        state.addConstraint(constraint, footprint.constraints().size());
       }
     }
   }

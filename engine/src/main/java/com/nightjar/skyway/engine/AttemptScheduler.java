@@ -32,6 +32,7 @@ final class AttemptScheduler {
   private final StatisticsRecorder statistics;
 
   private final Evaluator evaluator;
+  private final int sliceCost;
 
   /** Attempts to evaluate again. Position order lets one pass settle a chain of any length. */
   private final PriorityQueue<WaitGroup> wokenGroups = new PriorityQueue<>();
@@ -41,12 +42,17 @@ final class AttemptScheduler {
 
   private final ArrayDeque<TrackedAttempt> duplicateAttempts = new ArrayDeque<>();
 
+  /** Attempts whose evaluation goes on in a later call, so that it delays no other plan. */
+  private final ArrayDeque<TrackedAttempt> suspendedAttempts = new ArrayDeque<>();
+
   AttemptScheduler(
       EngineState state,
       EngineListener listener,
       Retention retention,
       StatisticsRecorder statistics,
-      Evaluator evaluator) {
+      Evaluator evaluator,
+      int sliceCost) {
+    this.sliceCost = sliceCost;
     this.state = state;
     this.listener = listener;
     this.retention = retention;
@@ -95,6 +101,18 @@ final class AttemptScheduler {
     attempt.isCommitted = true;
     if (attempt.vote != null) {
       readyAttempts.add(attempt);
+    }
+  }
+
+  boolean hasSuspendedEvaluation() {
+    return !suspendedAttempts.isEmpty();
+  }
+
+  /** Runs one slice of a suspended evaluation, if there is one. */
+  void resumeEvaluation() {
+    TrackedAttempt attempt = suspendedAttempts.pollFirst();
+    if (attempt != null && attempt.isUndecided() && attempt.vote == null) {
+      evaluateAttempt(attempt);
     }
   }
 
@@ -232,7 +250,7 @@ final class AttemptScheduler {
   }
 
   private Evaluation evaluateRules(TrackedAttempt attempt, PlanView view) {
-    Evaluation evaluation = new Evaluation(view, attempt);
+    Evaluation evaluation = new Evaluation(view, attempt, sliceCost);
     evaluator.evaluateRules(evaluation, attempt.suspectRuleMask);
     return evaluation;
   }
@@ -244,9 +262,14 @@ final class AttemptScheduler {
     if (attempt.path == Evidence.Path.CERTIFIED) {
       if (evaluation.isDoomed()) {
         attempt.path = Evidence.Path.DOOMED;
-      } else if (attempt.vote == null || evaluation.view.hasUsedRelease()) {
+      } else if (!evaluation.blockers.isEmpty() || evaluation.view.hasUsedRelease()) {
         attempt.path = Evidence.Path.RESIDUE;
       }
+    }
+    Evaluation.Progress suspension = evaluation.getSuspension();
+    if (suspension != null) {
+      attempt.progress = suspension;
+      suspendedAttempts.add(attempt);
     }
     for (int index = 0; index < evaluation.blockers.size(); index++) {
       new WaitGroup(attempt, evaluation.getWaitReason()).waitFor(evaluation.blockers.get(index));

@@ -62,24 +62,29 @@ final class CellRuleCheck {
   }
 
   void checkRule() {
-    List<Area> areas = listReservedAreas();
-    long[] cappedPeriods = ownCaps.listPeriods(state.reservations);
+    long firstSlot =
+        evaluation.progress.rule() == rule ? evaluation.progress.slot() : Long.MIN_VALUE;
+    List<Area> areas = listReservedAreas(Tiles.getPeriod(firstSlot));
+    long[] cappedPeriods = ownCaps.listPeriods(state.reservations, firstSlot);
     int areaIndex = 0;
     int cappedIndex = 0;
-    while ((areaIndex < areas.size() || cappedIndex < cappedPeriods.length)
-        && !evaluation.isComplete()) {
+    while (areaIndex < areas.size() || cappedIndex < cappedPeriods.length) {
       long cappedPeriod =
           cappedIndex < cappedPeriods.length ? cappedPeriods[cappedIndex] : Long.MAX_VALUE;
       long period =
           areaIndex < areas.size()
               ? Math.min(areas.get(areaIndex).getPeriod(), cappedPeriod)
               : cappedPeriod;
+      if (evaluation.suspendIfDue(rule, Tiles.getStartSlot(period), List.of())) {
+        return;
+      }
       List<SuspectArea> suspectAreas = new ArrayList<>();
       for (; areaIndex < areas.size() && areas.get(areaIndex).getPeriod() == period; areaIndex++) {
         addReservedSuspects(areas.get(areaIndex), suspectAreas);
       }
       if (period == cappedPeriod) {
         cappedIndex++;
+        evaluation.addCost(ownCaps.getTileCount());
         ownCaps.visitAreas(state, period, (area, caps) -> addSuspects(area, caps, 0, suspectAreas));
       }
       checkPeriod(suspectAreas);
@@ -87,7 +92,7 @@ final class CellRuleCheck {
   }
 
   /** Returns the areas of cells that add to the rule's load, by rising period. */
-  private List<Area> listReservedAreas() {
+  private List<Area> listReservedAreas(long firstPeriod) {
     if (evaluation.footprint.getLoad(rule) == 0) {
       return List.of();
     }
@@ -96,7 +101,7 @@ final class CellRuleCheck {
             hasKnownSuspects
                 ? Objects.requireNonNull(evaluation.capacitySuspects)
                 : evaluation.footprint.areas());
-    areas.removeIf(area -> Tiles.isCorridorTile(area.getTile()));
+    areas.removeIf(area -> Tiles.isCorridorTile(area.getTile()) || area.getPeriod() < firstPeriod);
     areas.sort(PERIOD_ORDER);
     return areas;
   }
@@ -116,6 +121,7 @@ final class CellRuleCheck {
 
   private void addSuspects(
       Area area, List<TileConstraint> constraints, long ownLoad, List<SuspectArea> output) {
+    evaluation.addCost(Evaluation.SCAN_COST);
     Tile tile = state.tileTable.getTile(area.getTile());
     if (guard.findSuspects(rule, area, tile, constraints, evaluation.isCounted ? 0 : ownLoad)) {
       output.add(new SuspectArea(guard.buildSuspectArea(area), constraints, ownLoad));
@@ -222,6 +228,7 @@ final class CellRuleCheck {
     for (Suspects entry : tileSuspects) {
       if ((entry.mask() & bit) != 0 && entry.layer() != checkedLayer && !evaluation.isComplete()) {
         checkedLayer = entry.layer();
+        evaluation.addCost(Evaluation.SCAN_COST);
         resourceCheck.checkResource(
             new ResourceCheck.Resource(entry.slot(), entry.tile(), bit, entry.layer()),
             entry.ownLoad(),

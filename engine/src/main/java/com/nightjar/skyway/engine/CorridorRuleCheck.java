@@ -5,9 +5,11 @@ import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.CorridorSolver;
+import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -20,7 +22,7 @@ import java.util.function.Function;
  * a segment that passes needs nothing more. Otherwise its slots are suspects.
  */
 final class CorridorRuleCheck {
-  private record Suspect(long slot, NetworkCheck network) {}
+  record Suspect(long slot, int networkIndex) {}
 
   private final EngineState state;
   private final CorridorSolver solver;
@@ -47,14 +49,27 @@ final class CorridorRuleCheck {
         networks.computeIfAbsent(clause.networkIndex(), createCheck).addClause(constraint);
       }
     }
-    List<Suspect> suspects = new ArrayList<>();
-    for (NetworkCheck network : networks.values()) {
-      network.visitSuspectSlots(slot -> suspects.add(new Suspect(slot, network)));
+    networks.values().forEach(NetworkCheck::addLowerClauses);
+    List<Suspect> suspects =
+        evaluation.progress.rule() == Rule.CORRIDOR
+            ? evaluation.progress.corridorSuspects()
+            : listSuspects(networks);
+    for (int index = 0; index < suspects.size(); index++) {
+      Suspect suspect = suspects.get(index);
+      if (evaluation.suspendIfDue(
+          Rule.CORRIDOR, suspect.slot(), suspects.subList(index, suspects.size()))) {
+        return;
+      }
+      Objects.requireNonNull(networks.get(suspect.networkIndex())).checkSlot(suspect.slot());
     }
+  }
+
+  private static List<Suspect> listSuspects(TreeMap<Integer, NetworkCheck> networks) {
+    List<Suspect> suspects = new ArrayList<>();
+    networks.forEach((index, network) ->
+        network.visitSuspectSlots(slot -> suspects.add(new Suspect(slot, index))));
     // The sort is stable, so networks stay in order within a slot.
     suspects.sort(Comparator.comparingLong(Suspect::slot));
-    for (int index = 0; index < suspects.size() && !evaluation.isComplete(); index++) {
-      suspects.get(index).network().checkSlot(suspects.get(index).slot());
-    }
+    return suspects;
   }
 }

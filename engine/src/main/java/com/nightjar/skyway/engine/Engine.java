@@ -96,10 +96,11 @@ public interface Engine {
   void loadPlan(PreparedPlan plan);
 
   /**
-   * Applies the next plan above {@link #getThrough} of a peer's history, and makes its position the
-   * new {@code through}. Lower undecided attempts are dropped, and its own attempt is decided.
+   * Applies the next plans above {@link #getThrough} of a peer's history, and makes the last
+   * position the new {@code through}. Their own attempts are decided, and other undecided ones
+   * below are dropped.
    */
-  void restorePlan(DecidedPlan plan);
+  void restorePlans(List<DecidedPlan> plans);
 
   /**
    * Reports that no other plan exists at or below {@code position}, which becomes {@code through}

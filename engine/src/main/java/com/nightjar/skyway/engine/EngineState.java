@@ -6,6 +6,7 @@ import com.nightjar.skyway.engine.index.CorridorTable;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileTable;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.engine.index.WordArena;
@@ -20,6 +21,8 @@ import java.util.Objects;
 
 /** The indexes that evaluation and reads consult, and the position through which all is applied. */
 final class EngineState {
+  private static final int MAX_MARKED_CONSTRAINT_COUNT = 32;
+
   final EngineConfig config;
   final Airspace airspace;
   final PlanHistory history;
@@ -99,6 +102,13 @@ final class EngineState {
           "the history has no plan at position " + Positions.formatPosition(position));
     }
     return plan;
+  }
+
+  /** Adds one of the {@code constraintCount} tile constraints of a plan. */
+  void addConstraint(TileConstraint constraint, int constraintCount) {
+    boolean isMarked =
+        constraintCount <= MAX_MARKED_CONSTRAINT_COUNT && reservations.markConstraint(constraint);
+    tileTable.addConstraint(constraint, isMarked);
   }
 
   /** Removes a plan's constraints, and lets the next scans drop its entries. */

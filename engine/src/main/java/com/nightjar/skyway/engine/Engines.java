@@ -24,6 +24,6 @@ public final class Engines {
       ClassCertificates certificates,
       PlanHistory history,
       EngineListener listener) {
-    return new ShardEngine(config, certificates, history, listener);
+    return new ShardEngine(config, certificates, history, listener, Evaluation.SLICE_COST);
   }
 }

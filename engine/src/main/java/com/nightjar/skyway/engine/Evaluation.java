@@ -19,6 +19,25 @@ final class Evaluation {
   /** A plan waits for the first open resources only. Each wake-up evaluates all of them again. */
   private static final int MAX_BLOCKER_COUNT = 8;
 
+  /**
+   * Where an evaluation resumes. What has passed in the worst case cannot fail later.
+   *
+   * @param slot the first slot of {@code rule} that remains to be checked
+   * @param corridorSuspects the remaining suspects, if {@code rule} is the corridor rule
+   */
+  record Progress(
+      Rule rule, long slot, List<CorridorRuleCheck.Suspect> corridorSuspects, boolean isOverLimit) {
+    static final Progress START =
+        new Progress(Rule.TARGET_INACTIVE, Long.MIN_VALUE, List.of(), false);
+  }
+
+  /** The work after which an evaluation yields to other plans, in units of about 100 ns. */
+  static final int SLICE_COST = 4000;
+
+  /** The cost of a scan of a bucket. */
+  static final int SCAN_COST = 20;
+
+  final Progress progress;
   final PlanView view;
   final TileFootprint footprint;
 
@@ -47,18 +66,29 @@ final class Evaluation {
   private @Nullable Conflict conflict;
   private boolean isDoomed;
   private boolean isOverLimit;
+  private long remainingCost;
+  private @Nullable Progress suspension;
 
   /** Creates the evaluation of a plan that is not in the index. */
   Evaluation(PlanView view, TileFootprint footprint) {
-    this(view, footprint, null);
+    this(view, footprint, null, Long.MAX_VALUE);
   }
 
-  Evaluation(PlanView view, TrackedAttempt attempt) {
-    this(view, attempt.getFootprint(), attempt);
+  Evaluation(PlanView view, TrackedAttempt attempt, int sliceCost) {
+    // Each slice starts by sorting the constraints, so it does at least as much other work.
+    this(
+        view,
+        attempt.getFootprint(),
+        attempt,
+        sliceCost + 2L * attempt.getFootprint().constraints().size());
   }
 
-  private Evaluation(PlanView view, TileFootprint footprint, @Nullable TrackedAttempt attempt) {
+  private Evaluation(
+      PlanView view, TileFootprint footprint, @Nullable TrackedAttempt attempt, long maxCost) {
     this.view = view;
+    remainingCost = maxCost;
+    progress = attempt == null ? Progress.START : attempt.progress;
+    isOverLimit = progress.isOverLimit();
     this.footprint = footprint;
     handle = attempt == null ? PlanTable.NO_HANDLE : attempt.handle;
     isDoomed = attempt != null && attempt.isDoomed;
@@ -69,7 +99,11 @@ final class Evaluation {
         attempt == null || hasConstraints || attempt.suspectRuleMask == Evaluator.ALL_RULES
             ? null
             : attempt.capacitySuspects;
-    mayJoinGroup = !isExhaustive && !hasConstraints && footprint.targets().isEmpty();
+    mayJoinGroup =
+        !isExhaustive
+            && progress.equals(Progress.START)
+            && !hasConstraints
+            && footprint.targets().isEmpty();
     for (int index = 0; index < footprint.targets().size(); index++) {
       view.ignorePlan(footprint.targets().get(index));
     }
@@ -112,21 +146,43 @@ final class Evaluation {
     isOverLimit = true;
   }
 
+  void addCost(int cost) {
+    remainingCost -= cost;
+  }
+
+  /**
+   * Ends the evaluation before {@code slot} if it has used up its slice. Returns whether it is
+   * complete.
+   */
+  boolean suspendIfDue(Rule rule, long slot, List<CorridorRuleCheck.Suspect> corridorSuspects) {
+    if (remainingCost < 0 && !isComplete()) {
+      suspension = new Progress(rule, slot, List.copyOf(corridorSuspects), isOverLimit);
+    }
+    return isComplete();
+  }
+
+  /** Returns where to resume, unless the evaluation has a vote or a blocker. */
+  @Nullable Progress getSuspension() {
+    return blockers.isEmpty() ? suspension : null;
+  }
+
   boolean isDoomed() {
     return isDoomed;
   }
 
   /** Returns whether no later location can change the result. */
   boolean isComplete() {
-    return conflict != null || (!blockers.isEmpty() && (isDoomed || !isExhaustive));
+    return conflict != null
+        || suspension != null
+        || (!blockers.isEmpty() && (isDoomed || !isExhaustive));
   }
 
-  /** Returns the vote, or null if it depends on the blockers. */
+  /** Returns the vote, or null if it depends on the blockers or the evaluation is suspended. */
   @Nullable Verdict findVote() {
     if (conflict != null) {
       return Verdict.createExcluded(conflict);
     }
-    if (!blockers.isEmpty()) {
+    if (!blockers.isEmpty() || suspension != null) {
       return null;
     }
     return isOverLimit ? Verdict.QUARANTINED : Verdict.ADMITTED;

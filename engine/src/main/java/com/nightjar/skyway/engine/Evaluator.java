@@ -3,13 +3,12 @@ package com.nightjar.skyway.engine;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Rule;
-import java.util.List;
 
 /** Runs the rules of one evaluation in {@link Conflict#REPORT_ORDER}. */
 final class Evaluator {
   static final int ALL_RULES = -1;
 
-  private static final List<Rule> RULES = List.of(Rule.values());
+  private static final Rule[] RULES = Rule.values();
 
   private final EngineState state;
   private final RuleCertificates certificates;
@@ -25,8 +24,9 @@ final class Evaluator {
 
   /** Evaluates the rules whose bits are set in {@code ruleMask}. The others are known to hold. */
   void evaluateRules(Evaluation evaluation, int ruleMask) {
+    int remainingRules = ruleMask & -LoadGuard.getRuleBit(evaluation.progress.rule());
     for (Rule rule : RULES) {
-      if ((ruleMask & LoadGuard.getRuleBit(rule)) != 0 && !evaluation.isComplete()) {
+      if ((remainingRules & LoadGuard.getRuleBit(rule)) != 0 && !evaluation.isComplete()) {
         switch (rule) {
           case TARGET_INACTIVE -> checkTargets(evaluation);
           case CAPACITY, NOISE, FREEZE ->

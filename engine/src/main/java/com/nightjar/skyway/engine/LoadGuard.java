@@ -53,22 +53,26 @@ final class LoadGuard {
    * @param maxUnits an upper bound on the units in each resource of the area
    */
   void checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
+    boolean isMarked = (state.reservations.getLastConstrainedMask() & area.getUnionMask()) != 0;
     long safeUnits =
-        isCapacityOrdered ? TileTable.NO_SAFE_UNITS : state.tileTable.getSafeUnits(area);
+        isCapacityOrdered || isMarked
+            ? TileTable.NO_SAFE_UNITS
+            : state.tileTable.getSafeUnits(area);
     if (safeUnits == TileTable.NO_SAFE_UNITS) {
       checkRules(attempt, footprint, area, maxUnits);
     } else if (maxUnits > safeUnits) {
-      checkCapacities(attempt, area, safeUnits);
+      checkCapacities(attempt, area, maxUnits, safeUnits);
     } else if (!Tiles.isCorridorTile(area.getTile())) {
       attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, maxUnits);
     }
   }
 
   /** Checks an area without constraints, and reads its tile only above {@code safeUnits}. */
-  private void checkCapacities(TrackedAttempt attempt, Area area, long safeUnits) {
+  private void checkCapacities(TrackedAttempt attempt, Area area, long maxUnits, long safeUnits) {
     SlicedCounters counters = state.reservations.readCounters(area);
     clearSuspects();
-    peakUnits = counters.findMaximum(area);
+    // The bound of a large bucket is exact.
+    peakUnits = counters.isStored() ? maxUnits : counters.findMaximum(area);
     if (peakUnits > safeUnits) {
       addCapacitySuspects(counters, area, state.tileTable.getTile(area.getTile()), List.of(), 0);
     }
@@ -238,9 +242,12 @@ final class LoadGuard {
   }
 
   private void addOverloads(SlicedCounters counters, Area area, long mask, long limit) {
-    for (int index = 0; (mask & area.getUnionMask()) != 0 && index < area.getLaneCount(); index++) {
-      addSuspects(
-          index, counters.findAbove(area.getLane(index), mask & area.getMask(index), limit));
+    int laneCount = (mask & area.getUnionMask()) == 0 ? 0 : area.getLaneCount();
+    for (int index = 0; index < laneCount; index++) {
+      long overlap = mask & area.getMask(index);
+      if (overlap != 0) {
+        addSuspects(index, counters.findAbove(area.getLane(index), overlap, limit));
+      }
     }
   }
 

@@ -30,6 +30,8 @@ final class NetworkCheck {
   private record Clause(
       TileConstraint interval, CorridorClause value, @Nullable TrackedAttempt blocker) {}
 
+  private static final int CLAUSE_COST = 2;
+
   private final EngineState state;
   private final CorridorSolver solver;
   private final RuleCertificates certificates;
@@ -69,7 +71,6 @@ final class NetworkCheck {
 
   /** Visits, rising, the slots in which the guard fails and the result may first differ. */
   void visitSuspectSlots(LongConsumer visitor) {
-    addLowerClauses();
     long[] boundaries = new long[2 * clauses.size()];
     for (int index = 0; index < clauses.size(); index++) {
       TileConstraint interval = clauses.get(index).interval();
@@ -89,6 +90,7 @@ final class NetworkCheck {
 
   /** Reports the result in one suspect slot to the evaluation. */
   void checkSlot(long slot) {
+    evaluation.addCost(Evaluation.SCAN_COST + CLAUSE_COST * clauses.size());
     CorridorDemand own = getOwnDemand(slot, slot + 1);
     BitSet scope = own.listCorridors();
     List<Clause> related = selectConnected(listClauses(slot), scope);
@@ -143,7 +145,8 @@ final class NetworkCheck {
     return certificates.getPolicy(Rule.CORRIDOR) == RuleCertificates.Policy.ORDER;
   }
 
-  private void addLowerClauses() {
+  /** Follows the calls that add the plan's own areas and clauses. */
+  void addLowerClauses() {
     List<Clause> candidates = new ArrayList<>(clauses);
     for (TileConstraint constraint : reservations.listConstraints(startSlot, endSlot)) {
       CorridorClause value = constraint.clause();

@@ -49,9 +49,14 @@ final class OwnCaps {
     return new OwnCaps(rule, caps);
   }
 
-  /** Returns the occupied periods under the caps, rising. */
-  long[] listPeriods(ReservationIndex reservations) {
-    return sortedTiles.length == 0 ? sortedTiles : reservations.listPeriods(startSlot, endSlot);
+  /** Returns the occupied periods under the caps from {@code firstSlot} on, rising. */
+  long[] listPeriods(ReservationIndex reservations, long firstSlot) {
+    long slot = Math.max(firstSlot, startSlot);
+    return slot < endSlot ? reservations.listPeriods(slot, endSlot) : new long[0];
+  }
+
+  int getTileCount() {
+    return sortedTiles.length;
   }
 
   void addCaps(long tile, List<TileConstraint> output) {

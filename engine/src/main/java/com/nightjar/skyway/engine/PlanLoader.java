@@ -25,12 +25,11 @@ final class PlanLoader {
       @Nullable TileFootprint footprint)
       implements PreparedPlan {}
 
-  private static final int BATCH_SIZE = 48;
+  static final int BATCH_SIZE = 96;
 
   private final EngineState state;
   private final Retention retention;
-  private final List<StoredPlan> storedPlans = new ArrayList<>();
-  private final List<Area> areas = new ArrayList<>();
+  private List<StoredPlan> storedPlans = new ArrayList<>();
 
   PlanLoader(EngineState state, Retention retention) {
     this.state = state;
@@ -59,19 +58,25 @@ final class PlanLoader {
   }
 
   void flushBatch() {
-    for (StoredPlan plan : storedPlans) {
-      state.plans.prefetchId(plan.id());
-    }
-    for (StoredPlan plan : storedPlans) {
+    prefetchPlans(storedPlans);
+    storedPlans.forEach(this::indexPlan);
+    // A store of a reference in a new list needs no memory fence.
+    storedPlans = new ArrayList<>(BATCH_SIZE);
+  }
+
+  /** Loads the ids and buckets of {@code plans} into the cache. */
+  void prefetchPlans(List<StoredPlan> plans) {
+    List<Area> areas = new ArrayList<>(5 * plans.size());
+    List<PlanId> ids = new ArrayList<>(plans.size());
+    for (StoredPlan plan : plans) {
+      ids.add(plan.id());
       List<Area> planAreas = plan.footprint() == null ? List.of() : plan.footprint().areas();
       for (int index = 0; index < planAreas.size(); index++) {
         areas.add(planAreas.get(index));
       }
     }
+    state.plans.prefetchIds(ids);
     state.reservations.prefetchAreas(areas, Long.MAX_VALUE);
-    storedPlans.forEach(this::indexPlan);
-    storedPlans.clear();
-    areas.clear();
   }
 
   private void indexPlan(StoredPlan plan) {
@@ -84,13 +89,19 @@ final class PlanLoader {
     TileFootprint footprint = plan.footprint();
     if (footprint == null) {
       state.plans.setFlag(handle, PlanTable.Flag.REMOVED);
-      return;
+    } else {
+      addFootprint(handle, footprint);
     }
+  }
+
+  /** Indexes an admitted plan that is above all plans in its buckets. */
+  void addFootprint(int handle, TileFootprint footprint) {
     for (int index = 0; index < footprint.areas().size(); index++) {
       state.reservations.addEntry(footprint.areas().get(index), handle, footprint);
     }
     for (int index = 0; index < footprint.constraints().size(); index++) {
-      state.tileTable.addConstraint(footprint.constraints().get(index).withHandle(handle));
+      state.addConstraint(
+          footprint.constraints().get(index).withHandle(handle), footprint.constraints().size());
     }
   }
 }

@@ -2,11 +2,13 @@ package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
@@ -31,6 +33,8 @@ final class ShardEngine implements Engine {
   /** Older attempts are not deferred, so that a lasting overload reaches the admission control. */
   private static final long MAX_DEFERRAL_SPAN = Positions.createPosition(300_000, 0);
 
+  private static final int[] NO_ZONES = {};
+
   private final EngineState state;
   private final EngineListener listener;
   private final Watermarks watermarks;
@@ -40,7 +44,7 @@ final class ShardEngine implements Engine {
   private final ZoneSweep sweep;
   private final SnapshotReader reader;
   private final PlanLoader loader;
-  private final HandleHeap unappliedAttempts = new HandleHeap();
+  private final MergeQueue unappliedAttempts = new MergeQueue();
 
   private final IntArrayList coarseZoneBuffer = new IntArrayList();
 
@@ -51,7 +55,8 @@ final class ShardEngine implements Engine {
       EngineConfig config,
       ClassCertificates classCertificates,
       PlanHistory history,
-      EngineListener listener) {
+      EngineListener listener,
+      int sliceCost) {
     this.listener = listener;
     state = new EngineState(config, history);
     watermarks = new Watermarks(config.streamCount());
@@ -60,16 +65,22 @@ final class ShardEngine implements Engine {
     RuleCertificates certificates = new RuleCertificates(classCertificates);
     LoadGuard guard = new LoadGuard(state, certificates);
     Evaluator evaluator = new Evaluator(state, certificates, guard);
-    scheduler = new AttemptScheduler(state, listener, retention, statistics, evaluator);
+    scheduler = new AttemptScheduler(state, listener, retention, statistics, evaluator, sliceCost);
     sweep = new ZoneSweep(state.attempts, watermarks, new AttemptIndexer(state, guard, scheduler));
     reader = new SnapshotReader(state, sweep, retention, evaluator);
   }
 
   @Override
   public void prefetchPlans(List<EncodedPlan> plans) {
+    List<PlanId> ids = new ArrayList<>(2 * plans.size());
     for (int index = 0; index < plans.size(); index++) {
-      state.plans.prefetchId(plans.get(index).id());
+      ids.add(plans.get(index).id());
+      List<PlanId> targets = PlanCodec.decodeReplaces(plans.get(index).content());
+      if (!targets.isEmpty()) {
+        ids.add(targets.getFirst());
+      }
     }
+    state.plans.prefetchIds(ids);
   }
 
   @Override
@@ -140,7 +151,10 @@ final class ShardEngine implements Engine {
 
   @Override
   public void evaluateAttempts() {
-    evaluateThrough(Long.MAX_VALUE);
+    boolean hasDeferredWork = true;
+    while (hasDeferredWork) {
+      hasDeferredWork = evaluateThrough(Long.MAX_VALUE);
+    }
   }
 
   @Override
@@ -162,8 +176,9 @@ final class ShardEngine implements Engine {
     return evaluateThrough(watermarks.getHighestWatermark() - MAX_DEFERRAL_SPAN);
   }
 
-  /** Returns whether attempts above {@code minPosition} were deferred. */
+  /** Returns whether attempts above {@code minPosition}, or a long evaluation, were deferred. */
   private boolean evaluateThrough(long minPosition) {
+    scheduler.resumeEvaluation();
     scheduler.runPendingSteps();
     long deferredPosition = sweep.sweepZones(minPosition, STEP_SPAN);
     scheduler.runPendingSteps();
@@ -178,7 +193,7 @@ final class ShardEngine implements Engine {
     long decidedPosition = Math.min(closedPosition, unappliedAttempts.getFirstPosition() - 1);
     state.through = Math.max(state.through, decidedPosition);
     retention.reclaimMemory(appliedCount);
-    return deferredPosition != Long.MAX_VALUE;
+    return deferredPosition != Long.MAX_VALUE || scheduler.hasSuspendedEvaluation();
   }
 
   @Override
@@ -201,7 +216,23 @@ final class ShardEngine implements Engine {
   }
 
   @Override
-  public void restorePlan(DecidedPlan plan) {
+  public void restorePlans(List<DecidedPlan> plans) {
+    for (int start = 0; start < plans.size(); start += PlanLoader.BATCH_SIZE) {
+      List<PlanLoader.StoredPlan> batch = new ArrayList<>(PlanLoader.BATCH_SIZE);
+      for (DecidedPlan plan :
+          plans.subList(start, Math.min(start + PlanLoader.BATCH_SIZE, plans.size()))) {
+        batch.add(PlanLoader.preparePlan(plan, null, state.footprints));
+      }
+      loader.prefetchPlans(batch);
+      for (int index = 0; index < batch.size(); index++) {
+        restorePlan(plans.get(start + index), batch.get(index).footprint());
+      }
+      retention.reclaimMemory(batch.size());
+    }
+  }
+
+  /** {@code footprint} is null unless the plan is admitted. */
+  private void restorePlan(DecidedPlan plan, @Nullable TileFootprint footprint) {
     requireAboveThrough(plan.position());
     dropAttemptsThrough(plan.position() - 1);
     TrackedAttempt own = null;
@@ -215,10 +246,12 @@ final class ShardEngine implements Engine {
     }
     boolean isReported = own != null;
     if (own == null) {
-      int[] zones =
-          Zones.listPlanZones(plan.getId(), plan.plan().decodePlan(), List.of(), state.airspace);
-      own = addAttempt(plan.position(), plan.plan(), zones, false);
-      unappliedAttempts.removeFirst();
+      // Its zones cannot have closed without it, so no higher attempt is in its buckets.
+      isLoading = false;
+      own = scheduler.registerAttempt(plan.position(), plan.plan(), NO_ZONES, false);
+      if (footprint != null) {
+        loader.addFootprint(own.handle, footprint);
+      }
     }
     DecidedPlan local = own.decidedPlan;
     if (local == null) {
@@ -229,9 +262,10 @@ final class ShardEngine implements Engine {
               .formatted(plan.getId(), local.verdict(), plan.verdict()));
     }
     watermarks.advanceAllWatermarks(plan.position());
-    sweep.sweepZonesOf(own);
+    if (own.openZoneCount > 0) {
+      sweep.sweepZonesOf(own);
+    }
     applyAttempt(own);
-    retention.reclaimMemory(1);
   }
 
   @Override

@@ -72,6 +72,8 @@ final class TrackedAttempt implements Attempt {
   /** The resources where the capacity guard failed when the attempt was indexed. */
   List<Area> capacitySuspects = List.of();
 
+  Evaluation.Progress progress = Evaluation.Progress.START;
+
   @Nullable Verdict vote;
   @Nullable DecidedPlan decidedPlan;
 

@@ -37,10 +37,11 @@ final class RandomRegion {
     final Map<Attempt, Entry> entryByAttempt = new HashMap<>();
     final List<Entry> notifiedEntries = new ArrayList<>();
 
-    Shard(int index, ClassCertificates certificates) {
+    Shard(int index, ClassCertificates certificates, int sliceCost) {
       super(
           new EngineConfig(history.airspace, shardMap, index, RandomHistory.STREAM_COUNT),
-          certificates);
+          certificates,
+          sliceCost);
       for (Entry entry : history.entries) {
         if (Arrays.binarySearch(shardMap.listShards(entry.zones()), index) >= 0) {
           ownEntries.add(entry);
@@ -93,7 +94,8 @@ final class RandomRegion {
     endPosition = history.entries.getLast().position() + 1;
     reorderCount = new int[] {2, 10, 1000}[random.nextInt(3)];
     for (int index = 0; index < shardCount; index++) {
-      shards.add(new Shard(index, certificates));
+      // With a slice cost of 0, an evaluation is suspended after each period and corridor slot.
+      shards.add(new Shard(index, certificates, (seed >> 1) % 2 == 0 ? 0 : Evaluation.SLICE_COST));
     }
   }
 
@@ -271,13 +273,13 @@ final class RandomRegion {
     if (entries.size() < 2) {
       return;
     }
+    List<DecidedPlan> plans = new ArrayList<>();
     for (Entry entry : entries.subList(0, entries.size() - 1)) {
-
-      shard.engine.restorePlan(
-          new DecidedPlan(entry.plan(), entry.position(), entry.verdict(), PEER_EVIDENCE));
+      plans.add(new DecidedPlan(entry.plan(), entry.position(), entry.verdict(), PEER_EVIDENCE));
       restoredEntries.add(entry);
       notifyShards(entry);
     }
+    shard.engine.restorePlans(plans);
     shard.engine.skipThrough(entries.getLast().position() - 1);
   }
 }

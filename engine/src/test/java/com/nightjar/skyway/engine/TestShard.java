@@ -31,20 +31,26 @@ class TestShard implements EngineListener, PlanHistory {
   long loadedPosition;
 
   private final ClassCertificates certificates;
+  private final int sliceCost;
   private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
   private final Map<PlanId, Replacement> replacementByTarget = new HashMap<>();
 
   TestShard(EngineConfig config, ClassCertificates certificates) {
+    this(config, certificates, Evaluation.SLICE_COST);
+  }
+
+  TestShard(EngineConfig config, ClassCertificates certificates, int sliceCost) {
+    this.sliceCost = sliceCost;
     this.config = config;
     this.certificates = certificates;
-    engine = Engines.createEngine(config, certificates, this, this);
+    engine = new ShardEngine(config, certificates, this, this, sliceCost);
   }
 
   /** Replaces the engine by one that loads the plans whose windows may still matter. */
   void restartEngine() {
     long through = engine.getThrough();
     long minEndSeconds = Positions.getMicros(through) / 1_000_000 - PlanValidator.MAX_PAST_SECONDS;
-    engine = Engines.createEngine(config, certificates, this, this);
+    engine = new ShardEngine(config, certificates, this, this, sliceCost);
     for (DecidedPlan plan : appliedPlans.values()) {
       if (PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds() >= minEndSeconds) {
         engine.loadPlan(engine.createPlanPreparer().apply(plan, findReplacement(plan.getId())));

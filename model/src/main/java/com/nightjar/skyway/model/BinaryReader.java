@@ -19,10 +19,6 @@ public final class BinaryReader {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private static final VarHandle LITTLE_ENDIAN_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long CONTINUATION_BITS = 0x8080808080808080L;
-
   private final byte[] bytes;
   private final int endOffset;
   private int offset;
@@ -39,24 +35,20 @@ public final class BinaryReader {
   }
 
   public long readVarint() {
-    return offset < endOffset && bytes[offset] >= 0 ? bytes[offset++] : readLongVarint();
-  }
-
-  /** Reads a varint without a branch on its length, which is faster if that is unpredictable. */
-  long readUnpredictableVarint() {
-    if (endOffset - offset < Long.BYTES) {
-      return readLongVarint();
+    int index = offset;
+    if (index + 1 < endOffset) {
+      int first = bytes[index];
+      if (first >= 0) {
+        offset = index + 1;
+        return first;
+      }
+      int second = bytes[index + 1];
+      if (second >= 0) {
+        offset = index + 2;
+        return (first & 0x7f) | second << 7;
+      }
     }
-    long word = (long) LITTLE_ENDIAN_VIEW.get(bytes, offset);
-    long endBits = ~word & CONTINUATION_BITS;
-    if (endBits == 0) {
-      return readLongVarint();
-    }
-    offset += (Long.numberOfTrailingZeros(endBits) >>> 3) + 1;
-    long value = word & (endBits ^ (endBits - 1));
-    value = (value & 0x007f007f007f007fL) | (value & 0x7f007f007f007f00L) >>> 1;
-    value = (value & 0x00003fff00003fffL) | (value & 0x3fff00003fff0000L) >>> 2;
-    return (value & 0x000000000fffffffL) | (value & 0x0fffffff00000000L) >>> 4;
+    return readLongVarint();
   }
 
   private long readLongVarint() {
@@ -72,10 +64,7 @@ public final class BinaryReader {
   }
 
   public long readSignedVarint() {
-    return decodeZigzag(readVarint());
-  }
-
-  static long decodeZigzag(long value) {
+    long value = readVarint();
     return (value >>> 1) ^ -(value & 1);
   }
 

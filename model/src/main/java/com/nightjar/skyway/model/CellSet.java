@@ -35,16 +35,10 @@ public final class CellSet implements Comparable<CellSet> {
     long[] cells = new long[reader.readCount()];
     long path = basePath;
     for (int index = 0; index < cells.length; index++) {
-      path += readPathDifference(reader, index);
+      path += index == 0 ? reader.readSignedVarint() : reader.readVarint();
       cells[index] = Cells.createCell(path, resolution);
     }
     return new CellSet(cells);
-  }
-
-  /** Reads the difference between the path of the cell at {@code index} and the previous path. */
-  static long readPathDifference(BinaryReader reader, int index) {
-    long value = reader.readUnpredictableVarint();
-    return index == 0 ? BinaryReader.decodeZigzag(value) : value;
   }
 
   /** Writes the differences between successive paths, starting from {@code basePath}. */

@@ -37,8 +37,13 @@ public final class PlanCodec {
 
   /** Receives the reservations of a plan without an object for each. */
   public interface ReservationVisitor {
-    /** Receives the {@link Cells#getPath} of the next cell of a reservation, in rising order. */
-    void visitCell(long path);
+    int GROUP_BITS = 6;
+
+    /**
+     * Receives the next cells of a reservation whose {@link Cells#getPath} is {@code prefix} and
+     * then {@link #GROUP_BITS} bits, which give a cell's bit in {@code mask}.
+     */
+    void visitCells(long prefix, long mask);
 
     /** Receives the other fields of that reservation, with its window rounded outward. */
     void finishReservation(long layerMask, long startSeconds, long endSeconds);
@@ -110,13 +115,17 @@ public final class PlanCodec {
 
   /** Decodes only {@link Header#replaces}. */
   public static List<PlanId> decodeReplaces(byte[] content) {
+    // Most plans have none: a version, five bytes of seconds, and a count of 0.
+    if (content.length > 6
+        && content[0] == VERSION
+        && (content[1] & content[2] & content[3] & content[4]) < 0
+        && content[5] >= 0
+        && content[6] == 0) {
+      return List.of();
+    }
     BinaryReader reader = new BinaryReader(content);
     readLatestEndSeconds(reader);
-    // In the usual case the reader does not escape, so the compiler does not allocate it.
-    int offset = reader.getOffset();
-    return reader.readCount() == 0
-        ? List.of()
-        : new BinaryReader(content, offset, content.length).readList(PlanId::readFrom);
+    return reader.readList(PlanId::readFrom);
   }
 
   public static Plan decodePlan(byte[] content) {
@@ -152,8 +161,13 @@ public final class PlanCodec {
     PlanCodec codec =
         new PlanCodec(latestEndSeconds, reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
     codec.visitReservations(reader, visitor);
-    return new Effects(
-        units, noiseDb, isEmergency, reader.readList(codec::readConstraint), replaces);
+    int constraintCount = reader.readCount();
+    List<Constraint> constraints =
+        constraintCount == 0 ? List.of() : new ArrayList<>(constraintCount);
+    while (constraints.size() < constraintCount) {
+      constraints.add(codec.readConstraint(reader));
+    }
+    return new Effects(units, noiseDb, isEmergency, constraints, replaces);
   }
 
   private static long readLatestEndSeconds(BinaryReader reader) {
@@ -185,11 +199,20 @@ public final class PlanCodec {
 
   private void visitReservations(BinaryReader reader, ReservationVisitor visitor) {
     for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-      long path = basePath;
-      for (int index = 0, cellCount = reader.readCount(); index < cellCount; index++) {
-        path += CellSet.readPathDifference(reader, index);
-        visitor.visitCell(path);
+      long cellCount = reader.readVarint();
+      long path = basePath + reader.readSignedVarint();
+      long prefix = path >>> ReservationVisitor.GROUP_BITS;
+      long mask = 1L << path;
+      while (--cellCount > 0) {
+        path += reader.readVarint();
+        if (path >>> ReservationVisitor.GROUP_BITS != prefix) {
+          visitor.visitCells(prefix, mask);
+          prefix = path >>> ReservationVisitor.GROUP_BITS;
+          mask = 0;
+        }
+        mask |= 1L << path;
       }
+      visitor.visitCells(prefix, mask);
       visitor.finishReservation(
           reader.readVarint(), readSeconds(reader, 0), readSeconds(reader, 1));
     }
@@ -272,7 +295,7 @@ public final class PlanCodec {
 
   /** Reads a time, and replaces a fraction of a second by {@code fractionSeconds}. */
   private long readSeconds(BinaryReader reader, int fractionSeconds) {
-    long value = reader.readUnpredictableVarint();
+    long value = reader.readVarint();
     boolean hasFraction = (value & 1) != 0 && reader.readVarint() != 0;
     return baseSeconds - (value >>> 1) + (hasFraction ? fractionSeconds : 0);
   }

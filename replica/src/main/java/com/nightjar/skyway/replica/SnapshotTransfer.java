@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -129,13 +130,15 @@ final class SnapshotTransfer {
       return;
     }
     BinaryReader plans = new BinaryReader(reader.readBytes());
+    List<DecidedPlan> newPlans = new ArrayList<>();
     while (plans.hasRemaining()) {
       DecidedPlan plan = DecidedPlan.readFrom(plans);
       if (plan.position() > engine.getThrough()) {
-        engine.restorePlan(plan);
+        newPlans.add(plan);
         context.counters().incrementCounter(Counter.SNAPSHOT_PLANS);
       }
     }
+    engine.restorePlans(newPlans);
     engine.skipThrough(chunkThrough);
     if (!hasMore) {
       checkpointStore();

@@ -240,7 +240,11 @@ public final class EngineBenchmark {
     PlanId id = log.appendPlan(plan);
     driver.runPlans(Delays.NONE);
     printLine(
-        "%s: %.1f ms, %s", name, driver.getTotalNanos() / 1e6, driver.getLastStatus().getApiName());
+        "%s: %.1f ms, longest step %.1f ms, %s",
+        name,
+        driver.getTotalNanos() / 1e6,
+        driver.getBatchNanos().getMaxValue() / 1e6,
+        driver.getLastStatus().getApiName());
     log.appendPlan(SyntheticPlans.createPlan(log, List.of(), List.of(), List.of(id)));
     driver.runPlans(Delays.NONE);
   }

@@ -147,6 +147,7 @@ final class EngineDriver implements EngineListener, Closeable {
     int firstBatch = assignedCount / BATCH_SIZE + 1;
     assignStreams();
     totalNanos = 0;
+    batchNanos.reset();
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
     long lastPosition = PlanLog.getPosition(log.getPlanCount() - 1);
     for (int batch = firstBatch; engine.getThrough() < lastPosition; batch++) {
@@ -242,7 +243,7 @@ final class EngineDriver implements EngineListener, Closeable {
         engine.addQuietPromise(streamIndex, position, stream.activeCoarseZones);
       }
     }
-    engine.evaluateAttempts();
+    engine.evaluateNextAttempts();
     store.advanceThrough(engine.getThrough());
     if (batch % CHECKPOINT_INTERVAL == 0) {
       store.requestCheckpoint();

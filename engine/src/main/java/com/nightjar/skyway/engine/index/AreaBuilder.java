@@ -14,11 +14,10 @@ public final class AreaBuilder {
 
   private static final int SLOTS_PER_DRAFT = 8;
 
-  // A draft is an area's header, its slot in the hash table, and a mask for each lane. One more
-  // mask takes the writes for the lowest lane of an empty set.
+  // A draft is an area's header, its slot in the hash table, and a mask for each lane.
   private static final int SLOT = Area.HEADER_SIZE;
   private static final int MASKS = SLOT + 1;
-  private static final int DRAFT_SIZE = MASKS + Lanes.LANE_COUNT + 1;
+  private static final int DRAFT_SIZE = MASKS + Lanes.LANE_COUNT;
 
   private final Tiles tiles;
   private long[] drafts = new long[MIN_DRAFT_COUNT * DRAFT_SIZE];
@@ -71,16 +70,9 @@ public final class AreaBuilder {
     int draft = currentDraft;
     words[draft + Area.LANES] |= lanes;
     words[draft + Area.UNION_MASK] |= mask;
-    long rest = lanes;
-    // Most windows have at most three slots, so the loop's branch is predictable.
-    do {
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
       words[draft + MASKS + Long.numberOfTrailingZeros(rest)] |= mask;
-      rest &= rest - 1;
-      words[draft + MASKS + Long.numberOfTrailingZeros(rest)] |= mask;
-      rest &= rest - 1;
-      words[draft + MASKS + Long.numberOfTrailingZeros(rest)] |= mask;
-      rest &= rest - 1;
-    } while (rest != 0);
+    }
     return this;
   }
 

@@ -18,7 +18,10 @@ import org.agrona.collections.LongArrayList;
  * <p>The entry of a removed plan may stay, and count, until a scan meets it.
  */
 final class Buckets {
-  static final int ROW_SIZE = 1 + LaneSums.WORD_COUNT;
+  /** A superset of the resources under a short constraint. */
+  static final int CONSTRAINED_MASK = 1 + LaneSums.WORD_COUNT;
+
+  static final int ROW_SIZE = CONSTRAINED_MASK + 1;
   static final int MAX_RUN_SIZE = 256;
   static final int MAX_SMALL_SIZE = MAX_RUN_SIZE;
 
@@ -84,10 +87,14 @@ final class Buckets {
       int address = Runs.getAddress(rows[row + COUNTERS]);
       int planeCount = Runs.getSize(rows[row + COUNTERS]);
       for (long rest = area.getLanes(); rest != 0; rest &= rest - 1) {
-        arena.prefetchWord(
-            address + Long.numberOfTrailingZeros(rest) * planeCount + planeCount / 2);
+        arena.prefetchWord(address + (Long.numberOfTrailingZeros(rest) + 1) * planeCount - 1);
       }
-    } else if (!hasSpace || getMaxUnits(rows, row, area.getLanes()) > maxUnits) {
+      // The first lane of each range of lanes may start in an earlier line.
+      for (long rest = area.getLanes() & ~(area.getLanes() << 1); rest != 0; rest &= rest - 1) {
+        arena.prefetchWord(address + Long.numberOfTrailingZeros(rest) * planeCount);
+      }
+    } else if (!hasSpace
+        || (maxUnits < LaneSums.UNBOUNDED && getMaxUnits(rows, row, area.getLanes()) > maxUnits)) {
       arena.prefetchRun(run);
     }
     if (hasSpace) {
@@ -265,7 +272,7 @@ final class Buckets {
       freeDirectories.addInt(directories.size());
       directories.add(new LongArrayList());
     }
-    Arrays.fill(rows, row + 1, row + ROW_SIZE, 0);
+    Arrays.fill(rows, row + 1, row + CONSTRAINED_MASK, 0);
     rows[row] |= LARGE_FLAG;
     rows[row + DIRECTORY] = freeDirectories.popInt();
     growCounters(rows, row, MIN_PLANE_COUNT);

@@ -15,59 +15,113 @@ final class ConstraintIntervals {
 
   private static final int GROUP_SHIFT = 48;
 
+  /** A full page is split, so that an insertion moves few rows. */
+  private static final int MAX_PAGE_ROW_COUNT = 64;
+
   // The words of a row. The key is the group and the start slot.
   private static final int KEY = 0;
   private static final int END_SLOT = 1;
   private static final int MASK = 2;
   private static final int ROW_SIZE = 3;
 
-  private final List<TileConstraint> constraints = new ArrayList<>(1);
-  private long[] words = new long[ROW_SIZE];
-  private int rowCount;
+  /** Consecutive rows, of which there is at least one. */
+  private static final class Page {
+    final List<TileConstraint> constraints = new ArrayList<>(1);
+    long[] words = new long[ROW_SIZE];
+
+    void addRow(int row, TileConstraint constraint) {
+      if ((constraints.size() + 1) * ROW_SIZE > words.length) {
+        words = Arrays.copyOf(words, 2 * words.length);
+      }
+      moveRows(row, row + 1);
+      words[row * ROW_SIZE + KEY] = createKey(constraint);
+      words[row * ROW_SIZE + END_SLOT] = constraint.endSlot();
+      words[row * ROW_SIZE + MASK] = constraint.mask();
+      constraints.add(row, constraint);
+    }
+
+    /** Moves the rows from {@code sourceRow} on, so that they start at {@code targetRow}. */
+    void moveRows(int sourceRow, int targetRow) {
+      System.arraycopy(
+          words,
+          sourceRow * ROW_SIZE,
+          words,
+          targetRow * ROW_SIZE,
+          (constraints.size() - sourceRow) * ROW_SIZE);
+    }
+
+    int findFirstRow(long key) {
+      return findFirstIndex(words, constraints.size(), ROW_SIZE, key);
+    }
+  }
+
+  private final List<Page> pages = new ArrayList<>(1);
+
+  /** For each page but the last, a key that is at least its own and at most those of the next. */
+  private long[] pageKeys = {};
 
   /** One bit for each group that has ever had a constraint. */
   private int groupMask;
 
   boolean isEmpty() {
-    return rowCount == 0;
+    return pages.isEmpty();
   }
 
   void addConstraint(TileConstraint constraint) {
-    if ((rowCount + 1) * ROW_SIZE > words.length) {
-      words = Arrays.copyOf(words, 2 * words.length);
+    if (pages.isEmpty()) {
+      insertPage(0, new Page(), Long.MAX_VALUE);
     }
-    long key = createKey(getGroup(constraint), constraint.startSlot());
-    int row = findFirstRow(key + 1);
-    moveRows(row, row + 1);
-    words[row * ROW_SIZE + KEY] = key;
-    words[row * ROW_SIZE + END_SLOT] = constraint.endSlot();
-    words[row * ROW_SIZE + MASK] = constraint.mask();
-    constraints.add(row, constraint);
+    long key = createKey(constraint);
+    int pageIndex = findFirstPage(key + 1);
+    Page page = pages.get(pageIndex);
+    page.addRow(page.findFirstRow(key + 1), constraint);
     groupMask |= 1 << getGroup(constraint);
+    if (page.constraints.size() == MAX_PAGE_ROW_COUNT) {
+      Page lowerPage = new Page();
+      List<TileConstraint> lowerHalf = page.constraints.subList(0, MAX_PAGE_ROW_COUNT / 2);
+      lowerHalf.forEach(moved -> lowerPage.addRow(lowerPage.constraints.size(), moved));
+      page.moveRows(lowerHalf.size(), 0);
+      lowerHalf.clear();
+      insertPage(pageIndex, lowerPage, createKey(lowerPage.constraints.getLast()));
+    }
   }
 
   void removeConstraint(TileConstraint constraint) {
-    int row = findFirstRow(createKey(getGroup(constraint), constraint.startSlot()));
-    while (!constraints.get(row).equals(constraint)) {
-      row++;
+    int pageIndex = findFirstPage(createKey(constraint));
+    Page page = pages.get(pageIndex);
+    int row = page.findFirstRow(createKey(constraint));
+    while (row == page.constraints.size() || !page.constraints.get(row).equals(constraint)) {
+      if (++row >= page.constraints.size()) {
+        page = pages.get(++pageIndex);
+        row = 0;
+      }
     }
-    moveRows(row + 1, row);
-    constraints.remove(row);
+    page.moveRows(row + 1, row);
+    page.constraints.remove(row);
+    if (page.constraints.isEmpty()) {
+      pages.remove(pageIndex);
+      System.arraycopy(pageKeys, pageIndex + 1, pageKeys, pageIndex, pages.size() - pageIndex);
+    }
   }
 
   void collectOverlapping(long startSlot, long endSlot, long mask, List<TileConstraint> output) {
     for (int groups = groupMask; groups != 0; groups &= groups - 1) {
       int group = Integer.numberOfTrailingZeros(groups);
-      long maxLength = 1L << (GROUP_LENGTH_BITS * (group + 1));
+      long startKey = createKey(group, startSlot - (1L << (GROUP_LENGTH_BITS * (group + 1))));
       long endKey = createKey(group, endSlot);
-      for (int row = findFirstRow(createKey(group, startSlot - maxLength));
-          row < rowCount && words[row * ROW_SIZE + KEY] < endKey;
-          row++) {
-        if (words[row * ROW_SIZE + END_SLOT] > startSlot
-            && (words[row * ROW_SIZE + MASK] & mask) != 0) {
-          output.add(constraints.get(row));
+      int pageIndex = findFirstPage(startKey);
+      do {
+        Page page = pages.get(pageIndex);
+        long[] words = page.words;
+        for (int row = page.findFirstRow(startKey);
+            row < page.constraints.size() && words[row * ROW_SIZE + KEY] < endKey;
+            row++) {
+          if (words[row * ROW_SIZE + END_SLOT] > startSlot
+              && (words[row * ROW_SIZE + MASK] & mask) != 0) {
+            output.add(page.constraints.get(row));
+          }
         }
-      }
+      } while (++pageIndex < pages.size() && pageKeys[pageIndex - 1] < endKey);
     }
   }
 
@@ -76,28 +130,37 @@ final class ConstraintIntervals {
     return (Long.SIZE - 1 - Long.numberOfLeadingZeros(length)) / GROUP_LENGTH_BITS;
   }
 
+  private static long createKey(TileConstraint constraint) {
+    return createKey(getGroup(constraint), constraint.startSlot());
+  }
+
   private static long createKey(int group, long slot) {
     return ((long) group << GROUP_SHIFT) + slot;
   }
 
-  /** Moves the rows from {@code sourceRow} on, so that they start at {@code targetRow}. */
-  private void moveRows(int sourceRow, int targetRow) {
-    System.arraycopy(
-        words,
-        sourceRow * ROW_SIZE,
-        words,
-        targetRow * ROW_SIZE,
-        (rowCount - sourceRow) * ROW_SIZE);
-    rowCount += targetRow - sourceRow;
+  private void insertPage(int pageIndex, Page page, long key) {
+    if (pages.size() == pageKeys.length) {
+      pageKeys = Arrays.copyOf(pageKeys, 2 * pages.size() + 1);
+    }
+    System.arraycopy(pageKeys, pageIndex, pageKeys, pageIndex + 1, pages.size() - pageIndex);
+    pageKeys[pageIndex] = key;
+    pages.add(pageIndex, page);
   }
 
-  /** Returns the first row whose key is at least {@code key}. */
-  private int findFirstRow(long key) {
+  /** Returns the first page that may have a key at or above {@code key}, or else the last. */
+  private int findFirstPage(long key) {
+    return findFirstIndex(pageKeys, pages.size() - 1, 1, key);
+  }
+
+  /**
+   * Returns the first of {@code count} keys, {@code stride} apart, that is at least {@code key}.
+   */
+  private static int findFirstIndex(long[] keys, int count, int stride, long key) {
     int low = 0;
-    int high = rowCount;
+    int high = count;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (words[middle * ROW_SIZE + KEY] < key) {
+      if (keys[middle * stride] < key) {
         low = middle + 1;
       } else {
         high = middle;

@@ -4,7 +4,7 @@ import java.util.function.IntPredicate;
 
 /**
  * Iterates, in position order, over the lane words of one bucket that overlap a filter. It collects
- * the matches of one run at a time, in a loop without unpredictable branches.
+ * the matches of one run at a time.
  */
 public final class EntryCursor {
   private static final int NO_RUN = -1;
@@ -105,14 +105,26 @@ public final class EntryCursor {
     long[] words = arena.getChunk(Runs.getAddress(run));
     int startOffset = WordArena.getOffset(Runs.getAddress(run));
     int endOffset = startOffset + Runs.getSize(run);
-    long header = 0;
+    long[] masks = filterMasks;
     int count = 0;
     for (int offset = startOffset; offset < endOffset; offset++) {
       long word = words[offset];
-      header ^= (header ^ word) & (word >> (Long.SIZE - 1));
-      matches[count] = header;
-      matches[count + 1] = word;
-      count += (int) (-(word & filterMasks[Lanes.getWordLane(word)]) >> (Long.SIZE - 1)) & 2;
+      if ((word & masks[Lanes.getWordLane(word)]) != 0) {
+        matches[count++] = offset;
+        matches[count++] = word;
+      }
+    }
+    // Each offset is replaced by the last header before it.
+    long header = 0;
+    int searchedOffset = startOffset - 1;
+    for (int index = 0; index < count; index += 2) {
+      int offset = (int) matches[index] - 1;
+      while (offset > searchedOffset && !Entries.isHeader(words[offset])) {
+        offset--;
+      }
+      header = offset > searchedOffset ? words[offset] : header;
+      searchedOffset = (int) matches[index];
+      matches[index] = header;
     }
     return count;
   }

@@ -20,50 +20,57 @@ public final class FootprintBuilder {
 
   /** Collects the masks of one reservation by tile, and then adds them to the areas. */
   private final class ReservationCollector implements PlanCodec.ReservationVisitor {
-    private static final long NO_TILE = -1;
 
     /** Pairs of a tile and its mask. */
     private long[] words = new long[16];
 
     private int wordCount;
-    private long lastTile = NO_TILE;
-    private long lastMask;
 
     @Override
-    public void visitCell(long path) {
-      if (wordCount + 2 > words.length) {
+    public void visitCells(long prefix, long mask) {
+      if (tiles.hasFullTiles()) {
+        addTile(prefix, mask);
+        return;
+      }
+      for (long rest = mask; rest != 0; rest &= rest - 1) {
+        long path = prefix << GROUP_BITS | Long.numberOfTrailingZeros(rest);
+        addTile(tiles.getPathTile(path), tiles.getPathBit(path));
+      }
+    }
+
+    private void addTile(long tile, long mask) {
+      if (wordCount == words.length) {
         words = Arrays.copyOf(words, 2 * wordCount);
       }
-      // A branch on a change of the tile would often be mispredicted.
-      long tile = tiles.getPathTile(path);
-      long difference = tile ^ lastTile;
-      long isNewTile = (difference | -difference) >> (Long.SIZE - 1);
-      wordCount += (int) isNewTile & 2;
-      lastMask = (lastMask & ~isNewTile) | tiles.getPathBit(path);
-      lastTile = tile;
-      words[wordCount - 2] = tile;
-      words[wordCount - 1] = lastMask;
+      words[wordCount++] = tile;
+      words[wordCount++] = mask;
     }
 
     @Override
     public void finishReservation(long layerMask, long startSeconds, long endSeconds) {
-      long startSlot = airspace.getStartSlot(startSeconds);
       long endSlot = airspace.getEndSlot(endSeconds);
-      int firstBand = Lanes.getBand(Long.numberOfTrailingZeros(layerMask));
-      int lastBand = Lanes.getBand(Long.SIZE - 1 - Long.numberOfLeadingZeros(layerMask));
-      for (long period = Tiles.getPeriod(startSlot);
-          Tiles.getStartSlot(period) < endSlot;
-          period++) {
-        int slotMask = Tiles.getSlotMask(period, startSlot, endSlot);
-        for (int band = firstBand; band <= lastBand; band++) {
-          long lanes = Lanes.createLaneSet(band, layerMask, slotMask);
-          for (int index = 0; lanes != 0 && index < wordCount; index += 2) {
-            builder.startArea(words[index], band, period).addLanes(words[index + 1], lanes);
-          }
+      long slot = airspace.getStartSlot(startSeconds);
+      while (slot < endSlot) {
+        int startOffset = Tiles.getSlotOffset(slot);
+        int slotCount = (int) Math.min(endSlot - slot, Tiles.PERIOD_SLOT_COUNT - startOffset);
+        int slotMask = ((1 << slotCount) - 1) << startOffset;
+        for (long layers = layerMask; layers != 0; ) {
+          int band = Lanes.getBand(Long.numberOfTrailingZeros(layers));
+          addTiles(band, Tiles.getPeriod(slot), Lanes.createLaneSet(band, layers, slotMask));
+          layers &= ~Lanes.getLayerMask(band);
         }
+        slot += slotCount;
       }
       wordCount = 0;
-      lastTile = NO_TILE;
+    }
+
+    private void addTiles(int band, long period, long lanes) {
+      int index = 0;
+      // The compiler would unroll a counted loop, which costs more than one or two iterations do.
+      do {
+        builder.startArea(words[index], band, period).addLanes(words[index + 1], lanes);
+        index += 2;
+      } while (index != wordCount);
     }
   }
 

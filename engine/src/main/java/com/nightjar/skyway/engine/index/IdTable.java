@@ -10,7 +10,7 @@ import org.agrona.collections.IntArrayList;
 final class IdTable {
   private static final int PARTITION_BITS = 8;
   private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
-  private static final int MIN_PARTITION_SIZE = 4;
+  private static final int MIN_PARTITION_SIZE = WordArena.SIZE_STEP;
 
   private final WordArena arena;
 
@@ -34,10 +34,11 @@ final class IdTable {
     }
   }
 
-  /** Reads the first words that a lookup of {@code hash} reads. */
-  long prefetchHash(long hash) {
+  /** Queues the first words that a lookup of {@code hash} reads. */
+  void prefetchHash(long hash) {
     WordArena.Block partition = partitions[getPartitionIndex(hash)];
-    return getWord(partition, (int) hash) + getWord(partition, (int) hash + 4);
+    arena.prefetchWord(partition, (int) hash & (partition.size() - 1));
+    arena.prefetchWord(partition, ((int) hash + 3) & (partition.size() - 1));
   }
 
   void addHandle(long hash, int handle) {

@@ -27,6 +27,10 @@ public final class Lanes {
     return Math.ceilDiv(layerCount, BAND_LAYER_COUNT);
   }
 
+  static long getLayerMask(int band) {
+    return ((1L << BAND_LAYER_COUNT) - 1) << (band * BAND_LAYER_COUNT);
+  }
+
   public static int getLane(int layer, long slot) {
     return layer % BAND_LAYER_COUNT * Tiles.PERIOD_SLOT_COUNT + Tiles.getSlotOffset(slot);
   }

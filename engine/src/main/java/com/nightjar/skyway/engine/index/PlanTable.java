@@ -2,6 +2,7 @@ package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.model.PlanId;
 import java.util.Arrays;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
@@ -56,19 +57,22 @@ public final class PlanTable {
   private int allocatedRowCount;
   private int rowCount;
 
-  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
-  private long prefetchSum;
+  private final WordArena arena;
 
   /** The first free row. Its position word holds the next. */
   private int freeHandle = NO_HANDLE;
 
   public PlanTable(WordArena arena) {
+    this.arena = arena;
     idTable = new IdTable(arena);
   }
 
-  /** Loads what a lookup of {@code id} reads. Successive calls overlap their cache misses. */
-  public void prefetchId(PlanId id) {
-    prefetchSum += idTable.prefetchHash(id.hashHigh());
+  /** Loads what lookups of {@code ids} read first, so that their cache misses overlap. */
+  public void prefetchIds(List<PlanId> ids) {
+    for (int index = 0; index < ids.size(); index++) {
+      idTable.prefetchHash(ids.get(index).hashHigh());
+    }
+    arena.flushPrefetches();
   }
 
   /** Adds a row that {@link #evictRows} may free at or after {@code expirySeconds}. */

@@ -19,6 +19,7 @@ public final class ReservationIndex {
 
   private static final int PREFETCH_BATCH_SIZE = 640;
   private static final int SLOTS_FREED_PER_CALL = 256;
+  private static final int MAX_MARKED_BUCKET_COUNT = 8;
 
   private final WordArena arena;
   private final Buckets buckets;
@@ -35,6 +36,9 @@ public final class ReservationIndex {
 
   /** The highest noise energy of any plan so far. */
   private long maxEnergy;
+
+  private long lastConstrainedMask;
+  private final int[] homeOffsets = new int[PREFETCH_BATCH_SIZE];
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
   private long prefetchSum;
@@ -62,11 +66,13 @@ public final class ReservationIndex {
   public void prefetchAreas(List<Area> areas, long maxUnits) {
     RowTable[] tables = new RowTable[Math.min(areas.size(), PREFETCH_BATCH_SIZE)];
     for (int index = 0; index < tables.length; index++) {
-      tables[index] = getPeriod(areas.get(index).getPeriod());
+      Area area = areas.get(index);
+      tables[index] = getPeriod(area.getPeriod());
+      homeOffsets[index] = tables[index].getHomeOffset(area.getBucketKey());
     }
     long sum = 0;
     for (int index = 0; index < tables.length; index++) {
-      sum += tables[index].prefetchRow(areas.get(index).getBucketKey());
+      sum += tables[index].prefetchSlot(homeOffsets[index]);
     }
     prefetchSum = sum;
     for (int index = 0; index < tables.length; index++) {
@@ -85,6 +91,7 @@ public final class ReservationIndex {
    */
   public long addEntry(Area area, int handle, TileFootprint footprint) {
     if (area.getPeriod() < firstLivePeriod) {
+      lastConstrainedMask = -1L;
       return LaneSums.UNBOUNDED;
     }
     maxEnergy = Math.max(maxEnergy, Noise.getEnergy(footprint.noiseDb()));
@@ -92,7 +99,36 @@ public final class ReservationIndex {
 
     int row = table.getOrCreateRow(area.getBucketKey());
 
+    lastConstrainedMask = table.getWord(row + Buckets.CONSTRAINED_MASK);
     return buckets.addEntry(table.getWords(), row, createHeader(area, handle, footprint), area);
+  }
+
+  /** Returns the resources that {@link #markConstraint} marked in the last entry's bucket. */
+  public long getLastConstrainedMask() {
+    return lastConstrainedMask;
+  }
+
+  /**
+   * Marks the resources of a constraint in its buckets, unless those are many. Returns whether it
+   * did.
+   */
+  public boolean markConstraint(TileConstraint constraint) {
+    long firstPeriod = Math.max(Tiles.getPeriod(constraint.startSlot()), firstLivePeriod);
+    long endPeriod = Tiles.getPeriod(constraint.endSlot() - 1) + 1;
+    int markedBandCount = Tiles.isCorridorTile(constraint.tile()) ? 1 : bandCount;
+    if ((endPeriod - firstPeriod) * markedBandCount > MAX_MARKED_BUCKET_COUNT) {
+      return false;
+    }
+    for (long period = firstPeriod; period < endPeriod; period++) {
+      RowTable table = periods.getOrCreateValue(period);
+      for (int band = 0; band < markedBandCount; band++) {
+        int offset =
+            table.getOrCreateRow(Area.createBucketKey(constraint.tile(), band))
+                + Buckets.CONSTRAINED_MASK;
+        table.setWord(offset, table.getWord(offset) | constraint.mask());
+      }
+    }
+    return true;
   }
 
   /** Drops the entry of a removed plan if it is recent. Otherwise a later cursor does so. */

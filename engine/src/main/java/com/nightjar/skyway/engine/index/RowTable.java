@@ -73,10 +73,18 @@ final class RowTable {
     rowCount--;
   }
 
-  /** Reads the first words that a lookup of {@code key} reads. */
+  /** Returns the offset at which a lookup of {@code key} starts. */
+  int getHomeOffset(long key) {
+    return getKeyOffset(getHomeSlot(key));
+  }
+
+  /** Reads the words of the slot at {@code homeOffset}, and the key of the next. */
+  long prefetchSlot(int homeOffset) {
+    return words[homeOffset] + words[Math.min(homeOffset + slotSize, words.length - 1)];
+  }
+
   long prefetchRow(long key) {
-    int keyOffset = getKeyOffset(getHomeSlot(key));
-    return words[keyOffset] + words[Math.min(keyOffset + 2 * slotSize, words.length) - 1];
+    return prefetchSlot(getHomeOffset(key));
   }
 
   long getKey(int row) {

@@ -18,6 +18,11 @@ public final class SlicedCounters {
     this.planeCount = planeCount;
   }
 
+  /** Returns whether a large bucket keeps these counters. A scan's buffer has unused planes. */
+  public boolean isStored() {
+    return laneSize == planeCount;
+  }
+
   static int getPlaneCount(long maximum) {
     return Long.SIZE - Long.numberOfLeadingZeros(maximum);
   }

@@ -7,8 +7,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * The tiles that have their own capacities or constraints. Each also has a row of words that lets
- * the guard pass most areas without reading the tile's objects.
+ * The tiles that have their own capacities or constraints. One with capacities or with a long or
+ * wide constraint also has a row of words, which lets the guard pass most areas without reading the
+ * tile's objects.
  */
 public final class TileTable {
   /** The result of {@link #getSafeUnits} where a constraint may apply. */
@@ -37,7 +38,7 @@ public final class TileTable {
     }
     tileByKey.forEachLong((key, tile) ->
         rows.setWord(
-            rows.findRow(key) + MIN_CAPACITY,
+            rows.getOrCreateRow(key) + MIN_CAPACITY,
             Math.min(defaultCapacity, tile.getMinClassCapacity())));
   }
 
@@ -46,12 +47,10 @@ public final class TileTable {
     return rows.prefetchRow(area.getTile());
   }
 
-  /** Reads the objects with which the guard checks an area above its {@link #getSafeUnits}. */
-  public long prefetchTile(Area area) {
-    return getTile(area.getTile()).getClassCount();
-  }
-
-  /** Returns a load in units under which every rule holds in all of {@code area}. */
+  /**
+   * Returns a load in units under which every rule holds in all of {@code area}, apart from the
+   * constraints that are marked in its bucket.
+   */
   public long getSafeUnits(Area area) {
     int row = rows.findRow(area.getTile());
     if (row != RowTable.MISSING
@@ -77,17 +76,23 @@ public final class TileTable {
     return constraints;
   }
 
-  public void addConstraint(TileConstraint constraint) {
-    getOrCreateTile(constraint.tile()).addConstraint(constraint);
-    int row = rows.findRow(constraint.tile());
+  /** Adds a constraint. Unless it is marked in its buckets, {@link #getSafeUnits} considers it. */
+  public void addConstraint(TileConstraint constraint, boolean isMarked) {
+    Tile tile = getOrCreateTile(constraint.tile());
+    tile.addConstraint(constraint);
+    constraintsByHandle
+        .computeIfAbsent(constraint.handle(), (int _) -> new ArrayList<>(1))
+        .add(constraint);
+    if (isMarked) {
+      return;
+    }
+    int row = rows.getOrCreateRow(constraint.tile());
+    rows.setWord(row + MIN_CAPACITY, Math.min(defaultCapacity, tile.getMinClassCapacity()));
     rows.setWord(
         row + CONSTRAINED_RESOURCES, rows.getWord(row + CONSTRAINED_RESOURCES) | constraint.mask());
     rows.setWord(
         row + CONSTRAINED_PERIODS,
         rows.getWord(row + CONSTRAINED_PERIODS) | getPeriodMask(constraint));
-    constraintsByHandle
-        .computeIfAbsent(constraint.handle(), (int _) -> new ArrayList<>(1))
-        .add(constraint);
   }
 
   /** Removes the constraints of a plan, if it has any. */
@@ -101,7 +106,9 @@ public final class TileTable {
       tile.removeConstraint(constraint);
       if (tile.isDefault()) {
         tileByKey.remove(constraint.tile());
-        rows.removeRow(constraint.tile());
+        if (rows.findRow(constraint.tile()) != RowTable.MISSING) {
+          rows.removeRow(constraint.tile());
+        }
       } else if (!tile.hasConstraints()) {
         rows.setWord(rows.findRow(constraint.tile()) + CONSTRAINED_RESOURCES, 0);
         rows.setWord(rows.findRow(constraint.tile()) + CONSTRAINED_PERIODS, 0);
@@ -118,11 +125,6 @@ public final class TileTable {
   }
 
   private Tile getOrCreateTile(long tile) {
-    return tileByKey.computeIfAbsent(
-        tile,
-        (long _) -> {
-          rows.setWord(rows.getOrCreateRow(tile) + MIN_CAPACITY, defaultCapacity);
-          return new Tile(defaultCapacity);
-        });
+    return tileByKey.computeIfAbsent(tile, (long _) -> new Tile(defaultCapacity));
   }
 }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.engine.index;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Zones;
 import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
@@ -14,7 +15,8 @@ import org.agrona.collections.LongLongConsumer;
  * zone. A <em>period</em> is {@link #PERIOD_SLOT_COUNT} consecutive slots.
  */
 public final class Tiles {
-  public static final int PERIOD_SLOT_COUNT = 16;
+  private static final int PERIOD_BITS = 4;
+  public static final int PERIOD_SLOT_COUNT = 1 << PERIOD_BITS;
   public static final int TILE_CORRIDOR_COUNT = 32;
 
   private static final int MAX_TILE_DEPTH = 2;
@@ -50,6 +52,11 @@ public final class Tiles {
   /** Returns the tile of the cell with {@code path}, as {@link Cells#getPath} returns it. */
   long getPathTile(long path) {
     return path >>> offsetBitCount;
+  }
+
+  /** Returns whether a tile is one group of {@link PlanCodec.ReservationVisitor#visitCells}. */
+  boolean hasFullTiles() {
+    return offsetBitCount == PlanCodec.ReservationVisitor.GROUP_BITS;
   }
 
   long getPathBit(long path) {
@@ -127,11 +134,11 @@ public final class Tiles {
   }
 
   public static long getPeriod(long slot) {
-    return Math.floorDiv(slot, PERIOD_SLOT_COUNT);
+    return slot >> PERIOD_BITS;
   }
 
   public static int getSlotOffset(long slot) {
-    return Math.floorMod(slot, PERIOD_SLOT_COUNT);
+    return (int) slot & (PERIOD_SLOT_COUNT - 1);
   }
 
   public static long getStartSlot(long period) {

@@ -8,7 +8,7 @@ public final class UnitCounter {
   public static final int MAX_ENTRY_COUNT = Buckets.MAX_RUN_SIZE;
 
   private static final int MAX_PLANE_COUNT =
-      SlicedCounters.getPlaneCount((long) MAX_ENTRY_COUNT * PlanValidator.MAX_UNITS);
+      1 + SlicedCounters.getPlaneCount((long) MAX_ENTRY_COUNT * PlanValidator.MAX_UNITS);
 
   /** Enough planes for usual loads. Starting with a fixed number keeps the loops predictable. */
   private static final int MIN_PLANE_COUNT = 4;

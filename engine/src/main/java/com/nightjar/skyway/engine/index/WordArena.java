@@ -23,6 +23,10 @@ public final class WordArena {
   private static final int OFFSET_BITS = 19;
 
   private static final int MAX_CHUNK_SIZE = 1 << OFFSET_BITS;
+
+  /** A cache line starts here in an array that starts a region. */
+  private static final int FIRST_OFFSET = 6;
+
   private static final int MIN_CHUNK_SIZE = 1024;
 
   /** Every run's size is a multiple of it. */
@@ -49,9 +53,9 @@ public final class WordArena {
   private final TreeMap<Integer, IntArrayList> freeBlocks = new TreeMap<>();
 
   /** The unused words from which runs and blocks are cut. */
-  private int nextAddress = 1;
+  private int nextAddress = FIRST_OFFSET;
 
-  private int remainingCount = MIN_CHUNK_SIZE - 1;
+  private int remainingCount = MIN_CHUNK_SIZE - FIRST_OFFSET;
   private long wordCount = MIN_CHUNK_SIZE;
 
   static int getOffset(int address) {
@@ -134,6 +138,15 @@ public final class WordArena {
     prefetchAddresses[prefetchCount++] = address;
   }
 
+  /** Queues one word of a block, or reads it at once if the block has no address. */
+  void prefetchWord(Block block, int index) {
+    if (block.address() == NULL) {
+      prefetchSum += block.words()[index];
+    } else {
+      prefetchWord(block.address() + index);
+    }
+  }
+
   /** Queues the cache lines of the words that a run holds. */
   void prefetchRun(long run) {
     for (int index = Runs.getSize(run) - 1; index > 0; index -= CACHE_LINE_SIZE) {
@@ -187,7 +200,7 @@ public final class WordArena {
   }
 
   private int getNextChunkSize(int minSize) {
-    return Math.clamp(wordCount, minSize, REGION_SIZE);
+    return Math.clamp(wordCount, minSize, REGION_SIZE - FIRST_OFFSET);
   }
 
   /** Returns the address of a new chunk. */
@@ -198,8 +211,8 @@ public final class WordArena {
     if (chunkCount == chunks.length) {
       chunks = Arrays.copyOf(chunks, 2 * chunkCount);
     }
-    chunks[chunkCount] = new long[size];
+    chunks[chunkCount] = new long[FIRST_OFFSET + size];
     wordCount += size;
-    return chunkCount++ << OFFSET_BITS;
+    return chunkCount++ << OFFSET_BITS | FIRST_OFFSET;
   }
 }

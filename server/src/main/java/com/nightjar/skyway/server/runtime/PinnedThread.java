@@ -1,14 +1,17 @@
 package com.nightjar.skyway.server.runtime;
 
-/** Decides, from a thread's time in the run queue, whether it should be pinned to its CPU. */
+/** Decides, from a thread's time in the run queue, when it leaves a CPU and returns to its own. */
 final class PinnedThread {
-  /** A pinned thread is released when it waits for more than 1 / WAIT_DIVISOR of an interval. */
-  private static final int WAIT_DIVISOR = 4;
+  enum Action {
+    NONE,
+    PIN,
+    LEAVE_CURRENT_CPU
+  }
 
-  static final long MIN_BACKOFF_NANOS = 250_000_000;
+  static final long MIN_BACKOFF_NANOS = 100_000_000;
   static final long MAX_BACKOFF_NANOS = 16 * MIN_BACKOFF_NANOS;
 
-  private final int cpu;
+  private final double maxWaitShare;
   private boolean isPinned;
   private boolean hasSample;
   private long sampleNanos;
@@ -16,35 +19,32 @@ final class PinnedThread {
   private long changeNanos;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
-  PinnedThread(int cpu) {
-    this.cpu = cpu;
-  }
-
-  int getCpu() {
-    return cpu;
-  }
-
-  boolean isPinned() {
-    return isPinned;
+  /** The thread leaves a CPU when it has waited for {@code maxWaitShare} of a sample's interval. */
+  PinnedThread(double maxWaitShare) {
+    this.maxWaitShare = maxWaitShare;
   }
 
   /** {@code waitNanos} is the thread's total time in the run queue. */
-  void addSample(long nowNanos, long waitNanos) {
-    long stateNanos = nowNanos - changeNanos;
-    if (!hasSample || (!isPinned && stateNanos >= backoffNanos)) {
+  Action addSample(long nowNanos, long waitNanos) {
+    boolean isFirstSample = !hasSample;
+    boolean isWaiting = waitNanos - sampleWaitNanos > maxWaitShare * (nowNanos - sampleNanos);
+    hasSample = true;
+    sampleNanos = nowNanos;
+    sampleWaitNanos = waitNanos;
+    if (isFirstSample || (!isPinned && nowNanos - changeNanos >= backoffNanos)) {
       isPinned = true;
       changeNanos = nowNanos;
-    } else if (isPinned && (waitNanos - sampleWaitNanos) * WAIT_DIVISOR > nowNanos - sampleNanos) {
+      return Action.PIN;
+    }
+    if (isPinned && isWaiting) {
       // A CPU that is busy again at once is tried less and less often.
       backoffNanos =
-          stateNanos < MIN_BACKOFF_NANOS
+          nowNanos - changeNanos < MIN_BACKOFF_NANOS
               ? Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS)
               : MIN_BACKOFF_NANOS;
       isPinned = false;
       changeNanos = nowNanos;
     }
-    hasSample = true;
-    sampleNanos = nowNanos;
-    sampleWaitNanos = waitNanos;
+    return isWaiting ? Action.LEAVE_CURRENT_CPU : Action.NONE;
   }
 }

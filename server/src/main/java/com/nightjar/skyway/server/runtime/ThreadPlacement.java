@@ -19,8 +19,19 @@ import org.slf4j.LoggerFactory;
  */
 public final class ThreadPlacement {
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(40);
-  private static final int POLLS_PER_SCAN = 6;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final int POLLS_PER_SCAN = 50;
+
+  /** Only the executor has work enough to fall behind within a few milliseconds. */
+  private static final int POLLS_PER_POLLER_SAMPLE = 8;
+
+  private static final double MAX_EXECUTOR_WAIT_SHARE = 0.25;
+  private static final double MAX_POLLER_WAIT_SHARE = 0.35;
+
+  /** The index of field {@code processor} in a thread's {@code stat} file, after the name. */
+  private static final int CPU_FIELD_INDEX = 36;
+
+  private record Placement(long threadId, int cpu, int pollsPerSample, PinnedThread policy) {}
 
   /** The executor has one CPU. The protocol, the log and the first API thread share another. */
   private static final int CPUS_PER_NODE = 2;
@@ -32,7 +43,7 @@ public final class ThreadPlacement {
   private final int[] cpus = allowedCpus.stream().toArray();
   private final int nodeIndex;
   private final boolean isPinningEnabled;
-  private final Map<Long, PinnedThread> pinnedThreadsById = new HashMap<>();
+  private final Map<Path, Placement> placementsByThread = new HashMap<>();
   private Set<Path> knownThreads = Set.of();
 
   private ThreadPlacement(int nodeIndex, int nodeCount) {
@@ -54,12 +65,14 @@ public final class ThreadPlacement {
   private void runPolls() {
     for (long pollCount = 0; !Thread.interrupted(); pollCount++) {
       try {
-        Thread.sleep(POLL_INTERVAL);
-        if (pollCount % POLLS_PER_SCAN == 0) {
+        Thread.sleep(isPinningEnabled ? POLL_INTERVAL : POLL_INTERVAL.multipliedBy(POLLS_PER_SCAN));
+        if (!isPinningEnabled || pollCount % POLLS_PER_SCAN == 0) {
           scanThreads();
         }
-        for (Map.Entry<Long, PinnedThread> entry : pinnedThreadsById.entrySet()) {
-          updateAffinity(entry.getKey(), entry.getValue());
+        for (Map.Entry<Path, Placement> entry : placementsByThread.entrySet()) {
+          if (pollCount % entry.getValue().pollsPerSample() == 0) {
+            updateAffinity(entry.getKey(), entry.getValue());
+          }
         }
       } catch (IOException error) {
         LoggerFactory.getLogger(ThreadPlacement.class).debug("a thread ended during a poll", error);
@@ -74,20 +87,18 @@ public final class ThreadPlacement {
     try (Stream<Path> listing = Files.list(THREAD_DIRECTORY)) {
       listing.forEach(threads::add);
     }
-    pinnedThreadsById
-        .keySet()
-        .removeIf(id -> !threads.contains(THREAD_DIRECTORY.resolve(id.toString())));
+    placementsByThread.keySet().retainAll(threads);
     for (Path thread : threads) {
       if (!knownThreads.contains(thread)) {
-        placeThread(
-            Long.parseLong(thread.getFileName().toString()),
-            Files.readString(thread.resolve("comm")).strip());
+        placeThread(thread);
       }
     }
     knownThreads = threads;
   }
 
-  private void placeThread(long threadId, String name) {
+  private void placeThread(Path thread) throws IOException {
+    long threadId = Long.parseLong(thread.getFileName().toString());
+    String name = Files.readString(thread.resolve("comm")).strip();
     boolean isExecutor = name.equals("executor");
     boolean isApi = name.startsWith("skyway-api");
     boolean isPoller =
@@ -102,23 +113,48 @@ public final class ThreadPlacement {
     if (!isPinningEnabled) {
       return;
     }
-    if (isExecutor || isPoller) {
-      int cpu = cpus[CPUS_PER_NODE * nodeIndex + (isExecutor ? 0 : 1)];
-      pinnedThreadsById.putIfAbsent(threadId, new PinnedThread(cpu));
+    if (isExecutor) {
+      placementsByThread.put(
+          thread,
+          new Placement(
+              threadId,
+              cpus[CPUS_PER_NODE * nodeIndex],
+              1,
+              new PinnedThread(MAX_EXECUTOR_WAIT_SHARE)));
+    } else if (isPoller) {
+      placementsByThread.put(
+          thread,
+          new Placement(
+              threadId,
+              cpus[CPUS_PER_NODE * nodeIndex + 1],
+              POLLS_PER_POLLER_SAMPLE,
+              new PinnedThread(MAX_POLLER_WAIT_SHARE)));
     } else {
       // A thread inherits the affinity of the one that started it.
       LinuxScheduler.setAffinity(threadId, allowedCpus);
     }
   }
 
-  private void updateAffinity(long threadId, PinnedThread thread) throws IOException {
-    String statistics = Files.readString(THREAD_DIRECTORY.resolve(threadId + "/schedstat"));
-    boolean wasPinned = thread.isPinned();
-    thread.addSample(System.nanoTime(), Long.parseLong(statistics.split(" ", -1)[1]));
-    if (thread.isPinned() != wasPinned) {
-      BitSet ownCpu = new BitSet();
-      ownCpu.set(thread.getCpu());
-      LinuxScheduler.setAffinity(threadId, thread.isPinned() ? ownCpu : allowedCpus);
+  private void updateAffinity(Path thread, Placement placement) throws IOException {
+    long waitNanos =
+        Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", -1)[1]);
+    BitSet mask = new BitSet();
+    switch (placement.policy().addSample(System.nanoTime(), waitNanos)) {
+      case NONE -> {
+        return;
+      }
+      case PIN -> mask.set(placement.cpu());
+      case LEAVE_CURRENT_CPU -> {
+        mask.or(allowedCpus);
+        mask.clear(readCurrentCpu(thread));
+      }
     }
+    LinuxScheduler.setAffinity(placement.threadId(), mask);
+  }
+
+  private static int readCurrentCpu(Path thread) throws IOException {
+    String status = Files.readString(thread.resolve("stat"));
+    return Integer.parseInt(
+        status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[CPU_FIELD_INDEX]);
   }
 }

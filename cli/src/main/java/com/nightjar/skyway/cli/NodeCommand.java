@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli;
 
+import com.nightjar.skyway.cli.warmup.PeerProbe;
 import com.nightjar.skyway.server.runtime.ThreadPlacement;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.cli.warmup.WarmUp;
@@ -86,7 +87,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "${env:SKYWAY_WARM_UP_SECONDS}",
       description =
-          "The limit on the synthetic traffic that gets the code compiled before the node serves, from 0 to 600. Default: $$SKYWAY_WARM_UP_SECONDS, or 90 with a new data directory and 5 otherwise.")
+          "The limit on the synthetic traffic that gets the code compiled before the node serves, from 0 to 600. Default: $$SKYWAY_WARM_UP_SECONDS, or 90 at the first start of a cluster and 5 otherwise.")
   private @Nullable Integer warmUpSeconds;
 
   // Off by default because it only adds latency. It emulates distant regions on one machine without
@@ -113,8 +114,9 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ExtractedLibraries.deleteH3Library();
-    Duration warmUpLimit = selectWarmUpLimit();
     ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
+    Topology topology = cluster.getTopology();
+    Duration warmUpLimit = selectWarmUpLimit(topology);
     NodeSettings settings =
         new NodeSettings(
             cluster,
@@ -126,7 +128,6 @@ final class NodeCommand implements Callable<Integer> {
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));
     NodeRuntime node = NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit));
-    Topology topology = cluster.getTopology();
     ThreadPlacement.startPlacement(topology.findNodeIndex(nodeName), topology.nodes().size());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
     if (stopsOnEndOfInput) {
@@ -145,9 +146,9 @@ final class NodeCommand implements Callable<Integer> {
     return flushIntervalMicros;
   }
 
-  private Duration selectWarmUpLimit() {
+  private Duration selectWarmUpLimit(Topology topology) {
     if (warmUpSeconds == null) {
-      if (DataDirectory.isInitialized(dataDirectory)) {
+      if (DataDirectory.isInitialized(dataDirectory) || PeerProbe.isMajorityListening(topology, nodeName)) {
         return RESTART_WARM_UP_LIMIT;
       }
       return IS_SINGLE_CORE ? SINGLE_CORE_WARM_UP_LIMIT : FIRST_WARM_UP_LIMIT;

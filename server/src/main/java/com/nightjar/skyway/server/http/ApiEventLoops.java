@@ -17,10 +17,21 @@ import java.util.concurrent.atomic.AtomicInteger;
  * one before they use the next. See journal/http-api.md.
  */
 final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
-  /** Waiting a round trip for each verdict, this many connections use a third of a core. */
-  private static final int CONNECTIONS_PER_LOOP = 512;
+  /** Waiting a round trip for each verdict, this many connections use half of a core. */
+  private static final int CONNECTIONS_PER_LOOP = 1024;
 
-  private record LoopUsage(EventLoop eventLoop, AtomicInteger connectionCount) {}
+  /** The first connections are spread, because a few multiplexed ones can carry all traffic. */
+  private static final int SPREAD_CONNECTIONS_PER_LOOP = 4;
+
+  private record LoopUsage(EventLoop eventLoop, AtomicInteger connectionCount) {
+    /** The first loop with the lowest rank gets the next connection. */
+    int getRank() {
+      int count = connectionCount.get();
+      return count < SPREAD_CONNECTIONS_PER_LOOP
+          ? count - SPREAD_CONNECTIONS_PER_LOOP
+          : count / CONNECTIONS_PER_LOOP;
+    }
+  }
 
   private final List<LoopUsage> usages = new ArrayList<>();
 
@@ -45,11 +56,7 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
   @Override
   public ChannelFuture register(Channel channel) {
     LoopUsage usage =
-        usages.stream()
-            .min(
-                Comparator.comparingInt(
-                    loop -> loop.connectionCount().get() / CONNECTIONS_PER_LOOP))
-            .orElseThrow();
+        usages.stream().min(Comparator.comparingInt(LoopUsage::getRank)).orElseThrow();
     usage.connectionCount().incrementAndGet();
     channel.closeFuture().addListener(_ -> usage.connectionCount().decrementAndGet());
     return usage.eventLoop().register(channel);

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
 /** Decides, from a thread's time in the run queue, when it leaves a CPU and returns to its own. */
-final class PinnedThread {
+final class PinningPolicy {
   enum Action {
     NONE,
     PIN,
@@ -20,7 +20,7 @@ final class PinnedThread {
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   /** The thread leaves a CPU when it has waited for {@code maxWaitShare} of a sample's interval. */
-  PinnedThread(double maxWaitShare) {
+  PinningPolicy(double maxWaitShare) {
     this.maxWaitShare = maxWaitShare;
   }
 

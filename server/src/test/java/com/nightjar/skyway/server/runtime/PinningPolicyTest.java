@@ -1,0 +1,74 @@
+package com.nightjar.skyway.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.server.runtime.PinningPolicy.Action;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+class PinningPolicyTest {
+  private static final long INTERVAL_NANOS = 10_000_000;
+
+  private final PinningPolicy policy = new PinningPolicy(0.25);
+  private long nowNanos;
+  private long waitNanos;
+
+  @Test
+  void keepsAThreadThatHardlyWaitsOnItsCpu() {
+    assertThat(addSample(0)).isEqualTo(Action.PIN);
+    for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
+      assertThat(addSample(0.2)).isEqualTo(Action.NONE);
+    }
+  }
+
+  @Test
+  void movesAWaitingThreadAgainBeforeItReturns() {
+    addSample(0);
+
+    assertThat(List.of(addSample(0.3), addSample(0), addSample(0.3)))
+        .containsExactly(Action.LEAVE_CURRENT_CPU, Action.NONE, Action.LEAVE_CURRENT_CPU);
+  }
+
+  @Test
+  void retriesABusyCpuLessOftenUpToALimit() {
+    addSample(0);
+    List<Long> backoffsMillis = new ArrayList<>();
+    for (int attempt = 0; attempt < 5; attempt++) {
+      addSample(0.5);
+      long startNanos = nowNanos;
+      while (addSample(0) != Action.PIN) {
+        assertThat(nowNanos - startNanos).isLessThan(PinningPolicy.MAX_BACKOFF_NANOS);
+      }
+      backoffsMillis.add((nowNanos - startNanos) / 1_000_000);
+    }
+
+    assertThat(backoffsMillis).containsExactly(200L, 400L, 800L, 1600L, 1600L);
+  }
+
+  @Test
+  void setsTheAffinityOfOneThread() throws Exception {
+    long callingThreadId = 0;
+    BitSet allowedCpus = LinuxScheduler.getAffinity(callingThreadId);
+    BitSet lastCpu = new BitSet();
+    lastCpu.set(allowedCpus.length() - 1);
+    FutureTask<BitSet> pinning =
+        new FutureTask<>(() -> {
+          LinuxScheduler.setAffinity(callingThreadId, lastCpu);
+          return LinuxScheduler.getAffinity(callingThreadId);
+        });
+
+    Thread.ofPlatform().start(pinning);
+
+    assertThat(pinning.get()).isEqualTo(lastCpu);
+    assertThat(LinuxScheduler.getAffinity(callingThreadId)).isEqualTo(allowedCpus);
+  }
+
+  private Action addSample(double waitShare) {
+    nowNanos += INTERVAL_NANOS;
+    waitNanos += (long) (waitShare * INTERVAL_NANOS);
+    return policy.addSample(nowNanos, waitNanos);
+  }
+}

@@ -29,6 +29,8 @@ time; the [manual](../README.md#documentation) describes today's product.
 | | [plan-store](plan-store.md) | Why are plans kept outside RocksDB? |
 | | [maintenance](maintenance.md) | Why do restore and reshard build a new cluster? |
 | Interfaces | [http-api](http-api.md) | What does a request cost? |
+| | [tls-cost](tls-cost.md) | What do TLS and tokens cost, and which TLS library is cheapest? |
+| | [listing-pages](listing-pages.md) | Where may a page of the listing end? |
 | | [api-authorization](api-authorization.md) | What may an operator see of others? |
 | | [client-retries](client-retries.md) | When is resending safe? |
 | | [conservative-cover](conservative-cover.md) | How do shapes become cells without missing one? |
@@ -38,4 +40,5 @@ time; the [manual](../README.md#documentation) describes today's product.
 | | [workloads](workloads.md) | What makes generated traffic realistic? |
 | | [load-and-verification](load-and-verification.md) | How is a benchmark kept from flattering? |
 | | [total-order-baseline](total-order-baseline.md) | What is a fair single-log comparison? |
+| | [secure-cluster-checks](secure-cluster-checks.md) | What did long fuzzing and a first use of the commands find? |
 | | [promise-check](promise-check.md) | Does an independent black-box check find a broken promise? |

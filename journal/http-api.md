@@ -67,5 +67,5 @@ Netty's void promises cannot close a channel, and `Http2MultiplexHandler` must b
 ## Not tried
 
 An HTTP/2 handler on Netty's frame listener, without child channels, is the likeliest way toward 25 µs: it keeps the shared writes. io_uring
-would batch the system calls of HTTP/1.1 but not the TCP work. BoringSSL would make handshakes cheaper. More event loops
+would batch the system calls of HTTP/1.1 but not the TCP work. [tls-cost](tls-cost.md) has the later change to BoringSSL. More event loops
 (`-Dskyway.api.threads`) raise the ceiling, about 18,000 requests a second for one saturated loop here, at the cost of more wake-ups.

@@ -14,6 +14,12 @@ shared machine. A check is linear in the plans of the cell's block, so a cell wi
 `ExhaustiveRule`, in tests, assumes nothing and tries every location and assignment; they agree on verdicts, canonical
 conflicts and occupancy over 16,000 plans. The Z3 encoding is a third implementation, compared on statuses.
 
+**A later change, reviewed.** Where a plan adds no load, `isViolated` ignores other plans' limits. That cannot change a verdict or the
+check of a core: the active plans, and every subset of them, are within their limits already. It matters only for a certificate's worst
+case, which counts a replaced cap together with the flights admitted after it. A model that had not written the change ran both
+versions side by side in `SerialEquivalenceTest`: no difference in 5,935,289 evaluations over active plans (701,529 without load), and
+85 in 1,011,758 over a worst case.
+
 **Proof time.** The guard as one Z3 query, over 4 earlier and 3 undecided plans, was proved in 110 s: too slow for every
 build. Two induction lemmas (each plan keeps the state safe; the guard admits a plan in every safe subset of the counted
 plans) take about 2 s and hold for any number of plans. The direct query remains, with 1 earlier and 2 undecided plans, to

@@ -78,7 +78,8 @@ class AirspacePage {
     );
     const showInputLocation = () => {
       const text = this.#locationInput.value.trim();
-      this.showLocation({ center: locations.get(text) ?? text });
+      const name = [...locations.keys()].find((key) => key.toLowerCase() === text.toLowerCase());
+      this.showLocation({ center: locations.get(text) ?? locations.get(name) ?? text });
     };
     const toolbar = createForm(
       showInputLocation,

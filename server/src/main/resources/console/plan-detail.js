@@ -17,6 +17,11 @@ import { createHyperedge } from "./hyperedge.js";
 import { listCells } from "./map-data.js";
 
 const MAX_LISTED_PART_COUNT = 30;
+const DESCRIPTION_BY_PATH = {
+  certified: "as admissible whatever concurrent plans came to (certified)",
+  doomed: "as inadmissible whatever concurrent plans came to (doomed)",
+  residue: "in order with the plans that it conflicts with (residue)",
+};
 
 export function createPlanTable(entries, page) {
   return createTable(
@@ -78,7 +83,7 @@ export async function createPlanDetail(answer, airspace) {
         ["Operator", createUserText(plan.operator)],
         ["Reference", createUserText(plan.reference)],
         ["Position", createElement("code", {}, answer.position)],
-        ["Decided as", explanation.path],
+        ["Decided", DESCRIPTION_BY_PATH[explanation.path]],
         [
           "Replaces",
           plan.replaces?.length > 0 && plan.replaces.map((target) => [createPlanLink(target), " "]),

@@ -124,6 +124,8 @@ final class ConsoleTest {
         "Cap of 1 unit on 12 cells",
         "Freeze of 30 cells",
         "Close c0");
+    browser.enterText("#location", "Seattle", Keys.ENTER);
+    browser.waitForText("#cell-panel", "No active plan");
     browser.enterText("#location", Cells.formatCell(CELL), Keys.ENTER);
     browser.waitForText("#cell-panel", "4 of 4 units", HOSTILE_OPERATOR, "bolt");
     assertThat(readCenterColor())

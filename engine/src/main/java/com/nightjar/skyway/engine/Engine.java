@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,16 +85,17 @@ public interface Engine {
   long getThrough();
 
   /**
-   * Returns a function that decodes a stored plan and its replacement for {@link #loadPlan}. Any
+   * Returns a function that decodes a stored plan and its replacement for {@link #startLoad}. Any
    * thread may create one and use it, in parallel with the engine's thread.
    */
   BiFunction<DecidedPlan, @Nullable Replacement, PreparedPlan> createPlanPreparer();
 
   /**
-   * Indexes a stored plan at startup, in position order, before any attempt. Its own {@code
-   * replaces} have no effect and the listener is not called. {@link #skipThrough} ends the load.
+   * Starts to index the stored plans, before any attempt. Each loader takes every plan in position
+   * order, and may run on a thread of its own. A plan's {@code replaces} have no effect and the
+   * listener is not called. {@link #skipThrough} ends the load.
    */
-  void loadPlan(PreparedPlan plan);
+  List<Consumer<PreparedPlan>> startLoad();
 
   /**
    * Applies the next plans above {@link #getThrough} of a peer's history, and makes the last

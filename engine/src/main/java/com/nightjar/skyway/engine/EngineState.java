@@ -104,6 +104,13 @@ final class EngineState {
     return plan;
   }
 
+  /** Adds all constraints of a stored plan. */
+  void addConstraints(int handle, List<TileConstraint> constraints) {
+    for (TileConstraint constraint : constraints) {
+      addConstraint(constraint.withHandle(handle), constraints.size());
+    }
+  }
+
   /** Adds one of the {@code constraintCount} tile constraints of a plan. */
   void addConstraint(TileConstraint constraint, int constraintCount) {
     boolean isMarked =

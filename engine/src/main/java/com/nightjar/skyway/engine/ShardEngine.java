@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
+import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.CellSet;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -43,13 +45,15 @@ final class ShardEngine implements Engine {
   private final AttemptScheduler scheduler;
   private final ZoneSweep sweep;
   private final SnapshotReader reader;
-  private final PlanLoader loader;
+
   private final MergeQueue unappliedAttempts = new MergeQueue();
 
   private final IntArrayList coarseZoneBuffer = new IntArrayList();
 
   /** Whether no attempt has been added yet, so that {@link #skipThrough} ends a load. */
   private boolean isLoading = true;
+
+  private @Nullable PlanLoader loader;
 
   ShardEngine(
       EngineConfig config,
@@ -61,7 +65,7 @@ final class ShardEngine implements Engine {
     state = new EngineState(config, history);
     watermarks = new Watermarks(config.streamCount());
     retention = new Retention(state);
-    loader = new PlanLoader(state, retention);
+
     RuleCertificates certificates = new RuleCertificates(classCertificates);
     LoadGuard guard = new LoadGuard(state, certificates);
     Evaluator evaluator = new Evaluator(state, certificates, guard);
@@ -204,26 +208,30 @@ final class ShardEngine implements Engine {
   @Override
   public BiFunction<DecidedPlan, @Nullable Replacement, PreparedPlan> createPlanPreparer() {
     FootprintBuilder builder = state.createFootprintBuilder();
-    return (plan, replacement) -> PlanLoader.preparePlan(plan, replacement, builder);
+    return (plan, replacement) -> StoredPlan.preparePlan(plan, replacement, builder);
   }
 
   @Override
-  public void loadPlan(PreparedPlan plan) {
-    if (!isLoading) {
-      throw new IllegalStateException("loadPlan was called after the first attempt");
+  public List<Consumer<PreparedPlan>> startLoad() {
+    if (!isLoading || loader != null) {
+      throw new IllegalStateException("startLoad was called twice, or after the first attempt");
     }
-    loader.addPlan((PlanLoader.StoredPlan) plan);
+    loader = new PlanLoader(state, retention);
+    return loader.listLoaders();
   }
 
   @Override
   public void restorePlans(List<DecidedPlan> plans) {
-    for (int start = 0; start < plans.size(); start += PlanLoader.BATCH_SIZE) {
-      List<PlanLoader.StoredPlan> batch = new ArrayList<>(PlanLoader.BATCH_SIZE);
+    for (int start = 0; start < plans.size(); start += StoredPlan.BATCH_SIZE) {
+      List<StoredPlan> batch = new ArrayList<>(StoredPlan.BATCH_SIZE);
       for (DecidedPlan plan :
-          plans.subList(start, Math.min(start + PlanLoader.BATCH_SIZE, plans.size()))) {
-        batch.add(PlanLoader.preparePlan(plan, null, state.footprints));
+          plans.subList(start, Math.min(start + StoredPlan.BATCH_SIZE, plans.size()))) {
+        batch.add(StoredPlan.preparePlan(plan, null, state.footprints));
       }
-      loader.prefetchPlans(batch);
+      List<Area> areas = new ArrayList<>();
+      batch.forEach(plan -> areas.addAll(plan.getAreas()));
+      state.plans.prefetchIds(StoredPlan.listIds(batch));
+      state.reservations.prefetchAreas(areas, Long.MAX_VALUE);
       for (int index = 0; index < batch.size(); index++) {
         restorePlan(plans.get(start + index), batch.get(index).footprint());
       }
@@ -250,7 +258,10 @@ final class ShardEngine implements Engine {
       isLoading = false;
       own = scheduler.registerAttempt(plan.position(), plan.plan(), NO_ZONES, false);
       if (footprint != null) {
-        loader.addFootprint(own.handle, footprint);
+        for (Area area : footprint.areas()) {
+          state.reservations.addEntry(area, own.handle, footprint);
+        }
+        state.addConstraints(own.handle, footprint.constraints());
       }
     }
     DecidedPlan local = own.decidedPlan;
@@ -270,7 +281,10 @@ final class ShardEngine implements Engine {
 
   @Override
   public void skipThrough(long position) {
-    loader.flushBatch();
+    if (loader != null) {
+      loader.finishLoad();
+      loader = null;
+    }
     if (position > state.through) {
       dropAttemptsThrough(position);
       watermarks.advanceAllWatermarks(position);

@@ -15,9 +15,11 @@ import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** An engine with an in-memory history and a record of its outputs. */
 class TestShard implements EngineListener, PlanHistory {
@@ -51,9 +53,12 @@ class TestShard implements EngineListener, PlanHistory {
     long through = engine.getThrough();
     long minEndSeconds = Positions.getMicros(through) / 1_000_000 - PlanValidator.MAX_PAST_SECONDS;
     engine = new ShardEngine(config, certificates, this, this, sliceCost);
+    List<Consumer<PreparedPlan>> loaders = engine.startLoad();
     for (DecidedPlan plan : appliedPlans.values()) {
       if (PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds() >= minEndSeconds) {
-        engine.loadPlan(engine.createPlanPreparer().apply(plan, findReplacement(plan.getId())));
+        PreparedPlan prepared =
+            engine.createPlanPreparer().apply(plan, findReplacement(plan.getId()));
+        loaders.forEach(loader -> loader.accept(prepared));
       }
     }
     engine.skipThrough(through);

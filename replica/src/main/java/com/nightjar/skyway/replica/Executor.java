@@ -104,7 +104,7 @@ public final class Executor {
     store.scanLivePlans(
         throughSeconds - PlanValidator.MAX_PAST_SECONDS - slotSeconds,
         engine::createPlanPreparer,
-        engine::loadPlan);
+        engine.startLoad());
     engine.skipThrough(releasedPosition);
   }
 

@@ -193,7 +193,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   public <T> void scanLivePlans(
       long minEndSeconds,
       Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-      Consumer<T> visitor) {
+      List<Consumer<T>> visitors) {
     // The scan threads may read the batches, because nothing changes them before this call returns.
     Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMergingMapper =
         () -> {
@@ -203,11 +203,12 @@ public final class DiskPlanStore implements PlanStore, Closeable {
                   plan, replacement != null ? replacement : findRecentReplacement(plan.getId()));
         };
     try {
-      new LivePlanScanner<>(blocks, index, minEndSeconds, createMergingMapper).scanPlans(visitor);
+      new LivePlanScanner<>(blocks, index, minEndSeconds, createMergingMapper).scanPlans(visitors);
     } catch (CorruptDataException exception) {
       throw recordCorruption(exception);
     }
     BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMergingMapper.get();
+    Consumer<T> visitor = visitors.stream().reduce(Consumer::andThen).orElseThrow();
     for (PlanBatch batch : listBatches()) {
       batch.scanLivePlans(minEndSeconds, plan -> visitor.accept(mapper.apply(plan, null)));
     }

@@ -8,12 +8,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers the live plans of a checkpoint in order, while other threads read and decode ahead. */
 final class LivePlanScanner<T> {
-  private static final int BLOCKS_PER_TASK = 256;
+  private static final int BLOCKS_PER_TASK = 128;
   private static final int THREAD_COUNT = 3;
   private static final int MAX_PENDING_TASK_COUNT = 2 * THREAD_COUNT;
 
@@ -41,15 +42,19 @@ final class LivePlanScanner<T> {
     this.createMapper = createMapper;
   }
 
-  void scanPlans(Consumer<T> visitor) {
+  void scanPlans(List<Consumer<T>> visitors) {
     long blockCount = blocks.getBlockCount();
     long blockIndex = blocks.findFirstLiveIndex(minEndSeconds);
-    Deque<Future<List<T>>> tasks = new ArrayDeque<>();
-    try (ExecutorService executor =
-        Executors.newFixedThreadPool(
-            THREAD_COUNT, Thread.ofPlatform().name("store-scan-", 0).daemon().factory())) {
-      while (blockIndex < blockCount || !tasks.isEmpty()) {
-        if (blockIndex < blockCount && tasks.size() < MAX_PENDING_TASK_COUNT) {
+    Deque<CompletableFuture<List<T>>> readTasks = new ArrayDeque<>();
+    Deque<CompletableFuture<Void>> visitTasks = new ArrayDeque<>();
+    // By visitor, its last task, which its next one follows.
+    List<CompletableFuture<Void>> lastTasks =
+        new ArrayList<>(
+            Collections.nCopies(visitors.size(), CompletableFuture.completedFuture(null)));
+    try (ExecutorService readers = createThreads(THREAD_COUNT, "store-scan-");
+        ExecutorService loaders = createThreads(visitors.size(), "store-load-")) {
+      while (blockIndex < blockCount || !readTasks.isEmpty() || !visitTasks.isEmpty()) {
+        if (blockIndex < blockCount && readTasks.size() < MAX_PENDING_TASK_COUNT) {
           List<BlockDescriptor> descriptors = new ArrayList<>();
           while (blockIndex < blockCount && descriptors.size() < BLOCKS_PER_TASK) {
             BlockDescriptor descriptor = blocks.readDescriptor(blockIndex++);
@@ -57,14 +62,28 @@ final class LivePlanScanner<T> {
               descriptors.add(descriptor);
             }
           }
-          tasks.add(executor.submit(() -> readLivePlans(descriptors)));
+          readTasks.add(CompletableFuture.supplyAsync(() -> readLivePlans(descriptors), readers));
+        } else if (!readTasks.isEmpty() && visitTasks.size() < MAX_PENDING_TASK_COUNT) {
+          List<T> plans = BackgroundWorker.awaitResult(readTasks.remove());
+          for (int index = 1; index < visitors.size(); index++) {
+            Consumer<T> visitor = visitors.get(index);
+            lastTasks.set(
+                index, lastTasks.get(index).thenRunAsync(() -> plans.forEach(visitor), loaders));
+            visitTasks.add(lastTasks.get(index));
+          }
+          plans.forEach(visitors.getFirst());
         } else {
-          BackgroundWorker.awaitResult(tasks.remove()).forEach(visitor);
+          BackgroundWorker.awaitResult(visitTasks.remove());
         }
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private static ExecutorService createThreads(int count, String namePrefix) {
+    return Executors.newFixedThreadPool(
+        count, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
 
   private List<T> readLivePlans(List<BlockDescriptor> descriptors) {

@@ -100,7 +100,8 @@ public final class MemoryPlanStore implements PlanStore {
   public <T> void scanLivePlans(
       long minEndSeconds,
       Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-      Consumer<T> visitor) {
+      List<Consumer<T>> visitors) {
+    Consumer<T> visitor = visitors.stream().reduce(Consumer::andThen).orElseThrow();
     BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
     plans.scanLivePlans(
         minEndSeconds, plan -> visitor.accept(mapper.apply(plan, findReplacement(plan.getId()))));

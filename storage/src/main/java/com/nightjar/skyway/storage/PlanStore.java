@@ -43,11 +43,13 @@ public interface PlanStore extends PlanHistory {
    * minEndSeconds}, each with its replacement. The time taken follows their number.
    *
    * @param createMapper called on any thread, for a function that converts plans on that thread
+   * @param visitors each receives every plan: the first on this thread, and each other on one
+   *     thread at a time
    */
   <T> void scanLivePlans(
       long minEndSeconds,
       Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
-      Consumer<T> visitor);
+      List<Consumer<T>> visitors);
 
   /** Visits the same plans without a conversion. */
   default void scanLivePlans(
@@ -55,7 +57,7 @@ public interface PlanStore extends PlanHistory {
     this.<Runnable>scanLivePlans(
         minEndSeconds,
         () -> (plan, replacement) -> () -> visitor.accept(plan, replacement),
-        Runnable::run);
+        List.of(Runnable::run));
   }
 
   /** Returns the plans with these labels, in position order. */

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The behaviour of every {@link PlanStore}, compared with searches of a plain list. */
@@ -122,6 +123,14 @@ abstract class PlanStoreContract {
               expected.stream()
                   .filter(plan -> decodeHeader(plan).latestEndSeconds() >= minEndSeconds)
                   .toList());
+      List<List<DecidedPlan>> plansByVisitor =
+          List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      getStore()
+          .scanLivePlans(
+              minEndSeconds,
+              () -> (plan, _) -> plan,
+              plansByVisitor.stream().<Consumer<DecidedPlan>>map(plans -> plans::add).toList());
+      assertThat(plansByVisitor).containsOnly(livePlans);
     }
   }
 

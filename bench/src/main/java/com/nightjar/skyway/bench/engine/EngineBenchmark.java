@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.IoUtil;
@@ -49,6 +50,8 @@ public final class EngineBenchmark {
   }
 
   private static final int[] UNDECIDED_COUNTS = {500, 50_000, 500_000};
+
+  private static final int CHECKED_SECONDS = 3600;
 
   private final int planCount;
   private final int repeatCount;
@@ -106,7 +109,20 @@ public final class EngineBenchmark {
   private void runRush() {
     PlanLog log = getRushLog();
     for (int repeat = 0; repeat < repeatCount; repeat++) {
-      runDrivers(log, driver -> runPlans("rush", log, driver, Delays.WIDE_AREA), this::loadPlans);
+      Set<Integer> occupancyHashes = new HashSet<>();
+      runDrivers(
+          log,
+          driver -> {
+            runPlans("rush", log, driver, Delays.WIDE_AREA);
+            occupancyHashes.add(hashOccupancy(log, driver.getEngine()));
+          },
+          driver -> {
+            loadPlans(driver);
+            occupancyHashes.add(hashOccupancy(log, driver.getEngine()));
+          });
+      if (occupancyHashes.size() > 1) {
+        throw new IllegalStateException("the occupancy differs after loading the store");
+      }
     }
   }
 
@@ -127,6 +143,12 @@ public final class EngineBenchmark {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private static int hashOccupancy(PlanLog log, Engine engine) {
+    Window window = Window.ofSeconds(PlanLog.BASE_SECONDS, PlanLog.BASE_SECONDS + CHECKED_SECONDS);
+    return Objects.hashCode(
+        engine.readOccupancy(SyntheticPlans.findBusiestArea(log), window, engine.getThrough()));
   }
 
   private void loadPlans(EngineDriver driver) {
@@ -198,10 +220,14 @@ public final class EngineBenchmark {
     constraints.put("freeze", new Constraint.Freeze(window, cells));
     constraints.put("capacity cap of 1", new Constraint.CapacityCap(window, cells, 1, 1));
     long allLayers = log.getAirspace().getAllLayersMask();
-    constraints.put(
-        "capacity cap of 10000", new Constraint.CapacityCap(window, cells, allLayers, 10_000));
-    constraints.put("noise cap of 60 dB", new Constraint.NoiseCap(window, cells, 60));
-    constraints.put("noise cap of 100 dB", new Constraint.NoiseCap(window, cells, 100));
+    for (int limit : new int[] {100, 10_000}) {
+      constraints.put(
+          "capacity cap of " + limit, new Constraint.CapacityCap(window, cells, allLayers, limit));
+    }
+    for (int limitDb : new int[] {60, 80, 100}) {
+      constraints.put(
+          "noise cap of %d dB".formatted(limitDb), new Constraint.NoiseCap(window, cells, limitDb));
+    }
     for (int repeat = 0; repeat < repeatCount; repeat++) {
       constraints.forEach((name, constraint) -> {
         Engine engine = driver.getEngine();

@@ -219,6 +219,14 @@ final class Buckets {
     return energy;
   }
 
+  /** Takes over a bucket of {@code source}, whose arena has been merged into this one's. */
+  void adoptBucket(long[] rows, int row, Buckets source) {
+    if (isLarge(rows, row)) {
+      directories.add(source.getDirectory(rows, row));
+      rows[row + DIRECTORY] = directories.size() - 1;
+    }
+  }
+
   void freeBucket(long[] rows, int row) {
     for (int index = getOpenRunIndex(rows, row); index >= 0; index--) {
       arena.freeRun(getRun(rows, row, index));

@@ -57,6 +57,31 @@ public final class ReservationIndex {
     cursor = new EntryCursor(arena, buckets, isRemoved);
   }
 
+  /** Returns empty indexes that other threads can fill, each with its own periods. */
+  public List<ReservationIndex> splitIndex(int partCount) {
+    int layerCount = bandCount * Lanes.BAND_LAYER_COUNT;
+    return arena.splitArena(partCount).stream()
+        .map(part -> new ReservationIndex(part, layerCount, _ -> false))
+        .toList();
+  }
+
+  /** Takes over the results of {@link #splitIndex}. This index has none of their periods. */
+  public void mergeIndexes(List<ReservationIndex> parts) {
+    for (ReservationIndex part : parts) {
+      arena.mergeArena(part.arena);
+      maxEnergy = Math.max(maxEnergy, part.maxEnergy);
+      for (long period : part.listPeriods(Long.MIN_VALUE, Long.MAX_VALUE)) {
+        RowTable table = part.getPeriod(period);
+        table.setArena(arena);
+        table.visitRows(
+            0,
+            table.getSlotCount(),
+            row -> buckets.adoptBucket(table.getWords(), row, part.buckets));
+        periods.addValue(period, table);
+      }
+    }
+  }
+
   /**
    * Loads what appending {@code areas} touches into the cache. A bucket is three dependent reads
    * away. Each loop makes one of them for all areas, so that the processor overlaps their misses.

@@ -17,7 +17,7 @@ final class RowTable {
 
   private final int slotSize;
   private int slotMask = MIN_SLOT_COUNT - 1;
-  private final WordArena arena;
+  private WordArena arena;
   private WordArena.Block block;
 
   // Copies of the block's fields, which save a dependent read.
@@ -32,6 +32,11 @@ final class RowTable {
     block = arena.allocateBlock(MIN_SLOT_COUNT * slotSize);
     words = block.words();
     baseOffset = block.offset();
+  }
+
+  /** Names the arena that has taken over the table's words. */
+  void setArena(WordArena newArena) {
+    arena = newArena;
   }
 
   /** Returns the table's memory to the arena. The table is not used again. */

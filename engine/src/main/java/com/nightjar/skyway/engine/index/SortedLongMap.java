@@ -42,13 +42,18 @@ final class SortedLongMap<T> {
     T value = findValue(key);
     if (value == null) {
       value = createValue.get();
-      valueByKey.put(key, value);
-      int index = findKeyIndex(key);
-      keys = Arrays.copyOf(keys, keys.length + 1);
-      System.arraycopy(keys, index, keys, index + 1, keys.length - 1 - index);
-      keys[index] = key;
+      addValue(key, value);
     }
     return value;
+  }
+
+  /** Adds a key that is absent. */
+  void addValue(long key, T value) {
+    valueByKey.put(key, value);
+    int index = findKeyIndex(key);
+    keys = Arrays.copyOf(keys, keys.length + 1);
+    System.arraycopy(keys, index, keys, index + 1, keys.length - 1 - index);
+    keys[index] = key;
   }
 
   /** Returns the lowest key, or {@link Long#MAX_VALUE} if the map is empty. */

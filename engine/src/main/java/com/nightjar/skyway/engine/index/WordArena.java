@@ -1,6 +1,8 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.TreeMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ public final class WordArena {
   /** A cache line starts here in an array that starts a region. */
   private static final int FIRST_OFFSET = 6;
 
+  private static final long[] NO_CHUNK = {};
   private static final int MIN_CHUNK_SIZE = 1024;
 
   /** Every run's size is a multiple of it. */
@@ -47,7 +50,11 @@ public final class WordArena {
   private long prefetchSum;
 
   private long[][] chunks = {new long[MIN_CHUNK_SIZE]};
-  private int chunkCount = 1;
+
+  /** A new chunk takes the first unused index among those {@link #chunkStride} apart from here. */
+  private int nextChunkIndex;
+
+  private int chunkStride = 1;
 
   /** By size, the free blocks. Runs use them up before the arena grows. */
   private final TreeMap<Integer, IntArrayList> freeBlocks = new TreeMap<>();
@@ -57,6 +64,48 @@ public final class WordArena {
 
   private int remainingCount = MIN_CHUNK_SIZE - FIRST_OFFSET;
   private long wordCount = MIN_CHUNK_SIZE;
+
+  /**
+   * Returns empty arenas for other threads. Their addresses differ from each other's and from this
+   * one's.
+   */
+  List<WordArena> splitArena(int partCount) {
+    List<WordArena> parts = new ArrayList<>();
+    chunkStride = partCount + 1;
+    nextChunkIndex = chunks.length;
+    while (parts.size() < partCount) {
+      WordArena part = new WordArena();
+      parts.add(part);
+      part.remainingCount = 0;
+      part.chunkStride = chunkStride;
+      part.nextChunkIndex = nextChunkIndex + parts.size();
+    }
+    return parts;
+  }
+
+  /**
+   * Takes over the words of a result of {@link #splitArena}. Nothing is allocated until all are
+   * merged.
+   */
+  void mergeArena(WordArena part) {
+    for (int index = 1; index < part.chunks.length; index++) {
+      if (part.chunks[index].length > 0) {
+        setChunk(index, part.chunks[index]);
+      }
+    }
+    for (int sizeClass = 0; sizeClass < freeRuns.length; sizeClass++) {
+      int size = sizeClass * SIZE_STEP;
+      for (int address = part.reuseRun(size); address != NULL; address = part.reuseRun(size)) {
+        freeRun(Runs.createRun(address, 0, size));
+      }
+    }
+    part.addFreeBlock(part.nextAddress, part.remainingCount);
+    part.freeBlocks.forEach(
+        (size, addresses) -> addresses.forEachInt(address -> addFreeBlock(address, size)));
+    wordCount += part.wordCount;
+    nextChunkIndex = 0;
+    chunkStride = 1;
+  }
 
   static int getOffset(int address) {
     return address & (MAX_CHUNK_SIZE - 1);
@@ -205,14 +254,23 @@ public final class WordArena {
 
   /** Returns the address of a new chunk. */
   private int addChunk(int size) {
-    if (chunkCount > Integer.MAX_VALUE >>> OFFSET_BITS) {
+    while (nextChunkIndex < chunks.length && chunks[nextChunkIndex].length > 0) {
+      nextChunkIndex += chunkStride;
+    }
+    if (nextChunkIndex > Integer.MAX_VALUE >>> OFFSET_BITS) {
       throw new IllegalStateException("the arena is full at %d words".formatted(wordCount));
     }
-    if (chunkCount == chunks.length) {
-      chunks = Arrays.copyOf(chunks, 2 * chunkCount);
-    }
-    chunks[chunkCount] = new long[FIRST_OFFSET + size];
+    setChunk(nextChunkIndex, new long[FIRST_OFFSET + size]);
     wordCount += size;
-    return chunkCount++ << OFFSET_BITS | FIRST_OFFSET;
+    return nextChunkIndex << OFFSET_BITS | FIRST_OFFSET;
+  }
+
+  private void setChunk(int index, long[] chunk) {
+    if (index >= chunks.length) {
+      int oldLength = chunks.length;
+      chunks = Arrays.copyOf(chunks, 2 * index);
+      Arrays.fill(chunks, oldLength, chunks.length, NO_CHUNK);
+    }
+    chunks[index] = chunk;
   }
 }

@@ -15,10 +15,13 @@ import java.util.BitSet;
  * that has ended, is ignored.
  */
 final class LinuxScheduler {
+  private static final long SCHED_SETSCHEDULER = 144;
   private static final long SCHED_SETAFFINITY = 203;
   private static final long SCHED_GETAFFINITY = 204;
   private static final long SCHED_SETATTR = 314;
   private static final long SCHED_GETATTR = 315;
+
+  private static final long SCHED_IDLE = 5;
 
   private static final long CPU_MASK_BYTES = 1024;
 
@@ -61,6 +64,14 @@ final class LinuxScheduler {
         attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
         callKernel(SCHED_SETATTR, threadId, attributes.address(), 0);
       }
+    }
+  }
+
+  /** Lets the thread run only on a CPU that no other thread needs. */
+  static void setIdlePolicy(long threadId) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment zeroPriority = arena.allocate(JAVA_LONG);
+      callKernel(SCHED_SETSCHEDULER, threadId, SCHED_IDLE, zeroPriority.address());
     }
   }
 

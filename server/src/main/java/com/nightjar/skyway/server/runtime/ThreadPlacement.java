@@ -51,7 +51,8 @@ public final class ThreadPlacement {
   }
 
   /** A thread that lives as long as the process, with its open {@code schedstat} file. */
-  private record PinnedThread(Path directory, Role role, FileChannel statistics, PinningPolicy policy) {}
+  private record PinnedThread(
+      Path directory, Role role, FileChannel statistics, PinningPolicy policy) {}
 
   private final BitSet allowedCpus = LinuxScheduler.getAffinity(ProcessHandle.current().pid());
   private final int[] cpus = allowedCpus.stream().toArray();
@@ -87,7 +88,8 @@ public final class ThreadPlacement {
         }
       }
     } catch (IOException | InterruptedException error) {
-      pinnedThreads.forEach(thread -> LinuxScheduler.setAffinity(getThreadId(thread.directory()), allowedCpus));
+      pinnedThreads.forEach(
+          thread -> LinuxScheduler.setAffinity(getThreadId(thread.directory()), allowedCpus));
       LoggerFactory.getLogger(ThreadPlacement.class).debug("thread placement has ended", error);
     }
   }
@@ -105,12 +107,24 @@ public final class ThreadPlacement {
       String name = Files.readString(thread.resolve("comm")).strip();
       boolean isExecutor = name.equals("executor");
       boolean isPoller = List.of("protocol", "log", "skyway-api-1").contains(name);
-      if (isExecutor || isPoller || Stream.of("skyway-api", "GC Thread", "VM Thread").anyMatch(name::startsWith)) {
-        LinuxScheduler.setTimeSlice(getThreadId(thread), isExecutor ? EXECUTOR_SLICE_NANOS : SHORT_SLICE_NANOS);
+      if (isExecutor
+          || isPoller
+          || Stream.of("skyway-api", "GC Thread", "VM Thread").anyMatch(name::startsWith)) {
+        LinuxScheduler.setTimeSlice(
+            getThreadId(thread), isExecutor ? EXECUTOR_SLICE_NANOS : SHORT_SLICE_NANOS);
+      }
+      if (isPinningEnabled && name.startsWith("C2 Compiler")) {
+        // New traffic makes all nodes recompile at once, which starved their clients.
+        LinuxScheduler.setIdlePolicy(getThreadId(thread));
       }
       if (isPinningEnabled && (isExecutor || isPoller)) {
         Role role = isExecutor ? Role.EXECUTOR : Role.POLLER;
-        pinnedThreads.add(new PinnedThread(thread, role, FileChannel.open(thread.resolve("schedstat")), new PinningPolicy(role.maxWaitShare)));
+        pinnedThreads.add(
+            new PinnedThread(
+                thread,
+                role,
+                FileChannel.open(thread.resolve("schedstat")),
+                new PinningPolicy(role.maxWaitShare)));
       } else if (isPinningEnabled) {
         // A thread inherits the affinity of the one that started it.
         LinuxScheduler.setAffinity(getThreadId(thread), allowedCpus);
@@ -133,7 +147,8 @@ public final class ThreadPlacement {
   }
 
   private void updateAffinity(PinnedThread thread) throws IOException {
-    PinningPolicy.Action action = thread.policy().addSample(System.nanoTime(), readWaitNanos(thread));
+    PinningPolicy.Action action =
+        thread.policy().addSample(System.nanoTime(), readWaitNanos(thread));
     if (action == PinningPolicy.Action.NONE) {
       return;
     }
@@ -157,7 +172,8 @@ public final class ThreadPlacement {
 
   private static int readCurrentCpu(Path thread) throws IOException {
     String status = Files.readString(thread.resolve("stat"));
-    return Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[CPU_FIELD_INDEX]);
+    return Integer.parseInt(
+        status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[CPU_FIELD_INDEX]);
   }
 
   private static long getThreadId(Path thread) {

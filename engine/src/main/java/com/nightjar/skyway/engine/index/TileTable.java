@@ -2,14 +2,15 @@ package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.model.AirspaceConfig;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * The tiles that have their own capacities or constraints. One with capacities or with a long or
- * wide constraint also has a row of words, which lets the guard pass most areas without reading the
- * tile's objects.
+ * The tiles that have their own capacities or constraints. One with a capacity below the default or
+ * with a long or wide constraint also has a row of words, which lets the guard pass most areas
+ * without reading the tile's objects.
  */
 public final class TileTable {
   /** The result of {@link #getSafeUnits} where a constraint may apply. */
@@ -21,7 +22,16 @@ public final class TileTable {
   private static final int CONSTRAINED_PERIODS = 2;
   private static final int ROW_SIZE = 3;
 
+  private static final int FILTER_SIZE = 1 << 13;
+
   private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
+
+  /**
+   * One bit for each hash of a tile. It is set if such a tile has a capacity below the default, or
+   * has had an unmarked constraint. Most areas then need no row.
+   */
+  private final BitSet restrictedTiles = new BitSet(FILTER_SIZE);
+
   private final long defaultCapacity;
   private final Tile defaultTile;
   private final Long2ObjectHashMap<Tile> tileByKey = new Long2ObjectHashMap<>();
@@ -36,15 +46,16 @@ public final class TileTable {
           .groupCells(entry.cells())
           .forEachLong((tile, mask) -> getOrCreateTile(tile).setCapacity(mask, entry.capacity()));
     }
-    tileByKey.forEachLong((key, tile) ->
-        rows.setWord(
-            rows.getOrCreateRow(key) + MIN_CAPACITY,
-            Math.min(defaultCapacity, tile.getMinClassCapacity())));
+    tileByKey.forEachLong((key, tile) -> {
+      if (tile.getMinClassCapacity() < defaultCapacity) {
+        getOrCreateRow(key, tile);
+      }
+    });
   }
 
   /** Reads what {@link #getSafeUnits} reads. */
   public long prefetchArea(Area area) {
-    return rows.prefetchRow(area.getTile());
+    return mayHaveRow(area.getTile()) ? rows.prefetchRow(area.getTile()) : 0;
   }
 
   /**
@@ -52,7 +63,7 @@ public final class TileTable {
    * constraints that are marked in its bucket.
    */
   public long getSafeUnits(Area area) {
-    int row = rows.findRow(area.getTile());
+    int row = mayHaveRow(area.getTile()) ? rows.findRow(area.getTile()) : RowTable.MISSING;
     if (row != RowTable.MISSING
         && (rows.getWord(row + CONSTRAINED_RESOURCES) & area.getUnionMask()) != 0
         && (rows.getWord(row + CONSTRAINED_PERIODS) >>> area.getPeriod() & 1) != 0) {
@@ -86,8 +97,7 @@ public final class TileTable {
     if (isMarked) {
       return;
     }
-    int row = rows.getOrCreateRow(constraint.tile());
-    rows.setWord(row + MIN_CAPACITY, Math.min(defaultCapacity, tile.getMinClassCapacity()));
+    int row = getOrCreateRow(constraint.tile(), tile);
     rows.setWord(
         row + CONSTRAINED_RESOURCES, rows.getWord(row + CONSTRAINED_RESOURCES) | constraint.mask());
     rows.setWord(
@@ -109,7 +119,7 @@ public final class TileTable {
         if (rows.findRow(constraint.tile()) != RowTable.MISSING) {
           rows.removeRow(constraint.tile());
         }
-      } else if (!tile.hasConstraints()) {
+      } else if (!tile.hasConstraints() && rows.findRow(constraint.tile()) != RowTable.MISSING) {
         rows.setWord(rows.findRow(constraint.tile()) + CONSTRAINED_RESOURCES, 0);
         rows.setWord(rows.findRow(constraint.tile()) + CONSTRAINED_PERIODS, 0);
       }
@@ -126,5 +136,16 @@ public final class TileTable {
 
   private Tile getOrCreateTile(long tile) {
     return tileByKey.computeIfAbsent(tile, (long _) -> new Tile(defaultCapacity));
+  }
+
+  private boolean mayHaveRow(long key) {
+    return restrictedTiles.get(RowTable.hashKey(key, FILTER_SIZE - 1));
+  }
+
+  private int getOrCreateRow(long key, Tile tile) {
+    restrictedTiles.set(RowTable.hashKey(key, FILTER_SIZE - 1));
+    int row = rows.getOrCreateRow(key);
+    rows.setWord(row + MIN_CAPACITY, Math.min(defaultCapacity, tile.getMinClassCapacity()));
+    return row;
   }
 }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one operation through its attempts. After 503, 504 or no answer it tries the next-nearest
- * region. A 429 is final, because a retry would add to the overload that the run measures.
+ * region, and avoids the node for a second, as the Java client does. A 429 is final, because a
+ * retry would add to the overload that the run measures.
  */
 final class OperationSender {
   private static final long BACKOFF_STEP_MICROS = 20_000;
@@ -148,9 +149,7 @@ final class OperationSender {
       return;
     }
     mayBeSaved |= status != 503 && status != HttpAttempt.NOT_SENT;
-    if (status < 0) {
-      worker.suspectNode(node);
-    }
+    worker.suspectNode(node);
     long backoffMicros = Math.min(retryCount * BACKOFF_STEP_MICROS, MAX_BACKOFF_MICROS);
     retryCount++;
     resendAfter(backoffMicros);

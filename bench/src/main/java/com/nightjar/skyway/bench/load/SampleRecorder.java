@@ -45,7 +45,9 @@ final class SampleRecorder {
     }
     recentFailure = sample.failure() == null ? recentFailure : sample.failure();
     if (isPlan) {
-      recentLatencies.recordValue(latencyMicros);
+      if (latencyMicros != RunStatistics.INFINITE_MICROS) {
+        recentLatencies.recordValue(latencyMicros);
+      }
       long startSeconds = operation.atMicros() / 1_000_000 / INTERVAL_SECONDS * INTERVAL_SECONDS;
       statistics.recordLatency(RunStatistics.INTERVAL_PREFIX + startSeconds, latencyMicros);
     }
@@ -59,7 +61,7 @@ final class SampleRecorder {
     String line =
         String.format(
             Locale.ROOT,
-            "%4d s: %7d finished, %6d failed, %6d outstanding; verdict p50 %s, p99 %s ms%s",
+            "%4d s: %7d finished, %6d failed, %6d outstanding; answered plans p50 %s, p99 %s ms%s",
             elapsedSeconds,
             recentCount,
             recentFailureCount,

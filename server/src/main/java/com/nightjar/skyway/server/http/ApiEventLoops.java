@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,6 +34,8 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
     }
   }
 
+  private static final AttributeKey<LoopUsage> USAGE_KEY = AttributeKey.valueOf("loopUsage");
+
   private final List<LoopUsage> usages = new ArrayList<>();
 
   ApiEventLoops(int eventLoopCount) {
@@ -57,8 +60,19 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
   public ChannelFuture register(Channel channel) {
     LoopUsage usage =
         usages.stream().min(Comparator.comparingInt(LoopUsage::getRank)).orElseThrow();
-    usage.connectionCount().incrementAndGet();
-    channel.closeFuture().addListener(_ -> usage.connectionCount().decrementAndGet());
+    channel.attr(USAGE_KEY).set(usage);
+    addUsage(channel, 1);
     return usage.eventLoop().register(channel);
+  }
+
+  /** Counts an HTTP/2 connection, which can keep a thread busy by itself, as a full loop. */
+  static void markMultiplexed(Channel channel) {
+    addUsage(channel, CONNECTIONS_PER_LOOP);
+  }
+
+  private static void addUsage(Channel channel, int count) {
+    AtomicInteger connectionCount = channel.attr(USAGE_KEY).get().connectionCount();
+    connectionCount.addAndGet(count);
+    channel.closeFuture().addListener(_ -> connectionCount.addAndGet(-count));
   }
 }

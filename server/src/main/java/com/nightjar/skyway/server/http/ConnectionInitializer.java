@@ -137,6 +137,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
       }
       context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, !matchesPreface);
       if (matchesPreface) {
+        ApiEventLoops.markMultiplexed(context.channel());
         context.channel().config().setWriteBufferWaterMark(HTTP2_WATER_MARK);
       }
       List<ChannelHandler> handlers =

@@ -1,15 +1,15 @@
 package com.nightjar.skyway.cli;
 
 import com.nightjar.skyway.cli.warmup.PeerProbe;
-import com.nightjar.skyway.server.runtime.ThreadPlacement;
-import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.cli.warmup.WarmUp;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.ZonePolicy;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.runtime.NodeRuntime;
 import com.nightjar.skyway.server.runtime.NodeSettings;
 import com.nightjar.skyway.server.runtime.RoundTripMatrix;
+import com.nightjar.skyway.server.runtime.ThreadPlacement;
 import com.nightjar.skyway.storage.DataDirectory;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -148,7 +148,8 @@ final class NodeCommand implements Callable<Integer> {
 
   private Duration selectWarmUpLimit(Topology topology) {
     if (warmUpSeconds == null) {
-      if (DataDirectory.isInitialized(dataDirectory) || PeerProbe.isMajorityListening(topology, nodeName)) {
+      if (DataDirectory.isInitialized(dataDirectory)
+          || PeerProbe.isMajorityListening(topology, nodeName)) {
         return RESTART_WARM_UP_LIMIT;
       }
       return IS_SINGLE_CORE ? SINGLE_CORE_WARM_UP_LIMIT : FIRST_WARM_UP_LIMIT;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackedEntries {
   private static final EntryKind[] ENTRY_KINDS = EntryKind.values();
-  private static final int INITIAL_CAPACITY = 256;
+  private static final int INITIAL_CAPACITY = 8;
 
   private static final int BALLOT = 0;
   private static final int POSITION = 1;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * identity as an object until {@link #releaseObjectsThrough}; after that, readers get copies.
  */
 final class StreamLog {
-  private static final int INITIAL_CAPACITY = 256;
+  private static final int INITIAL_CAPACITY = 8;
 
   private @Nullable LogEntry[] ring = new LogEntry[INITIAL_CAPACITY];
   private LogBase base = LogBase.EMPTY;

@@ -22,6 +22,7 @@ public final class GeneratedWorkload implements Workload {
   private final WorkloadConfig config;
   private final SplittableRandom random;
   private final Scenario scenario;
+  private @Nullable AirspaceConfig airspaceConfig;
   private long nextIndex;
 
   public GeneratedWorkload(WorkloadConfig config) {
@@ -70,7 +71,10 @@ public final class GeneratedWorkload implements Workload {
 
   @Override
   public AirspaceConfig getAirspace() {
-    return scenario.getAirspace();
+    if (airspaceConfig == null) {
+      airspaceConfig = scenario.getAirspace();
+    }
+    return airspaceConfig;
   }
 
   @Override

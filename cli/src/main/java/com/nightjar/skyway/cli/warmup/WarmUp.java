@@ -44,6 +44,15 @@ public final class WarmUp {
 
   private static final int WORKLOAD_SECONDS = 60;
 
+  /** The airspace of the rush would take most of a short warm-up to build. */
+  private static final List<Profile> SINGLE_REGION_PROFILES = List.of(Profile.CONFLICTS);
+
+  /**
+   * A warm-up no longer than this runs a single region, which starts sooner. The node's own
+   * catch-up then compiles the replication, but nothing else would compile the API.
+   */
+  private static final Duration MAX_SINGLE_REGION_DURATION = Duration.ofSeconds(8);
+
   /** The last region is this far away, so that plans overlap in flight and wait for each other. */
   private static final double DISTANT_ROUND_TRIP_MILLIS = 16;
 
@@ -63,10 +72,14 @@ public final class WarmUp {
   private static final long IDLE_COMPILATION_MILLIS = 1_000;
 
   private final NodeSettings settings;
+  private final int regionCount;
+  private final List<Profile> profiles;
   private final Path directory;
   private final List<NodeRuntime> nodes = new ArrayList<>();
 
-  private WarmUp(NodeSettings settings) {
+  private WarmUp(NodeSettings settings, int regionCount) {
+    this.regionCount = regionCount;
+    this.profiles = regionCount == 1 ? SINGLE_REGION_PROFILES : PROFILES;
     this.settings = settings;
     this.directory = settings.dataDirectory().resolve("warm-up");
   }
@@ -87,7 +100,9 @@ public final class WarmUp {
               .name("heap-pretouch")
               .daemon()
               .start(() -> HeapPretouch.touchHeap(shardCount, deadlineNanos));
-      long answerCount = new WarmUp(settings).runRounds(deadlineNanos);
+      int regionCount =
+          duration.compareTo(MAX_SINGLE_REGION_DURATION) <= 0 ? 1 : shardCount == 1 ? 3 : 2;
+      long answerCount = new WarmUp(settings, regionCount).runRounds(deadlineNanos);
       pretouch.join();
       LOGGER.atInfo().addKeyValue("answered_requests", answerCount).log("warmed up");
     } catch (IOException
@@ -108,7 +123,7 @@ public final class WarmUp {
       startMillis = compiler.getTotalCompilationTime();
       answerCount += runCluster(round++, deadlineNanos);
     } while (deadlineNanos - System.nanoTime() > MIN_ROUND_DURATION.toNanos()
-        && (round < PROFILES.size()
+        && (round < profiles.size()
             || compiler.getTotalCompilationTime() - startMillis > IDLE_COMPILATION_MILLIS));
     return answerCount;
   }
@@ -120,7 +135,7 @@ public final class WarmUp {
       GeneratedWorkload workload =
           new GeneratedWorkload(
               new WorkloadConfig(
-                  PROFILES.get(Math.min(round, PROFILES.size() - 1)),
+                  profiles.get(Math.min(round, profiles.size() - 1)),
                   WORKLOAD_RATE_PER_SECOND,
                   WORKLOAD_SECONDS,
                   round));
@@ -156,7 +171,7 @@ public final class WarmUp {
     Topology.Node realNode =
         realTopology.nodes().get(realTopology.findNodeIndex(settings.nodeName()));
     int shardCount = Math.min(realTopology.getShardCount(), 2);
-    List<Topology.Region> regions = ReferenceNetwork.REGIONS.subList(0, shardCount == 1 ? 3 : 2);
+    List<Topology.Region> regions = ReferenceNetwork.REGIONS.subList(0, regionCount);
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String network = "127.%d.%d.".formatted(random.nextInt(1, 255), random.nextInt(256));
     List<Topology.Node> temporaryNodes = new ArrayList<>();

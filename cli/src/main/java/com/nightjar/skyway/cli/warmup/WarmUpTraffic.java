@@ -5,15 +5,18 @@ import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.bench.workload.GeneratedWorkload;
 import com.nightjar.skyway.cli.ClusterTls;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,6 +44,8 @@ final class WarmUpTraffic {
   private static final int PLANS_PER_CONNECTION = 100;
   private static final int PLANS_PER_DUPLICATE = 50;
   private static final int PLANS_PER_READ = 12;
+  private static final long LONG_READ_SECONDS = 1_800;
+  private static final int MAX_READ_CELL_COUNT = 4;
 
   private final List<Topology.Node> nodes;
   private final GeneratedWorkload workload;
@@ -114,7 +119,14 @@ final class WarmUpTraffic {
             "POST /v1/plans?wait_ms=1000", token, PlanWriter.DEFAULT.formatPlan(plan)));
     if (planIndex % PLANS_PER_READ == 0 && !plan.reservations().isEmpty()) {
       Reservation area = plan.reservations().getFirst();
-      byte[] body = new AreaRequest(area.cells(), area.window()).formatArea();
+      // A long window makes some answers exceed the serializer's buffer, but not need chunks.
+      long startSeconds = area.window().getStartSeconds();
+      Window window =
+          planIndex % (2 * PLANS_PER_READ) == 0
+              ? area.window()
+              : Window.ofSeconds(startSeconds, startSeconds + LONG_READ_SECONDS);
+      CellSet cells = CellSet.of(area.cells().stream().limit(MAX_READ_CELL_COUNT).toArray());
+      byte[] body = new AreaRequest(cells, window).formatArea();
       countAnswer(connection.sendRequest("POST /v1/occupancy", token, body));
     }
     if (planIndex == 0) {
@@ -130,8 +142,14 @@ final class WarmUpTraffic {
     for (String target : List.of("/v1/state", "/v1/health", "/v1/plans/" + id, "/v1/plans/0")) {
       countAnswer(connection.sendRequest("GET " + target, token, noBody));
     }
+    String respelledPlan =
+        new String(PlanWriter.DEFAULT.formatPlan(plan), StandardCharsets.UTF_8)
+            .replace("Z\"", "+00:00\"")
+            .replace("\":", "\" : ")
+            .replace(",", ",\n ");
     countAnswer(
-        connection.sendRequest("POST /v1/plans", token, PlanWriter.DEFAULT.formatPlan(plan)));
+        connection.sendRequest(
+            "POST /v1/plans", token, respelledPlan.getBytes(StandardCharsets.UTF_8)));
   }
 
   private void countAnswer(int status) {

@@ -1,8 +1,10 @@
 package com.nightjar.skyway.bench.compare;
 
+import com.nightjar.skyway.bench.load.TargetCluster;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.model.Topology;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -48,11 +50,12 @@ final class ProcessGroup implements AutoCloseable {
   }
 
   /** Waits until {@code /v1/health} of every node answers 200. */
-  void waitUntilHealthy(Topology topology) throws IOException, InterruptedException {
+  void waitUntilHealthy(TargetCluster cluster, HttpClient.Builder clientBuilder)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
-    try (HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      for (Topology.Node node : topology.nodes()) {
-        while (!isHealthy(client, node)) {
+    try (HttpClient client = clientBuilder.version(HttpClient.Version.HTTP_1_1).build()) {
+      for (Topology.Node node : cluster.topology().nodes()) {
+        while (!isHealthy(client, ClientConfig.createEndpoint(node, cluster.security() != null))) {
           requireRunningProcesses();
           if (System.nanoTime() - deadlineNanos > 0) {
             throw new IOException(
@@ -91,10 +94,9 @@ final class ProcessGroup implements AutoCloseable {
     processes.values().forEach(process -> process.onExit().join());
   }
 
-  private static boolean isHealthy(HttpClient client, Topology.Node node)
-      throws InterruptedException {
+  private static boolean isHealthy(HttpClient client, URI endpoint) throws InterruptedException {
     HttpRequest request =
-        HttpRequest.newBuilder(ClientConfig.createEndpoint(node, false).resolve("/v1/health"))
+        HttpRequest.newBuilder(endpoint.resolve("/v1/health"))
             .timeout(Duration.ofSeconds(5))
             .build();
     try {

@@ -10,9 +10,9 @@ import com.nightjar.skyway.bench.workload.GeneratedWorkload;
 import com.nightjar.skyway.bench.workload.Workload;
 import com.nightjar.skyway.bench.workload.WorkloadConfig;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +35,16 @@ public record TrialRunner(
     Path outputDirectory,
     int primingSeconds,
     Duration warmUp,
-    @Nullable Path verifierLauncher) {
+    @Nullable Path verifierLauncher,
+    ClusterOpener opener) {
+  /** Reads a cluster directory, whose format and keys belong to the server. */
+  public interface ClusterOpener {
+    TargetCluster openCluster(Path directory) throws IOException;
+
+    /** Returns a builder of clients that trust the cluster's nodes. */
+    HttpClient.Builder createHttpClientBuilder(Path directory) throws IOException;
+  }
+
   private static final Duration START_DELAY = Duration.ofSeconds(2);
 
   public Trial runTrial(
@@ -49,15 +58,18 @@ public record TrialRunner(
         Workload workload = new GeneratedWorkload(config)) {
       Airspace airspace = new Airspace(workload.getAirspace());
       Path clusterDirectory = startCluster(contender, airspace, scratch, processes);
-      TargetCluster cluster =
-          new TargetCluster(topology, ShardMap.createHashed(1, airspace), airspace, null);
+      TargetCluster cluster = opener.openCluster(clusterDirectory);
+      processes.waitUntilHealthy(cluster, opener.createHttpClientBuilder(clusterDirectory));
       Path historyFile = scratch.resolve("history");
       if (primingSeconds > 0) {
         LoadRunner.runWorkload(
             cluster,
             new PrimingWorkload(config, airspace.getConfig(), primingSeconds),
             LoadConfig.createWithoutRetries(
-                Instant.now().plus(START_DELAY), Duration.ZERO, scratch.resolve("priming")),
+                Instant.now().plus(START_DELAY),
+                Duration.ZERO,
+                scratch.resolve("priming"),
+                contender.usesHttp2()),
             line -> progress.accept(" priming" + line));
       }
       CompletableFuture<Duration> cpuAtStart = sampleCpuTime(processes, START_DELAY.plus(warmUp));
@@ -67,7 +79,8 @@ public record TrialRunner(
           LoadRunner.runWorkload(
               cluster,
               workload,
-              LoadConfig.createWithoutRetries(Instant.now().plus(START_DELAY), warmUp, historyFile),
+              LoadConfig.createWithoutRetries(
+                  Instant.now().plus(START_DELAY), warmUp, historyFile, contender.usesHttp2()),
               progress);
       double nodeCores =
           cpuAtEnd.join().minus(cpuAtStart.join()).toMillis()
@@ -113,7 +126,7 @@ public record TrialRunner(
         List.of(
             launcher,
             "init",
-            "--insecure",
+            "--insecure=" + !contender.isSecure(),
             "--topology",
             topologyFile.toString(),
             "--airspace",
@@ -135,7 +148,6 @@ public record TrialRunner(
               scratch.resolve(node.name()).toString()));
       processes.startProcess(node.name(), command);
     }
-    processes.waitUntilHealthy(topology);
     return clusterDirectory;
   }
 

@@ -60,7 +60,7 @@ public record LoadConfig(
 
   /** Returns the settings of a run without faults, in which a retry would only add to overload. */
   public static LoadConfig createWithoutRetries(
-      Instant startTime, Duration warmUp, Path historyFile) {
+      Instant startTime, Duration warmUp, Path historyFile, boolean usesHttp2) {
     return new LoadConfig(
         startTime,
         warmUp,
@@ -68,7 +68,7 @@ public record LoadConfig(
         Duration.ZERO,
         getDefaultThreadCount(),
         DEFAULT_MAX_CONNECTION_COUNT,
-        Sending.DEFAULT,
+        new Sending(usesHttp2, Sending.DEFAULT_BATCH_INTERVAL_MICROS),
         Duration.ZERO,
         historyFile);
   }

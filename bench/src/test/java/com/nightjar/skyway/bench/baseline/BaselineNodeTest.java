@@ -79,7 +79,7 @@ final class BaselineNodeTest {
       LoadRunner.runWorkload(
           new TargetCluster(topology, ShardMap.createHashed(1, airspace), airspace, null),
           new GeneratedWorkload(config),
-          LoadConfig.createWithoutRetries(startTime, Duration.ZERO, historyFile),
+          LoadConfig.createWithoutRetries(startTime, Duration.ZERO, historyFile, false),
           _ -> {});
     } finally {
       for (Future<BaselineNode> node : nodes) {

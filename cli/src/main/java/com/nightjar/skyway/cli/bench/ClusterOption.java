@@ -28,7 +28,10 @@ final class ClusterOption {
   }
 
   TargetCluster openCluster() throws IOException {
-    ClusterDirectory cluster = openDirectory();
+    return createTarget(openDirectory());
+  }
+
+  static TargetCluster createTarget(ClusterDirectory cluster) throws IOException {
     TargetCluster.Security security = null;
     if (cluster.isSecure()) {
       TokenSigner signer = new TokenSigner(cluster.getSecurityFiles().getTokenSigningKey());

@@ -7,14 +7,18 @@ import com.nightjar.skyway.bench.compare.LatencyChart;
 import com.nightjar.skyway.bench.compare.Trial;
 import com.nightjar.skyway.bench.compare.TrialRunner;
 import com.nightjar.skyway.bench.load.LatencyFloors;
+import com.nightjar.skyway.bench.load.TargetCluster;
 import com.nightjar.skyway.bench.workload.Part;
 import com.nightjar.skyway.bench.workload.WorkloadConfig;
+import com.nightjar.skyway.cli.ClusterTls;
 import com.nightjar.skyway.cli.dev.LocalCluster;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.ReferenceNetwork;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.runtime.RoundTripMatrix;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +49,7 @@ import picocli.CommandLine.Spec;
     })
 final class CompareCommand implements Callable<Integer> {
   private static final String SKYWAY = "skyway";
+  private static final String SECURE_SKYWAY = "skyway-secure";
   private static final String RATIS = "ratis";
 
   @Spec private CommandSpec spec;
@@ -87,8 +92,12 @@ final class CompareCommand implements Callable<Integer> {
       names = "--systems",
       split = ",",
       defaultValue = SKYWAY + "," + RATIS,
-      description = "The systems of this checkout to run. Default: ${DEFAULT-VALUE}.")
+      description =
+          "The systems of this checkout to run: skyway, skyway-secure (with TLS and tokens) or ratis. Default: ${DEFAULT-VALUE}.")
   private List<String> systemNames;
+
+  @Option(names = "--http2", description = "Sends to Skyway over HTTP/2 instead of HTTP/1.1.")
+  private boolean usesHttp2;
 
   @Option(
       names = "--checkout",
@@ -147,7 +156,8 @@ final class CompareCommand implements Callable<Integer> {
             outputDirectory,
             primingSeconds,
             Duration.ofSeconds(warmUpSeconds),
-            skipsVerification ? null : launcher);
+            skipsVerification ? null : launcher,
+            new DirectoryOpener());
     List<Trial> trials = new ArrayList<>();
     for (WorkloadConfig workload : workloads) {
       for (int repetition = 1; repetition <= repetitionCount; repetition++) {
@@ -172,7 +182,9 @@ final class CompareCommand implements Callable<Integer> {
     for (String name : new LinkedHashSet<>(systemNames)) {
       contenders.add(
           switch (name) {
-            case SKYWAY -> new Contender(name, launcher, nodeArguments, true);
+            case SKYWAY, SECURE_SKYWAY ->
+                new Contender(
+                    name, launcher, nodeArguments, true, name.equals(SECURE_SKYWAY), usesHttp2);
             case RATIS ->
                 new Contender(
                     name,
@@ -182,11 +194,14 @@ final class CompareCommand implements Callable<Integer> {
                         BaselineNodeCommand.NAME,
                         "--batch-us",
                         Integer.toString(batchMicros)),
+                    false,
+                    false,
                     false);
             default ->
                 throw new ParameterException(
                     spec.commandLine(),
-                    "--systems has \"%s\", expected %s or %s".formatted(name, SKYWAY, RATIS));
+                    "--systems has \"%s\", expected %s, %s or %s"
+                        .formatted(name, SKYWAY, SECURE_SKYWAY, RATIS));
           });
     }
     checkouts.forEach((name, directory) -> {
@@ -196,9 +211,26 @@ final class CompareCommand implements Callable<Integer> {
             "--checkout has the name \"%s\", expected a new name of letters, digits, '.', '-' and '_'"
                 .formatted(name));
       }
-      contenders.add(new Contender(name, findLauncher(directory), nodeArguments, true));
+      contenders.add(
+          new Contender(name, findLauncher(directory), nodeArguments, true, false, usesHttp2));
     });
     return contenders;
+  }
+
+  private static final class DirectoryOpener implements TrialRunner.ClusterOpener {
+    @Override
+    public TargetCluster openCluster(Path directory) throws IOException {
+      return ClusterOption.createTarget(ClusterDirectory.open(directory));
+    }
+
+    @Override
+    public HttpClient.Builder createHttpClientBuilder(Path directory) throws IOException {
+      ClusterDirectory cluster = ClusterDirectory.open(directory);
+      HttpClient.Builder builder = HttpClient.newBuilder();
+      return cluster.isSecure()
+          ? builder.sslContext(ClusterTls.createClientContext(cluster))
+          : builder;
+    }
   }
 
   private Path findLauncher(Path checkout) {

@@ -28,6 +28,9 @@ public final class ThreadPlacement {
   /** The executor has one CPU. The protocol, the log and the first API thread share another. */
   private static final int CPUS_PER_NODE = 2;
 
+  /** With fewer CPUs, a node that runs cold code could leave none idle for the compiler. */
+  private static final int MIN_IDLE_COMPILER_CPU_COUNT = 8;
+
   /** The index of field {@code processor} in a thread's {@code stat} file, after the name. */
   private static final int CPU_FIELD_INDEX = 36;
 
@@ -113,7 +116,7 @@ public final class ThreadPlacement {
         LinuxScheduler.setTimeSlice(
             getThreadId(thread), isExecutor ? EXECUTOR_SLICE_NANOS : SHORT_SLICE_NANOS);
       }
-      if (isPinningEnabled && name.startsWith("C2 Compiler")) {
+      if (cpus.length >= MIN_IDLE_COMPILER_CPU_COUNT && name.startsWith("C2 Compiler")) {
         // New traffic makes all nodes recompile at once, which starved their clients.
         LinuxScheduler.setIdlePolicy(getThreadId(thread));
       }

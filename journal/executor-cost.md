@@ -95,3 +95,5 @@ few batches, an evicted period freed all its buckets in one call, and a store ba
 - Index memory outside the heap, on huge pages. ZGC's heap has none here. The same code was 6 to 11% faster under Shenandoah with them,
   in runs at different times, but a 12-node run gained nothing from that collector.
 - Building footprints on another thread (11%). It shortens this thread but not the node's total.
+
+[engine-hot-path.md](engine-hot-path.md) tries the first of these, and more.

@@ -32,6 +32,7 @@ plans on the cell, with one hop between shards for each link.
 
 The price is that all waiters of a full cell wake together. With one cell of capacity 12 and 15% cancellations, a plan cost
 2.2 to 3.8 µs with 500 undecided plans, 5.5 to 7.8 µs with 50,000, and 26 to 33 µs with 500,000. That misses a factor of two.
+[engine-hot-path.md](engine-hot-path.md) has the fix.
 
 ## Many suspects
 

@@ -43,6 +43,16 @@ The remaining profile is flat: cache misses, allocating page-cache pages, and JN
 
 The remembered position later proved useless in a node, and plans are now encoded on arrival: see [executor-cost.md](executor-cost.md).
 
+## Compaction bursts and reused buffers
+
+With a trigger of 8 tables, all nodes compacted at about 30 s, each on a whole core. The trigger is now 16, and a rate limiter
+allows 16 MiB/s. The limiter's effect on a node's latency was not measured alone. More tables cost lookups by id: in one run of
+`StoreBenchmark`, 31 µs instead of 24, and 11 instead of 4.6 for an absent id. A node makes those only for old or unknown plans.
+
+A batch's blocks, id table and replacements are now in arrays that the next batch reuses, because the collector copied 5 s of fresh
+blocks in its pauses. That saves about 200 of the bytes allocated for each plan. The caller took 1.5 µs and the process 3.1, but
+under G1, so those are not comparable with the table above.
+
 ## Not tried
 
 An own index of sorted runs with 8-byte keys would save most of the JNI, compaction and lookup time, at the price of writing

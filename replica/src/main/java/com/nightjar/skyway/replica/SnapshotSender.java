@@ -60,14 +60,15 @@ final class SnapshotSender {
   private boolean continueTransfer(int node, Cursor cursor) {
     long after = cursor.position;
     long through = context.engine().getThrough();
-    if (through <= after || context.condition().hasFailed()) {
+    if (context.condition().hasFailed()) {
       return false;
     }
     if (cursor.creditCount == 0) {
       return true;
     }
     // The first chunk is always sent, so that a peer also recovers in an overloaded group.
-    if (cursor.hasSentChunk && context.condition().getQueueDelayMicros() > MAX_QUEUE_DELAY_MICROS) {
+    boolean isBusy = context.condition().getQueueDelayMicros() > MAX_QUEUE_DELAY_MICROS;
+    if (through <= after || (isBusy && cursor.hasSentChunk)) {
       sendChunk(node, after, after, true, new BinaryWriter(1));
       return false;
     }

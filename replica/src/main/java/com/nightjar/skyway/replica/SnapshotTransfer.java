@@ -30,8 +30,13 @@ final class SnapshotTransfer {
   private static final List<MessageType> MESSAGE_TYPES = List.of(MessageType.values());
   private static final long CHUNK_TIMEOUT_MICROS = 1_500_000;
 
-  /** An attempt this far below every watermark lacks a vote, which a peer may have received. */
-  private static final long MAX_UNDECIDED_MICROS = 5_000_000;
+  private static final long MIN_REQUEST_INTERVAL_MICROS = 50_000;
+
+  /**
+   * An attempt this far below every watermark lacks a vote, or is behind a long chain of votes.
+   * Another region may have its verdict already. See journal/scaling.md.
+   */
+  private static final long MAX_UNDECIDED_MICROS = 250_000;
 
   private final ExecutorContext context;
   private final Engine engine;
@@ -47,6 +52,7 @@ final class SnapshotTransfer {
   private boolean isFirstRequest;
   private boolean isRequestOutstanding;
   private long progressMicros;
+  private long nextRequestMicros = Long.MIN_VALUE;
 
   SnapshotTransfer(ExecutorContext context) {
     this.context = context;
@@ -65,7 +71,8 @@ final class SnapshotTransfer {
 
   void runTimers(long nowMicros) {
     sender.sendChunks();
-    if (isRequestOutstanding && nowMicros - progressMicros <= CHUNK_TIMEOUT_MICROS) {
+    if (nowMicros < nextRequestMicros
+        || (isRequestOutstanding && nowMicros - progressMicros <= CHUNK_TIMEOUT_MICROS)) {
       return;
     }
     isRequestOutstanding = false;
@@ -74,8 +81,9 @@ final class SnapshotTransfer {
       sourceRegion = chooseSource();
       isFirstRequest = false;
       requestPlans(through);
-    } else if (Positions.getMicros(context.condition().getLowestWatermark() - through)
-        > MAX_UNDECIDED_MICROS) {
+    } else if (context.config().shardMap().shardCount() > 1
+        && Positions.getMicros(context.condition().getLowestWatermark() - through)
+            > MAX_UNDECIDED_MICROS) {
       sourceRegion = (sourceRegion + 1) % context.config().getRegionCount();
       if (sourceRegion != context.config().getRegion()) {
         requestPlans(through);
@@ -107,10 +115,11 @@ final class SnapshotTransfer {
   private void requestPlans(long after) {
     isRequestOutstanding = true;
     progressMicros = context.condition().getMonotonicMicros();
+    nextRequestMicros = progressMicros + MIN_REQUEST_INTERVAL_MICROS;
     sendToSource(MessageType.REQUEST.startMessage(16).writeLong(after));
   }
 
-  /** An empty range ends the transfer of a busy source. */
+  /** An empty range ends the transfer of a source that is busy or has nothing more. */
   private void applyChunk(int senderNode, BinaryReader reader) {
     long after = reader.readLong();
     long chunkThrough = reader.readLong();
@@ -140,7 +149,7 @@ final class SnapshotTransfer {
     }
     engine.restorePlans(newPlans);
     engine.skipThrough(chunkThrough);
-    if (!hasMore) {
+    if (!hasMore && after < requiredPosition) {
       checkpointStore();
     }
   }

@@ -6,6 +6,8 @@ time; the [manual](../README.md#documentation) describes today's product.
 | area | entry | question |
 |---|---|---|
 | Latency and load | [rush-tuning](rush-tuning.md) | What limited twelve nodes at peak traffic? |
+| | [zone-priority](zone-priority.md) | How does a backlog stay out of local verdicts? |
+| | [thread-placement](thread-placement.md) | Why did threads wait while cores were idle, and why did runs collapse? |
 | | [failure-latency](failure-latency.md) | What do clients see while nodes fail and rejoin? |
 | | [overload-control](overload-control.md) | When does a node refuse plans, and whose? |
 | | [scaling](scaling.md) | What limits many shards on small machines? |

@@ -26,3 +26,15 @@ because ephemeral ports would race between processes that start together.
 
 It does not exercise takeover, catch-up, HTTP/2 or gRPC. Its gain in latency was not measured when it
 was written, because the machine's load average stayed between 40 and 110.
+
+## Restarts
+
+A restart's 5 s warm-up answered no request at all, even on an idle machine: 1.5 s went into the rush's airspace, and the rest into starting three
+nodes. It now runs one region with the small airspace of `conflicts`, and answered 1,964 requests. The node's own catch-up compiles the
+replication and the engine, but nothing else would compile the API.
+
+A node with an empty disk looked like a first start and warmed up for 37 s or more, while its cluster tolerated one failure less. It now
+takes the short limit if a majority of its group accepts connections.
+
+The first start still takes 32 to 48 s for twelve nodes on one machine. The recompilation that follows it is in
+[thread-placement](thread-placement.md).

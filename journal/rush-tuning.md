@@ -89,7 +89,7 @@ With 48 nodes, a warm-up that polled every millisecond ran 192 temporary nodes a
 compilers: 120 s gave each process only 9,000 to 18,000 requests. It now flushes every 6 ms. Real nodes' fixed costs
 were 0.3 core each at a 2 ms flush, so the default is 4 ms with several shards.
 
-## What is left
+## What was left at `73cdf9a`
 
 The executor thread is the limit: 0.74 core on the busiest node at the end of the rush, with a flat profile of cache
 misses. Untried: building footprints on another thread (11% of it), and splitting the index over two threads. The log
@@ -98,3 +98,39 @@ keeps entries on the heap for 8 s, so all are promoted; off-heap retention would
 The compiler ran at nice 10 for the G1 figures above. That is an inversion when cold nodes saturate the machine: the
 core threads outweigh the compiler 87 to 1, so the code stays slow. Twelve half-warmed nodes on 24 cores did not recover
 within 20 s at 10,000/s. The compiler is now at nice 0; that setting was not timed with G1 at 40,000/s.
+
+## From 162 to 98 ms
+
+On a quiet host `73cdf9a` gave a p99 of 162 ms over 60 s, and 148 ms over 25 s (both with a profiler on one node for part of the run). Single
+runs of 25 s follow, in order. The three largest gains have their own entries: [zone priority](zone-priority.md),
+[thread placement](thread-placement.md), which also explains the collapses, and the [engine](engine-hot-path.md).
+
+| change | its own effect |
+|---|---|
+| The log keeps committed entries in reused arrays, not as objects | with the next row |
+| Young generation of 256 MB | pauses 3.6 to 0.9 a second, but 7 to 11 ms each, because the index and the store still grew inside it; collector CPU 0.7 to 0.25 core. The p99 did not improve (156, 340) |
+| The index allocates whole G1 regions, and the store reuses its buffers | at 128 MB, a pause copies 4.7 MB instead of 13 |
+| Compressed references, which `MaxRAMPercentage` had silently turned off | at 192 MB, 0.79 to 0.67 pauses a second and 8.5 to 7.1 ms; the earlier run had more steal |
+| Zones and the window are derived on the API thread, while the plan is in its cache | they were 7% of the busiest executor |
+| Up to four API threads, filled 512 connections at a time | the busiest node's p99 from sending to stamping fell from 37 to 11 to 16 ms, but its API took 0.9 core instead of 0.65, and all nodes' 4.5 instead of 3.9 |
+| 1,024 connections at a time, and the first thread pinned | 3.0 cores for all nodes |
+| all of these, 60 s | p50 77, p99 97.5, p99.9 109 ms |
+
+Wrong guesses: that fewer pauses would remove the tail (the executor's run queue was the tail), and that the collapses were the host's
+fault (it only made them likelier).
+
+A plan from Seattle now takes its floor plus 7.8 ms at the median, of which 1.9 ms pass before its stamp. The overall p99 is about Seattle's
+p80 plus whatever pauses add elsewhere, so 95 ms needs 2 ms less on every plan. Not built, with estimates from the polling intervals:
+
+| idea | gain | cost |
+|---|---|---|
+| entries for the two critical voters, and their syncs, at every poll | 1 ms | 1.2 cores, and 2,000 more context switches a second on each node |
+| proposals straight from the API thread to the sequencer | 1 ms | a refusal must be decided before the append, and that state is the executor's |
+| sparse frames at a 2 ms flush | 0.5 core | later watermarks and commits for the residue |
+
+The executors still take 5.6 to 7.4 of the 14 to 15 cores. Their cost rises by half during the rush, as buckets fill and more guards fail.
+
+## The load generator's own heap
+
+`skyway bench` fell to 11,000 operations/s after 19 s at 40,000, with few requests outstanding. We took the cause to be its heap growing into
+untouched pages, without confirming that. With a young collection every second it held the rate.

@@ -1,0 +1,59 @@
+# Where a node's threads run
+
+Twelve nodes, the network emulator and the load generator share 32 virtual CPUs. All rows are single runs of 25 s of the rush at
+40,000/s unless they say otherwise. The host took between 0 and 8 cores at different times ("steal"), and that alone moves a p99 by
+more than most changes do. So the CPU columns are more reliable than the latencies.
+
+## Problem
+
+Ten cores were idle, yet the busiest node's executor ran for 66% of each second and waited in a run queue for another 20 to 29%. It was
+saturated at two thirds of a core, and its p99 was 200 to 300 ms.
+
+One second of context switches showed why. The machine made 265,000 switches a second. The API, log and protocol threads woke on another CPU
+four times in ten, with cold caches. An executor with a backlog never sleeps, so it never gets a new CPU by waking up. One sat
+for 400 ms on the CPU of a real-time thread of the emulator, which took a third of it: the load balancer sees one ordinary task there,
+and moves nothing. Half of all executors' waiting was behind those four threads. A network card's interrupts do the same on real hosts.
+
+## Options
+
+| option | node cores | executors' wait, cores | p99 | steal | |
+|---|---|---|---|---|---|
+| nice -10 only | 17.0 to 17.8 | 1.0 to 1.8 | 148, 156, 340 | 0.1 | since Linux 6.6, weight does not make a waking thread preempt |
+| `SCHED_FIFO` | 18.5 | 0.1 | 212 | 1.7 | the generator waited instead: its lateness went from 2 to 126 ms |
+| time slices of 0.3 ms (executor 1 ms) | 17.0 | 1.3 | 160 | 0.2 | Seattle's p90 above its floor fell from 15 to 12 ms |
+| slices, and two fixed CPUs for each node | **13.4** | 1.0 | 226 | 0 | the protocol threads took 2.1 cores instead of 3.2; but a pinned executor cannot leave the emulator's CPU |
+| the same, unpinned after 40 ms with 25% wait | 16.8 | 2.6 | 252 | 0.1 | the pollers, which share a CPU, unpinned each other, and an unpinned executor stayed where it was |
+| **the same, moved off its CPU after 10 ms; pollers after 80 ms with 35%** | 14.2 to 14.3 | 1.9 | 99 to 100 | 0.1 to 1.3 | |
+
+The last two rows include [zone priority](zone-priority.md), and the last also compressed references, so their difference in latency is not
+the placement's alone. An alternating comparison of the fifth row with no pinning was lost to 4 to 8 cores of steal: four of its six runs
+collapsed, and the other two had p99 286 (pinned) and 699 ms.
+
+A node picks its CPUs by its index in the topology, and only where the machine has two for every node of the cluster. Nodes then need no
+agreement, and a smaller machine is left to the kernel. Two clusters on one machine choose the same CPUs; their threads wait, and leave. The
+sampling thread costs 0.017 core a node.
+
+## The compiler started every collapse
+
+Runs collapsed in their first second about one time in three, and the earlier entries blamed the host. One that collapsed with no
+steal was profiled across the whole machine, in steps of 0.2 s:
+
+| cores, from the start of the load | 0 s | 0.2 | 0.4 | 0.6 | 0.8 |
+|---|---|---|---|---|---|
+| C2 compiler threads | 14.7 | 12.1 | 10.9 | 8.2 | 6.6 |
+| load generator, which needs 4.4 | 1.5 | 2.2 | 2.3 | 5.7 | 4.1 |
+
+Real traffic takes about 40 branches a node that the warm-up did not, and all nodes recompile at once. The starved generator fell half a second
+behind, ran out of descriptors and never recovered. The nodes stamped each plan within 2 ms throughout.
+
+| option | result |
+|---|---|
+| `PerMethodTrapLimit=1` | 40% fewer deoptimizations, the same compiler time |
+| `-C1ProfileBranches` | the same compiler time |
+| **`SCHED_IDLE` for C2's threads once the warm-up has ended** | `percolation`, which had collapsed twice, had a p99 of 125 ms in its first second and 115 ms overall, with 2.8 cores of steal |
+
+With 48 nodes on the machine at 10,000/s, the same change took the p50 from 3,584 to 91 ms and the p99 from 13,987 to 448 ms. They still compile
+on 8 cores 20 s into the load.
+
+A node on fewer than eight CPUs keeps the normal policy, because its own cold threads could occupy them all and the code would stay slow. Any
+waking thread preempts an idle-policy thread at once, which nice 10 did not achieve.

@@ -1,0 +1,61 @@
+package com.nightjar.skyway.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class PackedEntriesTest {
+  @Test
+  void equalsAListUnderAppendsTruncationsAndDrops() {
+    Random random = new Random(1);
+    long baseIndex = 1_000;
+    PackedEntries packed = new PackedEntries(baseIndex);
+    List<LogEntry> expected = new ArrayList<>();
+    for (int step = 0; step < 4_000; step++) {
+      int choice = random.nextInt(40);
+      int count = random.nextInt(expected.size() + 1);
+      if (choice == 0) {
+        expected.subList(count, expected.size()).clear();
+        packed.truncateAfter(baseIndex + count);
+      } else if (choice == 1) {
+        expected.subList(0, count).clear();
+        baseIndex += count;
+        packed.dropThrough(baseIndex);
+      } else {
+        expected.add(createEntry(random));
+        packed.appendEntry(expected.getLast());
+      }
+      assertThat(packed.getByteCountAfter(baseIndex))
+          .isEqualTo(expected.stream().mapToLong(LogEntry::getByteCount).sum());
+      if (!expected.isEmpty()) {
+        int offset = random.nextInt(expected.size());
+        LogEntry copy = packed.copyEntry(baseIndex + offset + 1);
+        LogEntry entry = expected.get(offset);
+        assertThat(List.of(copy.ballot, copy.kind, copy.position))
+            .isEqualTo(List.of(entry.ballot, entry.kind, entry.position));
+        assertThat(copy.payload).isEqualTo(entry.payload);
+      }
+    }
+  }
+
+  @Test
+  void refusesAnIndexOutsideTheLog() {
+    PackedEntries packed = new PackedEntries(7);
+    packed.appendEntry(LogEntry.createSeal(1, 2));
+
+    assertThatIllegalStateException().isThrownBy(() -> packed.getBallot(7));
+    assertThatIllegalStateException().isThrownBy(() -> packed.copyEntry(9));
+  }
+
+  /** Sizes that are multiples of 4 KiB often end exactly at the end of a chunk. */
+  private static LogEntry createEntry(Random random) {
+    byte[] payload = new byte[4096 * random.nextInt(10) + (random.nextInt(50) == 0 ? 2048 : 0)];
+    random.nextBytes(payload);
+    EntryKind kind = EntryKind.values()[random.nextInt(EntryKind.values().length)];
+    return new LogEntry(random.nextInt(100), kind, random.nextLong(Long.MAX_VALUE), payload);
+  }
+}

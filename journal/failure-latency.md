@@ -54,8 +54,31 @@ doubling waits for an RCU grace period and blocks every thread that opens a sock
 for each dead peer.
 
 A two-thread program that opens 5,000 sockets stalled for 12 to 30 ms at descriptors 256, 512, 1,024, 2,048 and 4,096. With the
-table grown before `exec`, its slowest call took 0.1 ms. `bin/skyway` now does that for a node. The effect on a cluster has not
-been measured.
+table grown before `exec`, its slowest call took 0.1 ms. `bin/skyway` now does that for a node. Without remote plans, p99.9 around
+the kill then fell from 264 and 317 ms to 149 and 154 ms (ccba23b), and no such stall showed in the latencies. The collector, thread placement and engine
+had changed too, so this is not the fix's gain alone.
+
+## Restarts beside the survivors
+
+Without remote plans, the survivors' slowest seconds now follow the restart, not the kill.
+
+| run | restart's warm-up limit | survivors: p99.9 / maximum of the whole run, ms | slowest second | steal, s |
+|---|---|---|---|---|
+| `ADAPTIVE`, 20 s | 20 s | 248 / 267 | 1 s after the restart | 2.2 |
+| `ADAPTIVE`, 30 s | 20 s | 495 / 678 | 4 s after the restart | 1.7 |
+| `ALWAYS_QUIET`, 20 s | 20 s | 147 / 175 | 1 s after the kill | 0.3 |
+| `ADAPTIVE`, 70 s | default | 268 / 343 | not recorded | 118 |
+
+I first suspected the hand-back of the streams. But `SKYWAY_WARM_UP_SECONDS=20`, set to shorten the first start, also lengthens a restart's
+warm-up, so those seconds are too early for it. That points to the five JVMs' competition for the shared machine's CPUs, memory or disk. It is not proven.
+The 70 s runs were meant to settle it, but my script's timeout of 190 s ended the first after its check and before the analysis by second,
+and the second before any output. Whether that run passed is unknown; its virtual CPUs waited 288 s for the host.
+
+## A freeze and a hard formula
+
+docs/operations.md has the figures (ccba23b). Both incidents were decided within 122 ms, and the other plans' p99 over the run rose by 0.3 and
+1.7%. In the second after the freeze it rose by 5%, and in the second after the formula by 9 and 12%, the latter with 13 s of steal. The worst whole second
+was 102 and 104 ms against 92 ms. So the goal of 10% holds for a run, and not for every single second. The plain rush ran once.
 
 ## Wrong guesses
 

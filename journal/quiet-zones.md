@@ -14,6 +14,8 @@ to an active stream, or, if there is none, stamped above the promise, 800 ms ahe
 | `ALWAYS_QUIET` | Promise for every zone that was not used in the last 10 minutes. |
 | `ADAPTIVE` | The same, but only while the last three plans for new zones span 2,000 entries for each stream. |
 
+## First measurement
+
 Measured as in journal/failure-latency.md, one run each, in ms. "Failure" is the 2.7 s around the kill of five regions, for
 clients of the other seven. The 15 s runs killed at 12 s and had no duplicates.
 
@@ -26,15 +28,45 @@ clients of the other seven. The 15 s runs killed at 12 s and had no duplicates.
 | 2% | `ALWAYS_QUIET` | 15 s | 95 / 116 | 430 / 466 / 801 |
 | 10% | `ADAPTIVE` | 40 s | 94 / 102 | 412 / 440 / 454 |
 
-The other combinations, and all with 50%, were not measured.
+The goal of 150 ms at p99.9 was missed, although no plan due in the second before the kill waited over 150 ms with `ADAPTIVE`. The
+peak coincided with a stall of one survivor's protocol thread: see "The descriptor table" in journal/failure-latency.md.
 
-`ADAPTIVE` stays the default. Without remote plans it costs nothing and shortens the failure. At 2%, `ALWAYS_QUIET` already
-pays for forwarding and gains nothing, presumably because the failed regions have used nearly every busy zone.
+## All twelve combinations (ccba23b, d2b5f02)
 
-The goal of 150 ms at p99.9 is missed. The promises work: with `ADAPTIVE`, no plan due in the second before the kill waited over
-150 ms, against 456 ms with `ALWAYS_ACTIVE`, and once the takeover was over p99.9 was 131 to 136 ms, the round trip of a bare majority.
-The remaining peak coincides with a stall of one survivor's protocol thread. See "The descriptor table" in
-journal/failure-latency.md, whose fix came after these runs.
+docs/operations.md has every row, one run each. Four rows had 27 to 69 s of steal, so only large
+differences count. The forwarded plans below are of 51,000 to 56,000 before the kill.
+
+| remote share | failure p99.9, ms: `ADAPTIVE` / `ALWAYS_QUIET` / `ALWAYS_ACTIVE` | forwarded: `ADAPTIVE` / `ALWAYS_QUIET` |
+|---|---|---|
+| 0 | 149 and 154 / 155 / 428 | 0 / 0 |
+| 2% | 429 / 433 / 432 | 4 / 195 |
+| 10% | 438 / 436 / 430 | 11 / 162 |
+| 50% | 436 / 467 / 455 | 21 / 45 |
+
+`ADAPTIVE` stays the default. Without remote plans it matches `ALWAYS_QUIET`, and is 275 ms better than `ALWAYS_ACTIVE` in a failure. With
+them it matches `ALWAYS_ACTIVE` in a failure and forwards few plans. `ALWAYS_QUIET` gains nothing there. At 2% and 10% it adds 11 and 17 ms to the
+p99.9 without a failure, and has a maximum of about 800 ms in one, the length of a promise. The 2% and 10% `ADAPTIVE` runs were noisy;
+a 10% run without a kill and with 0.6 s of steal had p99 / p99.9 of 92 / 94 ms for all clients.
+
+These runs are short. After minutes, the regions would have used more zones, and `ALWAYS_QUIET` would forward fewer plans.
+
+## The goal of 150 ms
+
+With Denver, Dallas, Minneapolis, Chicago and Atlanta killed, a commit needs all seven survivors. The floor is the round trip to the
+farthest: Seattle and Miami 120 ms, San Francisco and Boston 119, Los Angeles 115, Washington 110, Phoenix 105. That leaves 30 ms.
+
+| run without remote plans | plans while down | above 150 ms | p99.9 while down | from 2.2 s after the kill: p99.9 |
+|---|---|---|---|---|
+| `ADAPTIVE`, down for 6 s | 27,918 | 9 | 145.7 | 130.8 |
+| `ADAPTIVE`, down for 9 s | 40,993 | 39 | 149.6 | 133.8 |
+| `ALWAYS_QUIET`, down for 6 s | 27,883 | 39 | 151.6 | 129.5 |
+
+So the default meets the goal while the regions are down, with almost no margin. The median is 6 ms above the floor. In both `ADAPTIVE` runs the
+slowest plans were due 0.39 s or 0.52 s after the kill, in every region at once. The first group was stamped within 2 ms and decided
+at about 0.53 s. The second was sent 15 to 40 ms late by the generator. No safepoint was above 11 ms. The likely cause is the end of
+the takeover, which releases the failed regions' resent plans in one burst, for executors and generator alike. I did not profile it or change it.
+
+Over a whole run the goal is missed, at 248, 495 and 268 ms. See "Restarts beside the survivors" in journal/failure-latency.md.
 
 ## Home zones
 

@@ -16,6 +16,9 @@ final class Worker {
   private static final int QUEUE_CAPACITY = 8192;
   private static final long SUSPICION_MICROS = 1_000_000;
 
+  /** In a larger cluster, one part of a workload uses few of the nodes. */
+  private static final int MAX_PRECONNECTED_NODE_COUNT = 128;
+
   private final RunContext context;
   private final EventLoop eventLoop;
   private final BlockingQueue<ScheduledOperation> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
@@ -45,7 +48,9 @@ final class Worker {
 
   /** Connects ahead of the first operation, which also loads the classes of the transport. */
   void startTicking() {
-    scheduleTask(() -> transports.forEach(NodeTransport::openConnection), 0);
+    if (transports.size() <= MAX_PRECONNECTED_NODE_COUNT) {
+      scheduleTask(() -> transports.forEach(NodeTransport::openConnection), 0);
+    }
     scheduleTask(this::runTick, 0);
   }
 

@@ -27,22 +27,33 @@ public record ClusterRecord(List<DecidedPlan> plans, Map<String, StateAnswer> st
   /** Reads a record that reflects every plan and read of {@code history}. */
   public static ClusterRecord readCluster(
       TargetCluster cluster, List<HistoryEntry> history, Consumer<String> progress) {
-    String session =
-        Positions.formatPosition(
-            history.stream()
-                .mapToLong(entry ->
-                    switch (entry) {
-                      case HistoryEntry.Submission submission -> submission.session();
-                      case HistoryEntry.Read read -> read.through();
-                    })
-                .max()
-                .orElse(Positions.ORIGIN));
+    String session = Positions.formatPosition(findLastPosition(history));
     Map<String, StateAnswer> states = readStates(cluster, session, progress);
     long through =
         states.values().stream()
             .mapToLong(state -> Positions.parsePosition("through", state.appliedSet().through()))
             .reduce(Positions.parsePosition("session", session), Math::max);
-    return new ClusterRecord(new ListingReader(cluster, through, progress).readPlans(), states);
+    return new ClusterRecord(
+        new ListingReader(cluster, through, progress).readPlans(Long.MAX_VALUE), states);
+  }
+
+  /** Reads only the plans up to the last position of {@code history}, and no regional state. */
+  public static ClusterRecord readPrefix(
+      TargetCluster cluster, List<HistoryEntry> history, Consumer<String> progress) {
+    long through = findLastPosition(history);
+    return new ClusterRecord(
+        new ListingReader(cluster, through, progress).readPlans(through), Map.of());
+  }
+
+  private static long findLastPosition(List<HistoryEntry> history) {
+    return history.stream()
+        .mapToLong(entry ->
+            switch (entry) {
+              case HistoryEntry.Submission submission -> submission.session();
+              case HistoryEntry.Read read -> read.through();
+            })
+        .max()
+        .orElse(Positions.ORIGIN);
   }
 
   /** A region that is down is reported and left out, because a minority may be. */

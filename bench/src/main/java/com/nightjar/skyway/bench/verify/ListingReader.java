@@ -39,7 +39,8 @@ final class ListingReader {
     this.progress = progress;
   }
 
-  List<DecidedPlan> readPlans() {
+  /** Returns the plans at or below {@code lastPosition}, which is at least {@code through}. */
+  List<DecidedPlan> readPlans(long lastPosition) {
     long after;
     try (SkywayClient client = connectClient(0)) {
       ListingAnswer firstPage = client.listPlans(null, 1, true);
@@ -54,7 +55,7 @@ final class ListingReader {
       for (int index = 0; index < RANGE_COUNT; index++) {
         int rangeIndex = index;
         long start = after + index * width;
-        long end = index == RANGE_COUNT - 1 ? Long.MAX_VALUE : start + width;
+        long end = index == RANGE_COUNT - 1 ? lastPosition : Math.min(lastPosition, start + width);
         ranges.add(CompletableFuture.supplyAsync(() -> readRange(rangeIndex, start, end), threads));
       }
       return ranges.stream().flatMap(range -> range.join().stream()).toList();

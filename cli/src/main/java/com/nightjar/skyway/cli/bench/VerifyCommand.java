@@ -59,6 +59,12 @@ public final class VerifyCommand implements Callable<Integer> {
           "The largest difference between the clocks of the histories' machines. Default: ${DEFAULT-VALUE}.")
   private int clockSkewMillis;
 
+  @Option(
+      names = "--ignore-later-plans",
+      description =
+          "Reads only the plans up to the histories' last position, and checks no regional state. For a cluster that has taken more traffic since.")
+  private boolean ignoresLaterPlans;
+
   @Override
   public Integer call() throws IOException {
     PlanValidator.requireRange("--clock-skew-ms", clockSkewMillis, 0, Integer.MAX_VALUE);
@@ -70,7 +76,7 @@ public final class VerifyCommand implements Callable<Integer> {
     PrintWriter progress = spec.commandLine().getErr();
     ClusterRecord record =
         listingFile == null
-            ? ClusterRecord.readCluster(clusterOption.openCluster(), history, progress::println)
+            ? readRecord(history, progress)
             : new ClusterRecord(RecordFile.LISTING.readFile(listingFile), Map.of());
     if (savedListingFile != null) {
       try (RecordFile.Appender<DecidedPlan> listing =
@@ -86,5 +92,12 @@ public final class VerifyCommand implements Callable<Integer> {
             airspace, history, record, Duration.ofMillis(clockSkewMillis));
     spec.commandLine().getOut().printf("%s", findings.formatReport());
     return findings.getViolations().isEmpty() ? 0 : 1;
+  }
+
+  private ClusterRecord readRecord(List<HistoryEntry> history, PrintWriter progress)
+      throws IOException {
+    return ignoresLaterPlans
+        ? ClusterRecord.readPrefix(clusterOption.openCluster(), history, progress::println)
+        : ClusterRecord.readCluster(clusterOption.openCluster(), history, progress::println);
   }
 }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
@@ -21,13 +22,15 @@ final class LinuxScheduler {
   private static final long SCHED_SETATTR = 314;
   private static final long SCHED_GETATTR = 315;
 
+  private static final long SCHED_OTHER = 0;
   private static final long SCHED_IDLE = 5;
 
   private static final long CPU_MASK_BYTES = 1024;
 
-  /** The size of the first version of {@code struct sched_attr}, and its {@code sched_runtime}. */
+  /** The size of the first version of {@code struct sched_attr}, and two of its offsets. */
   private static final long ATTRIBUTE_BYTES = 48;
 
+  private static final long NICE_OFFSET = 16;
   private static final long RUNTIME_OFFSET = 24;
 
   private static final MethodHandle SYSCALL =
@@ -67,11 +70,21 @@ final class LinuxScheduler {
     }
   }
 
-  /** Lets the thread run only on a CPU that no other thread needs. */
-  static void setIdlePolicy(long threadId) {
+  /** Lets the thread run only on a CPU that no other thread needs, or as usual again. */
+  static void setIdlePolicy(long threadId, boolean isIdle) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment zeroPriority = arena.allocate(JAVA_LONG);
-      callKernel(SCHED_SETSCHEDULER, threadId, SCHED_IDLE, zeroPriority.address());
+      callKernel(
+          SCHED_SETSCHEDULER, threadId, isIdle ? SCHED_IDLE : SCHED_OTHER, zeroPriority.address());
+    }
+  }
+
+  /** Returns whether the calling thread has the privilege that ending the idle policy needs too. */
+  static boolean hasRaisedPriority() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
+      callKernel(SCHED_GETATTR, 0, attributes.address(), ATTRIBUTE_BYTES);
+      return attributes.get(JAVA_INT, NICE_OFFSET) < 0;
     }
   }
 

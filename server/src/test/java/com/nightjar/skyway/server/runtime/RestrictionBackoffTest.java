@@ -2,23 +2,23 @@ package com.nightjar.skyway.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.server.runtime.PinningPolicy.Action;
+import com.nightjar.skyway.server.runtime.RestrictionBackoff.Action;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
-class PinningPolicyTest {
+class RestrictionBackoffTest {
   private static final long INTERVAL_NANOS = 10_000_000;
 
-  private final PinningPolicy policy = new PinningPolicy(0.25);
+  private final RestrictionBackoff policy = new RestrictionBackoff(0.25);
   private long nowNanos;
   private long waitNanos;
 
   @Test
   void keepsAThreadThatHardlyWaitsOnItsCpu() {
-    assertThat(addSample(0)).isEqualTo(Action.PIN);
+    assertThat(addSample(0)).isEqualTo(Action.RESTRICT);
     for (int sampleIndex = 0; sampleIndex < 100; sampleIndex++) {
       assertThat(addSample(0.2)).isEqualTo(Action.NONE);
     }
@@ -29,7 +29,7 @@ class PinningPolicyTest {
     addSample(0);
 
     assertThat(List.of(addSample(0.3), addSample(0), addSample(0.3)))
-        .containsExactly(Action.LEAVE_CURRENT_CPU, Action.NONE, Action.LEAVE_CURRENT_CPU);
+        .containsExactly(Action.RELIEVE, Action.NONE, Action.RELIEVE);
   }
 
   @Test
@@ -39,8 +39,8 @@ class PinningPolicyTest {
     for (int attempt = 0; attempt < 5; attempt++) {
       addSample(0.5);
       long startNanos = nowNanos;
-      while (addSample(0) != Action.PIN) {
-        assertThat(nowNanos - startNanos).isLessThan(PinningPolicy.MAX_BACKOFF_NANOS);
+      while (addSample(0) != Action.RESTRICT) {
+        assertThat(nowNanos - startNanos).isLessThan(RestrictionBackoff.MAX_BACKOFF_NANOS);
       }
       backoffsMillis.add((nowNanos - startNanos) / 1_000_000);
     }

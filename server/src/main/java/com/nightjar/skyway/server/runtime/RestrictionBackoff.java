@@ -1,26 +1,29 @@
 package com.nightjar.skyway.server.runtime;
 
-/** Decides, from a thread's time in the run queue, when it leaves a CPU and returns to its own. */
-final class PinningPolicy {
+/**
+ * Decides, from the time that a thread waits for a CPU, when its restriction is lifted and
+ * restored.
+ */
+final class RestrictionBackoff {
   enum Action {
     NONE,
-    PIN,
-    LEAVE_CURRENT_CPU
+    RESTRICT,
+    RELIEVE
   }
 
   static final long MIN_BACKOFF_NANOS = 100_000_000;
   static final long MAX_BACKOFF_NANOS = 16 * MIN_BACKOFF_NANOS;
 
   private final double maxWaitShare;
-  private boolean isPinned;
+  private boolean isRestricted;
   private boolean hasSample;
   private long sampleNanos;
   private long sampleWaitNanos;
   private long changeNanos;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
-  /** The thread leaves a CPU when it has waited for {@code maxWaitShare} of a sample's interval. */
-  PinningPolicy(double maxWaitShare) {
+  /** The thread is relieved when it has waited for {@code maxWaitShare} of a sample's interval. */
+  RestrictionBackoff(double maxWaitShare) {
     this.maxWaitShare = maxWaitShare;
   }
 
@@ -31,20 +34,20 @@ final class PinningPolicy {
     hasSample = true;
     sampleNanos = nowNanos;
     sampleWaitNanos = waitNanos;
-    if (isFirstSample || (!isPinned && nowNanos - changeNanos >= backoffNanos)) {
-      isPinned = true;
+    if (isFirstSample || (!isRestricted && nowNanos - changeNanos >= backoffNanos)) {
+      isRestricted = true;
       changeNanos = nowNanos;
-      return Action.PIN;
+      return Action.RESTRICT;
     }
-    if (isPinned && isWaiting) {
-      // A CPU that is busy again at once is tried less and less often.
+    if (isRestricted && isWaiting) {
+      // A restriction that fails again at once is tried less and less often.
       backoffNanos =
           nowNanos - changeNanos < MIN_BACKOFF_NANOS
               ? Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS)
               : MIN_BACKOFF_NANOS;
-      isPinned = false;
+      isRestricted = false;
       changeNanos = nowNanos;
     }
-    return isWaiting ? Action.LEAVE_CURRENT_CPU : Action.NONE;
+    return isWaiting ? Action.RELIEVE : Action.NONE;
   }
 }

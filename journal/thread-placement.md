@@ -55,5 +55,18 @@ behind, ran out of descriptors and never recovered. The nodes stamped each plan 
 With 48 nodes on the machine at 10,000/s, the same change took the p50 from 3,584 to 91 ms and the p99 from 13,987 to 448 ms. They still compile
 on 8 cores 20 s into the load.
 
-A node on fewer than eight CPUs keeps the normal policy, because its own cold threads could occupy them all and the code would stay slow. Any
-waking thread preempts an idle-policy thread at once, which nice 10 did not achieve.
+## The idle policy stopped whole nodes
+
+With two clusters on the machine, healthy nodes lost their majority for a moment and refused plans. A safepoint waits for a compiler thread
+that is inside the JVM, and on a saturated machine an idle-policy thread gets 0.3% of a CPU. Of 246 safepoints, 22 took more than 20 ms to
+reach, and the longest 772 ms. One `kill-five` run had 13 refusals in a surviving region, in a run whose five restarting JVMs also saturate
+the machine; its history was not kept, so that this was the cause is a guess.
+
+| option | first second of `percolation`, p99 | longest wait for a safepoint, saturated |
+|---|---|---|
+| `SCHED_IDLE` always | 125 ms | 772 ms (a second cluster warming up) |
+| nice 10 and a 5 ms slice, so that every waking thread preempts | 617 ms; the generator was up to 550 ms late | not measured |
+| **`SCHED_IDLE`, lifted when a runnable thread gets under 5% of 30 ms** | 133 ms | 26 ms in 31 safepoints (80 spinning processes) |
+
+The sampling thread is itself stopped by a safepoint, so one that begins within the 60 ms before a starved thread is noticed can still be long.
+Leaving the idle policy needs the privilege that raising a priority does, so a node without it never enters the policy.

@@ -19,8 +19,12 @@ final class SnapshotTransfer {
   /** The ordinals are the wire format. */
   enum MessageType {
     CHUNK,
-    REQUEST,
-    ACKNOWLEDGEMENT;
+
+    /**
+     * A position, and one more byte if it acknowledges a chunk. Release 0.1.0 ignores that byte and
+     * sends the next chunk, so a node also catches up during an upgrade.
+     */
+    REQUEST;
 
     BinaryWriter startMessage(int capacityBytes) {
       return new BinaryWriter(capacityBytes).writeVarint(MESSAGE_TYPES.indexOf(this));
@@ -94,8 +98,14 @@ final class SnapshotTransfer {
   void receiveMessage(int senderNode, BinaryReader reader) {
     switch (reader.readElement(MESSAGE_TYPES)) {
       case CHUNK -> applyChunk(senderNode, reader);
-      case REQUEST -> sender.startTransfer(senderNode, reader.readLong());
-      case ACKNOWLEDGEMENT -> sender.acknowledgeChunk(senderNode);
+      case REQUEST -> {
+        long after = reader.readLong();
+        if (reader.hasRemaining()) {
+          sender.acknowledgeChunk(senderNode);
+        } else {
+          sender.startTransfer(senderNode, after);
+        }
+      }
     }
   }
 
@@ -132,7 +142,8 @@ final class SnapshotTransfer {
       progressMicros = context.condition().getMonotonicMicros();
       isRequestOutstanding = hasMore && chunkThrough > after;
       if (isRequestOutstanding) {
-        sendToSource(MessageType.ACKNOWLEDGEMENT.startMessage(1));
+        sendToSource(
+            MessageType.REQUEST.startMessage(32).writeLong(chunkThrough).writeBoolean(true));
       }
     }
     if (chunkThrough <= engine.getThrough()) {

@@ -80,6 +80,30 @@ docs/operations.md has the figures (ccba23b). Both incidents were decided within
 1.7%. In the second after the freeze it rose by 5%, and in the second after the formula by 9 and 12%, the latter with 13 s of steal. The worst whole second
 was 102 and 104 ms against 92 ms. So the goal of 10% holds for a run, and not for every single second. The plain rush ran once.
 
+## Five regions at 40,000/s, on separate machines
+
+Twelve machines of 8 cores. The five central regions are killed, and restarted after 10 s. Their clients move to Phoenix and Washington, which then take
+13,000 requests a second each. Each row is one run, and later rows include other work on the engine and the runtime.
+
+| state | unaffected regions: p99.9 / maximum, ms | their refusals | rejoin, s |
+|---|---|---|---|
+| 73cdf9a | 824 to 992 / 1,114 outside those two | both | 29 to 38 |
+| No retry of a proposal that waits for the executor ([overload-control.md](overload-control.md)) | 1,018 to 1,206 / 1,267 outside those two | both | 19 to 27 |
+| Streamed snapshots, zone priority, a cheaper engine | 415 to 616 / 1,018 | none | 17 to 24 |
+| The same, after an overload test, with more plans to load | 456 to 506 / 569 outside Phoenix | Phoenix | 32 to 40 |
+| d2b5f02, verified | 610 to 716 / 780 | none | 19 to 20 |
+
+The last row misses the target of 600 ms. Its worst second is the kill's. Killing only the busiest region gave at most 385 / 446.
+
+A rejoining node fetched its snapshot from the peer that its log had asked, 2 MB for each round trip and in one executor step. That peer may also hold the failed region's
+clients, and the node had to outrun 40,000 plans a second. Now the source streams chunks of 256 KiB in a window of 24, and gives up once its own queue delay
+passes 30 ms; the node then asks the next healthy region. With the engine's batched restore, a start from an empty disk with 2 million plans fell from 45 s (on 4 cores) to
+14 and 17 s. The two changes were not measured apart.
+
+In the fourth row the rejoining nodes took up to 8 s to answer 503, on cold code and with most connections on one API thread. Their clients timed out together and
+overloaded Phoenix. Connections are now spread, and the generator avoids a node for a second after a 503, as the Java client does. That second change makes the
+test milder: a client that keeps asking a recovering node was not tried again.
+
 ## Wrong guesses
 
 - Serving snapshots on a peer's executor: no healthy executor had a step above 43 ms in the empty-disk run.
@@ -92,5 +116,5 @@ was 102 and 104 ms against 92 ms. So the goal of 10% holds for a run, and not fo
 - After restart-all, service was back 9.3 s after the kill, but the generator's backlog drained for another 17 s at its connection
   limit. 10,014 of 310,000 operations got no verdict, 1,288 of them skipped. No promise broke.
 - Clients of a cut-off region wait up to 4.8 s, because they try the other cut-off regions with a growing backoff.
-- No failure was measured at 40,000 operations/s, and `random` ran on one seed.
+- `random` ran on one seed.
 - A node once exited at 8,000 operations/s in a cluster of three regions. It was not reproduced; no node exited in these 20 runs.

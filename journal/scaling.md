@@ -3,7 +3,8 @@
 ## Problem
 
 Shards had passed the simulator and had never run under load. The goal was 400,000 plans/s at a p99 of 110 ms on 1,000 small
-machines. **It was missed:** 960 one-core nodes answered all of 70,000 operations/s, and no rate reached 110 ms on them.
+machines. **It is missed:** 900 two-core nodes answered all of 300,000 operations/s and all but 0.03% of 400,000, at a p99 of 420 and
+898 ms (see [the second round](#the-second-round)). In the first round, which the sections before that describe, 960 one-core nodes answered 70,000/s.
 
 All figures are from separate virtual machines with 4 GiB a core, `--insecure`, and the reference delays from `--link-delays`.
 Their speed varies by up to a factor of 2, their network is tunnelled through their own cores (2 ms a round trip), and the time
@@ -137,8 +138,81 @@ plans a second against a mean of 2,095. The other rows ran commits from 63606cc 
 `long-routes` at 10,000/s gave 361, 109 and 132 on 4 shards, and 109 on one. The best runs of 4 shards are within 10 ms of one shard,
 but the only pair that ran at the same time is not: rush 129 against 113, long routes 132 against 109.
 
+## The second round
+
+Clocks now ran chrony from the start. Nodes had 2, 4 or 8 cores. Each figure is again one run.
+
+### The machines
+
+- Stolen time differs by host, and persists. An 8 s probe of sleeping and spinning threads showed 0 to 950 ticks on 40 new machines. One
+  node with 2.2 cores stolen gave its region a p50 of 148 ms, and one generator with 4.7 spoiled a whole run. The final runs on 4 and 8 cores use
+  the better machines. Stolen time still came and went during them.
+- At 40,000/s the busiest of 12 nodes lost 1.1 cores to the tunnel, so 4 cores were too few: it refused 4 to 6% of all operations (73cdf9a). Eight answered all.
+- A two-core machine saturates when its guest shows 1.5 cores. After 60 s of warm-up the C2 compiler still took up to 0.46 cores of a busy node.
+
+### The hot pair again
+
+With synchronized clocks and the first round's code, 8,000/s gave a p99 of 117 at the default flush interval. So clock skew, or the
+hosts of that day, probably made part of the earlier collapse. The weakness was still there:
+
+| commit | flush, ms | plans/s | p99 | note |
+|---|---|---|---|---|
+| d2b5f02 | 1 | 8,000 | 3,256, 2,400 | In the second run only Washington lagged, by a mean of 1.7 s, with its executors at 60% |
+| d2b5f02 | 2 | 8,000 | 114 | up to 1,410 in the 10 s of warm-up |
+| d2b5f02 | 1 | 20,000 | 32% refused | |
+| 9753194 | 2 | 8,000 | 113, 112, 118 | up to 649 in the warm-up |
+| 9753194 | 2 | 12,000 | 304 | two nodes copied 42,000 verdicts |
+
+A slot needs several local hops, and a region that is behind re-evaluates its waiters at each vote, which lengthens the hop. It
+then stays behind. 9753194 lets a node copy verdicts from its group once votes have held it back for 250 ms, not 5 s. That bounds a
+slow region's lag as long as one region keeps up. It did not act in the measured seconds at 8,000/s, and the 1 ms runs were not repeated.
+
+**The 110 ms target is missed by 2 to 8 ms.** When no region lags, the residue costs under 2 ms. The rest is Seattle's floor of 85 ms, the tunnel's
+2 to 3 ms on each of three round trips (client, peers, other shard), flush intervals and stolen time. Parts now leave at both polls of
+a flush interval; that gain was not measured alone.
+
+### The chain again
+
+| flush, ms | links/s | p99 of each run |
+|---|---|---|
+| 2 | 2,000 | 126, 120, 125 |
+| 1 | 2,000 | 139, 112, 121, 112, 181 |
+| 2 | 10,000 | 122 |
+| 1 | 12,000 | 117 |
+| 1 | 20,000 | 111 to 146 in each of 11 s; then the workload booked beyond the 30-day limit, and `verify` failed on those 400s only |
+
+No rate broke it. The tail does not depend on the rate, and in the runs that I examined it belonged to regions with much stolen time.
+
+### Four shards against one
+
+At 10,000/s with default options (d2b5f02), the rush gave 108.5 against 106.9 and `long-routes` 111.2 against 103.2. Four shards with a 2 ms flush gave 104.6 and
+116.4, so the interval's effect is within the noise.
+
+### 900 machines
+
+Starting them took 9 minutes, more than half of the budget, which left one sequence of loads (c1edbb4; 44 generator processes on 22 machines).
+
+| operations/s | measured, s | p50 | p99 | p99.9 | mean / busiest process, cores | mean / most requests at a node, per s |
+|---|---|---|---|---|---|---|
+| 40,000 | 20 | 104 | 6,717 | 9,757 | not collected; the load began 10 s before the nodes served | |
+| 120,000 | 12 | 94 | 190 | 369 | 0.33 / 1.01 | 124 / 2,289 |
+| 200,000 | 14 | 98 | 275 | 684 | 0.36 / 0.84 | 207 / 3,800 |
+| 300,000 | 8 | 107 | 420 | 741 | 0.41 / 0.89 | 310 / 5,686 |
+| 400,000 | 8 | 116 | 898 | 5,952 | 0.45 / 1.00 | 414 / 7,649 |
+
+Six nodes were killed at 200,000/s, and served again 38 to 50 s after their restart. At 400,000/s 822 of 3.2 million measured operations had
+no answer after 6 s. The 12 regions' digests agreed over 17,780,339 plans. `verify` had listed the 7,365,984 plans of the first three loads and was
+replaying them when I released the machines, with a minute of budget left. So **these answers are not verified.** I should have saved the listing and the histories first.
+
+The limit is the node that takes an area's clients: it has 18 times the mean node's requests, and sends each plan to 11 peers, while the mean
+machine is 60% of the way to saturation, most of that from idle flushes. Next to try: larger nodes in an area's own region, or shards that each cover
+several regions' areas, so that their requests spread over the group.
+
+The smaller clusters of two cores ran abea581: 12 nodes gave a p99 of 170 and 180 at 5,000/s and 181 at 12,000/s, and refused 2% at 20,000/s. 96 nodes gave 278
+at 20,000/s right after their start, with up to 6.5 s in the warm-up, then 315 at 50,000/s and 125 at 10,000/s. Those of 4 and 8 cores ran d2b5f02.
+
 ## Open
 
-- When the busiest node lost power, plans waited up to 0.9 s. When it returned, cold, and took its clients back, up to 2.4 s.
 - Most sharded runs have a maximum near 850 ms. It matches a part that meets a quiet promise and is stamped above it.
-- A restart with 2.0 million plans took 15.6 and 15.8 s, and 11.7 to 15.7 s after the loader was made faster. The target is 10 s.
+- The busiest corridor network is still one shard's, and the shard map's search is still local.
+- The soak started from an empty cluster, not from 30 days of bookings.

@@ -83,7 +83,7 @@ was 102 and 104 ms against 92 ms. So the goal of 10% holds for a run, and not fo
 ## Five regions at 40,000/s, on separate machines
 
 Twelve machines of 8 cores. The five central regions are killed, and restarted after 10 s. Their clients move to Phoenix and Washington, which then take
-13,000 requests a second each. Each row is one run, and later rows include other work on the engine and the runtime.
+over 10,000 requests a second each. Each row is one run, and later rows include other work on the engine and the runtime.
 
 | state | unaffected regions: p99.9 / maximum, ms | their refusals | rejoin, s |
 |---|---|---|---|

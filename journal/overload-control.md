@@ -50,7 +50,7 @@ plan again: 252,000 duplicates in one kill-five run, each of them work for all r
 |---|---|
 | Follow the worst peer's delay at all times | Not built. One cold or degraded node would cause refusals everywhere. |
 | Use the worst peer's delay as the controller's input while limiting | Not built. A window limit slows admission by itself only when the delay is the node's own. |
-| **Each limiting node announces its limit, scaled to a node without delay. Once half of the group limits, all obey the lowest.** | In `GroupLimitTest`, with speeds from 40 to 75, the group decides 93% of the slowest node's capacity. Five slow nodes limit nobody. |
+| **Each limiting node announces its limit, scaled to a node without delay. Once half of the group limits, all obey the lowest.** | In `GroupLimitTest`, with speeds from 40 to 75, the group decides over 90% of the slowest node's capacity. Five slow nodes limit nobody. |
 
 The price is that one slow node can hold an overloaded group at its own speed, down to a quarter of the peak, until its delay passes 4 s.
 The controller now also runs on the clock, and no longer on the sequencer's reports, which wait in the queue that it controls.

@@ -2,7 +2,7 @@
 
 **Problem.** The simulator, `skyway verify` and the nodes share the model's code, and so any misreading of the specification.
 `tools/promise-check/` was written from the specification and `docs/` alone, by someone who wrote none of the product. It knows
-only `bin/skyway`, the API, signals and file names. Product code was read only to fix the two defects below.
+only `bin/skyway`, the API, signals and file names. For those tools, product code was read only to fix the two defects below.
 
 ## Method
 
@@ -23,48 +23,80 @@ operators send 250 operations/s, open loop, to random nodes, dead ones included.
 
 ## Result
 
-Commit 5ca0d2d, one run of each cluster, both at once on eight shared cores at idle priority. The groups are the README's promises.
-The middle columns count the checks.
+Commit ff42499, one run of each cluster, two at a time on eight cores of a machine that ran other work. The groups are the
+README's promises. The middle columns count the checks.
 
-| Promise | Check | 3 × 2, secure, seed 5 | 5 × 1, insecure, seed 6 | Violations |
-|---|---|---|---|---|
-| 1. Durability | an acknowledged plan survives | 23,639 | 23,393 | 0 |
-|  | a refused attempt is never saved | 6,410 | 6,424 | 0 |
-|  | only sent plans are saved | 18,961 | 18,954 | 0 |
-|  | a repeated plan is saved once | 18,961 | 18,954 | 0 |
-|  | an acknowledged plan is never refused as too old | 2 | 6 | 0 |
-| 2. Verdicts | verdicts follow the serial rule | 18,961 | 18,954 | 0 |
-|  | conflict cores are true and minimal | 9,340 | 9,126 | 0 |
-|  | a verdict never changes | 27,333 | 27,392 | 0 |
-|  | positions are unique and ordered | 18,960 | 18,953 | 0 |
-|  | positions follow real time | 18,961 | 18,954 | 0 |
-| 3. Replicas and reads | replicas end identical | 6 | 5 | 0 |
-|  | digests are equal exactly for equal sets | 1,102 | 1,097 | 0 |
-|  | state counts match the applied set | 1,102 | 1,097 | 0 |
-|  | a plan read matches its applied set | 5,024 | 5,117 | 0 |
-|  | replaced_by matches the applied set | 4,999 | 5,092 | 0 |
-|  | occupancy matches its applied set | 4,373 | 4,493 | 0 |
-|  | a dry run matches its applied set | 802 | 873 | 0 |
-|  | a listing has no gap and no foreign plan | 862 | 827 | 0 |
-|  | a session read includes acknowledged plans | 9,093 | 9,182 | 0 |
-|  | the feed has no gap and no repetition | 24,122 | 38,261 | 0 |
-| 4. Partitions | a minority acknowledges nothing | 1,483 | 1,870 | 0 |
-|  | a minority answers reads without a session | 98 | 114 | 0 |
-|  | the majority side acknowledges | 1,620 | 1,500 | **5** |
-| API | a valid request gets a documented status | 41,474 | 43,475 | 0 |
-|  | 429 and 503 carry Retry-After | 5,420 | 7,502 | 0 |
-|  | errors have a code and a message | 5,695 | 7,697 | 0 |
-|  | a 504 does not deny the save | 250 | 164 | 0 |
+| Promise | Check | 5 × 1, insecure, seed 81 | 3 × 1, secure, seed 82 | 3 × 2, secure, seed 83 | 3 × 2, insecure, seed 84 | Violations |
+|---|---|---|---|---|---|---|
+| 1. Durability | an acknowledged plan survives | 23,241 | 25,533 | 25,710 | 24,551 | 0 |
+|  | a refused attempt is never saved | 5,555 | 5,965 | 6,083 | 5,214 | 0 |
+|  | only sent plans are saved | 18,810 | 20,531 | 20,817 | 19,617 | 0 |
+|  | a repeated plan is saved once | 18,810 | 20,531 | 20,817 | 19,617 | 0 |
+|  | an acknowledged plan is never refused as too old | 0 | 2 | 6 | 8 | 0 |
+| 2. Verdicts | verdicts follow the serial rule | 18,810 | 20,531 | 20,817 | 19,617 | 0 |
+|  | conflict cores are true and minimal | 9,193 | 10,318 | 10,218 | 9,776 | 0 |
+|  | a verdict never changes | 27,231 | 29,983 | 29,821 | 28,792 | 0 |
+|  | positions are unique and ordered | 18,809 | 20,530 | 20,816 | 19,616 | 0 |
+|  | positions follow real time | 18,810 | 20,531 | 20,817 | 19,617 | 0 |
+| 3. Replicas and reads | replicas end identical | 5 | 3 | 6 | 6 | 0 |
+|  | digests are equal exactly for equal sets | 1,113 | 1,157 | 1,240 | 1,107 | 0 |
+|  | state counts match the applied set | 1,113 | 1,157 | 1,240 | 1,107 | 0 |
+|  | a plan read matches its applied set | 5,227 | 5,563 | 5,588 | 5,581 | 0 |
+|  | replaced_by matches the applied set | 5,192 | 5,535 | 5,550 | 5,557 | 0 |
+|  | occupancy matches its applied set | 4,635 | 4,955 | 5,135 | 4,713 | 0 |
+|  | a dry run matches its applied set | 827 | 867 | 937 | 886 | 0 |
+|  | a listing has no gap and no foreign plan | 815 | 914 | 905 | 899 | 0 |
+|  | a session read includes acknowledged plans | 9,410 | 9,998 | 10,235 | 9,823 | 0 |
+|  | the feed has no gap and no repetition | 37,908 | 26,144 | 26,364 | 39,451 | 0 |
+| 4. Partitions | a minority acknowledges nothing | 2,148 | 1,730 | 1,630 | 1,649 | 0 |
+|  | a minority answers reads without a session | 120 | 115 | 121 | 92 | 0 |
+|  | the majority side acknowledges | 1,653 | 1,800 | 1,870 | 1,831 | 0 |
+| API | a valid request gets a documented status | 43,341 | 45,690 | 46,105 | 43,864 | 0 |
+|  | 429 and 503 carry Retry-After | 7,203 | 6,405 | 6,167 | 5,788 | 0 |
+|  | errors have a code and a message | 7,515 | 6,724 | 6,623 | 6,144 | 0 |
+|  | a 504 does not deny the save | 280 | 294 | 417 | 330 | 0 |
+
+**No check failed.** No node exited by itself, the recorder reported no stall, and the only logged errors name the files that the
+faults had damaged.
+
+Further runs, each made once and without a violation:
+
+| Commit | Run | Result |
+|---|---|---|
+| ff42499 | 3 × 2, insecure, seed 85, mixed releases: the first six starts and every third of the next 33 use release 0.1.0, on the same data directories | 19,506 saved plans |
+| b0d31a0 | the same, seed 70 | 20,508 saved plans |
+| b0d31a0 | 3 × 2, insecure, seed 71, at 700 operations/s | 41,770 saved plans |
+| cb34852 | `edges.py`, 3 × 2, secure | 210 of 210 passed |
+
+The mixed runs used a modified copy of `cluster.py`. Their rate is too low to show the defect in
+[the second review](protocol-review.md#second-review-the-changes-after-010), which was found by reading.
+
+Of the 210 checks of `edges.py`, 101 only build a large occupancy. It covers the limits of plans and reads, malformed input, scopes,
+respelled plans, an old window resent, HTTP/2, gRPC, backup and restore by digest, a foreign or locked data directory, and
+`--force-recovery` after the loss of a region.
+
+### Promises that the documents added after 0.1.0
+
+The four promises, and the guarantees in `docs/plans.md` and `docs/protocol.md`, are unchanged. These statements are new:
+
+| Statement | Checked here |
+|---|---|
+| Stored data keeps its format, and nodes can be upgraded one at a time | by the mixed runs, at 250 operations/s only |
+| A listing page below `limit` has every plan up to `through`, and so the session's plans | only on small pages; not at 32 MiB or 200,000 plans |
+| The slowest node of an overloaded group limits every node's intake | no |
+| Up to four API threads; TLS through BoringSSL | both were in use in these runs |
+| Thread scheduling, the shorter warm-up and an issuer's `ca_file` | no |
+
+## Result before release 0.1.0
+
+Commit 5ca0d2d had the same checks on 3 × 2 secure nodes (seed 5, 18,961 saved plans) and on 5 × 1 insecure nodes (seed 6, 18,954),
+both at once on eight shared cores at idle priority. `edges.py` passed 210 of 210.
 
 No node exited by itself. **No safety promise was violated, and one availability check failed.** In the 3 × 2 run, 2.2 s into an
 outbound partition, five plans on the majority side got 503 within 70 ms of each other. The record shows that the recorder had sent nothing for
 the 0.39 s before. Its event loop also runs the proxies, so all links were cut for that time. The four remaining nodes logged a
 lost majority, as documented for a silence of 400 ms, and had it back 0.25 s later. The checker excuses only recorder stalls above 1 s.
 That threshold is unchanged and the run was not repeated. The remedy is to give the proxies a process and a core of their own.
-
-`edges.py`, on the same commit with 3 × 2 secure nodes: 210 of 210 passed, of which 101 only build a large occupancy. It covers the limits of plans and reads,
-malformed input, scopes, respelled plans, an old window resent, HTTP/2, gRPC, backup and restore by digest, a foreign or locked
-data directory, and `--force-recovery` after the loss of a region.
 
 `plant_errors.py` planted 14 errors, one at a time, in the first 5 × 1 record, and the checker reported each under the expected check.
 Among them are a lost plan, a saved refusal, an overload that all replicas admit, an incomplete core, a stale session read and a gap in the feed.

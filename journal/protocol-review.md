@@ -61,3 +61,55 @@ final listing. The simulator now waits for the verdict of every plan that read a
   coarse zones in quadratic time. This was read, not timed.
 - While `through` is held, horizons behind the first unapplied entry stay in the log: 10 a second for each stream.
 - Just after a restart of the whole cluster, a node can report that it serves before any stream has a leader. Plans get 503 then.
+
+## Second review: the changes after 0.1.0
+
+A model that had written none of the code read the changes from 73cdf9a to 560bfd5 in `engine`, `storage`, `replication`,
+`replica`, `server` and `model`. It found no way to lose an acknowledged plan, to change a verdict or to give a wrong read.
+
+| finding | fix | test |
+|---|---|---|
+| Streamed snapshots added an acknowledgement that release 0.1.0 drops as malformed. In a rolling upgrade, the first new node got one chunk of 2 MiB for each timeout of 1.5 s. By arithmetic, not measured, it could not catch up above about 6,000 plans/s. | ff42499: the acknowledgement is a request with one more byte, which 0.1.0 ignores. | `acknowledgesChunkWithRequestOfFirstRelease`; it failed before the fix |
+
+| check | result |
+|---|---|
+| `skyway simulate`, seeds 7,100,000 to 7,120,499 at 0003d43, and 7,200,000 to 7,200,999 at ff42499 | 21,500 passed, 0 failed |
+| `SerialEquivalenceTest` with a new seed and 20,600 histories | passed |
+| The same test on 300 wider histories: up to 1,500 cells at a site, 75 cells in a reservation, 1,000 units and 200 slots | passed; the variant is not kept |
+| `FormatFixtureTest`, and [real nodes of both releases](promise-check.md#result) on the same data directories | passed |
+
+### The changed planted bug
+
+Since d083c50, `IGNORED_VOTES` also ignores `doomAttempt`. The assertion and the seeds of `findsPlantedBug` are unchanged.
+Seeds 1 to 200:
+
+| the engine ignores | failed seeds | `WRONG_VERDICT` | stopped by the engine's own checks |
+|---|---|---|---|
+| other shards' votes, as before | 97 | 0 | 97 |
+| only `doomAttempt` | 0 | 0 | 0 |
+| both, as now | 96 | 58 | 8 |
+
+The added part causes no failure by itself. It only lets the same defect reach the checker, so the test is as strict as before.
+
+### Wrong guesses
+
+- `findDecidedPlan` throws for a plan without targets whose window ends at Unix second 0. Both APIs refuse negative times, so no
+  valid window ends there.
+- `restorePlans` appends an unseen plan to its buckets without a sweep. No higher attempt can be there, because the plan's zones
+  cannot have closed without it, and each lower one has been swept or dropped.
+- `through` might pass a deferred attempt. A queue that a sweep skips waits for a watermark below its first attempt, and every
+  other queue lowers the deferred position.
+- A lazily released entry might name a reused handle. A row expires only after the last period of its entries.
+- The store might reuse buffers that its thread still reads. They are released only after the checkpoint has succeeded, and no
+  other checkpoint starts before that.
+
+### Left open
+
+These were read, not tested.
+
+- A 0.1.0 node drops the rest of a batch at an `ADMISSION_LIMIT` message. That needs an overload during an upgrade, and votes and
+  requests are sent again. The transport's version did not change with either new message.
+- While a failed shard group holds `through`, the executor counts the whole span as queueing delay whenever it has deferred work.
+  It may then refuse independent plans with 429 before its memory limit.
+- Ordinary simulator seeds send tens of plans a second, so they rarely defer evaluation. `SerialEquivalenceTest` covers deferral
+  and slices, but without the replica around the engine.

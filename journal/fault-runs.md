@@ -19,3 +19,19 @@ region that fails its health probe as already affected. Only eight seeds tested 
 
 A restart of all nodes is slow for clients because each node warms up before it serves. A node that finds no majority
 could skip that, at the price of meeting the resent plans cold. It has not been tried.
+
+## Second series
+
+| commit | workload | scenarios | result |
+|---|---|---|---|
+| `9753194` | rush, 10,000/s, 30 s, alone on the machine | one killed, five killed, pause, partition, one-way partition | pass; latencies in [operations.md](../docs/operations.md) |
+| `9753194` | the same, two clusters at once | none, empty disk, old disk, all restarted; random seeds 201, 202, 211, 212 | pass, but overloaded, with refusals in healthy regions. Seed 211 injected no fault |
+| `1c45001` | the same, alone but for the previous run's check; first warm-up limited to 25 s | random, seeds 201 to 220, with 4 to 9 faults each | pass; no refusal for unaffected clients. Seed 209 left no region unaffected |
+| `ff42499` | rush and long routes, 3,000/s, 25 s, 4 shards | none, five killed, partition, old disk, random seed 301 | all ten pass; p99 0.5 to 3 s |
+| `d2b5f02` | rush, 20,000/s | all restarted | pass; 0.3% of plans got no verdict |
+| `ccba23b` | rush, 40,000/s, 25 s | five killed | pass; unaffected clients had no refusal, p99.9 440 ms, maximum 499 ms |
+
+Running two clusters at once was the same mistake again, but it exposed a [priority inversion](thread-placement.md). The sharded runs used only
+the fast compiler and no warm-up, because 48 optimizing compilers need minutes on this machine. They kept 21 to 25 cores busy, and test safety only.
+
+The rolling restart test failed once while those 48 nodes, at a higher priority, shared its CPUs: its three nodes lost their majority.

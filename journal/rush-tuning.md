@@ -134,3 +134,14 @@ The executors still take 5.6 to 7.4 of the 14 to 15 cores. Their cost rises by h
 
 `skyway bench` fell to 11,000 operations/s after 19 s at 40,000, with few requests outstanding. We took the cause to be its heap growing into
 untouched pages, without confirming that. With a young collection every second it held the rate.
+
+## A shorter flush
+
+A flush every 1.4 ms instead of 2 should save about 1.5 ms. Alternating runs of 30 s at `9753194`, one of each, did not show a gain. Steal is in brackets.
+
+| p99 | `conflicts` | `incident` | `long-routes` | `percolation` |
+|---|---|---|---|---|
+| 2 ms | 103 (0.0) | 125 (2.3) | 161 (2.9) | 100 (0.1) |
+| 1.4 ms | collapsed (0.4) | 123 (0.0) | 122 (0.1) | 120 (1.7) |
+
+The cause of that collapse is unknown, and it was not the host. Both `incident` runs had one second with a p99 of about 200 ms, at second 20.

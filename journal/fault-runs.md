@@ -28,6 +28,7 @@ could skip that, at the price of meeting the resent plans cold. It has not been 
 | `9753194` | the same, two clusters at once | none, empty disk, old disk, all restarted; random seeds 201, 202, 211, 212 | pass, but overloaded, with refusals in healthy regions. Seed 211 injected no fault |
 | `1c45001` | the same, alone but for the previous run's check; first warm-up limited to 25 s | random, seeds 201 to 220, with 4 to 9 faults each | pass; no refusal for unaffected clients. Seed 209 left no region unaffected |
 | `ff42499` | rush and long routes, 3,000/s, 25 s, 4 shards | none, five killed, partition, old disk, random seed 301 | all ten pass; p99 0.5 to 3 s |
+| `ff42499` | rush, 10,000/s, 30 s | five killed, twice | pass, no refusal for unaffected clients. At `9753194`, before the inversion was fixed, they had 13 refusals, p99.9 518 ms and a maximum of 560 ms |
 | `d2b5f02` | rush, 20,000/s | all restarted | pass; 0.3% of plans got no verdict |
 | `ccba23b` | rush, 40,000/s, 25 s | five killed | pass; unaffected clients had no refusal, p99.9 440 ms, maximum 499 ms |
 

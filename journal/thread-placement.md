@@ -33,7 +33,7 @@ A node picks its CPUs by its index in the topology, and only where the machine h
 agreement, and a smaller machine is left to the kernel. Two clusters on one machine choose the same CPUs; their threads wait, and leave. The
 sampling thread costs 0.017 core a node.
 
-## The compiler started every collapse
+## The compiler started the collapses in the first second
 
 Runs collapsed in their first second about one time in three, and the earlier entries blamed the host. One that collapsed with no
 steal was profiled across the whole machine, in steps of 0.2 s:
@@ -53,7 +53,8 @@ behind, ran out of descriptors and never recovered. The nodes stamped each plan 
 | **`SCHED_IDLE` for C2's threads once the warm-up has ended** | `percolation`, which had collapsed twice, had a p99 of 125 ms in its first second and 115 ms overall, with 2.8 cores of steal |
 
 With 48 nodes on the machine at 10,000/s, the same change took the p50 from 3,584 to 91 ms and the p99 from 13,987 to 448 ms. They still compile
-on 8 cores 20 s into the load.
+on 8 cores 20 s into the load. Later runs still collapsed under heavy steal and at 60,000/s or more, and [one](rush-tuning.md#a-shorter-flush)
+without either.
 
 ## The idle policy stopped whole nodes
 

@@ -100,8 +100,7 @@ public final class WarmUp {
               .name("heap-pretouch")
               .daemon()
               .start(() -> HeapPretouch.touchHeap(shardCount, deadlineNanos));
-      int regionCount =
-          duration.compareTo(MAX_SINGLE_REGION_DURATION) <= 0 ? 1 : shardCount == 1 ? 3 : 2;
+      int regionCount = selectRegionCount(duration, shardCount);
       long answerCount = new WarmUp(settings, regionCount).runRounds(deadlineNanos);
       pretouch.join();
       LOGGER.atInfo().addKeyValue("answered_requests", answerCount).log("warmed up");
@@ -111,6 +110,13 @@ public final class WarmUp {
         | RuntimeException error) {
       LOGGER.warn("the warm-up failed, so the first seconds of traffic will be slow", error);
     }
+  }
+
+  private static int selectRegionCount(Duration duration, int shardCount) {
+    if (duration.compareTo(MAX_SINGLE_REGION_DURATION) <= 0) {
+      return 1;
+    }
+    return shardCount == 1 ? 3 : 2;
   }
 
   private long runRounds(long deadlineNanos)

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The threads of the API. Each busy one costs a wake-up in every poll interval, so connections fill
- * one before they use the next. See journal/http-api.md.
+ * one before they use the next. See journal/rush-tuning.md.
  */
 final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
   /** Waiting a round trip for each verdict, this many connections use half of a core. */

@@ -6,6 +6,8 @@ import java.util.List;
  * Counters since the start. Element i of a histogram counts the values from 2^(i-1) to 2^i - 1, and
  * element 0 counts zeros.
  *
+ * @param indexBytes the memory that the index holds
+ * @param freeBytes the part of {@code indexBytes} that later plans may reuse
  * @param hyperedgeSizes the sizes of the cores of excluded plans, the plan included
  * @param dependencyDepths the lengths of the chains of residue plans that waited for each other
  */
@@ -16,5 +18,6 @@ public record EngineStatistics(
     long undecidedCount,
     long livePlanCount,
     long indexBytes,
+    long freeBytes,
     List<Long> hyperedgeSizes,
     List<Long> dependencyDepths) {}

@@ -4,6 +4,8 @@ package com.nightjar.skyway.replica;
 enum Counter {
   SUBMITTED_PLANS,
   REFUSED_PLANS,
+  /** The refused plans for which a shard had no memory. */
+  MEMORY_REFUSALS,
   UNKNOWN_OUTCOMES,
   FORWARDED_PLANS,
   DEFERRED_STAMPS,

@@ -38,6 +38,7 @@ public final class Executor {
   private final NodeCondition condition;
   private final AdmissionControl admission;
   private final IntervalTimer admissionTimer = new IntervalTimer(AdmissionControl.INTERVAL_MICROS);
+  private final MemoryLimit memory;
   private final PlanWaiters waiters;
   private final VoteExchange votes;
   private final ShardReader reader;
@@ -80,7 +81,8 @@ public final class Executor {
         new ExecutorContext(
             config, environment, engine, store, condition, directory, batcher, new Counters());
     admission = new AdmissionControl(config.getRegionCount());
-    waiters = new PlanWaiters(context, admission);
+    memory = new MemoryLimit(context);
+    waiters = new PlanWaiters(context, admission, memory);
     votes = new VoteExchange(context, this::confirmAttempt);
     reader = new ShardReader(context);
     calls = new ShardCalls(context, new ShardRequest.ShardService(waiters, reader));
@@ -133,6 +135,7 @@ public final class Executor {
 
   private void receiveBatch(int senderNode, BinaryReader batch) {
     context.directory().recordMessage(senderNode, batch.readBoolean());
+    memory.recordSender(senderNode);
     while (batch.hasRemaining()) {
       switch (batch.readElement(MESSAGE_TYPES)) {
         case PING -> context.batcher().startMessage(senderNode, ExecutorMessageType.PONG);
@@ -148,6 +151,7 @@ public final class Executor {
             admission.receiveAnnouncement(
                 context.config().topology().getRegion(senderNode),
                 GroupLimit.Announcement.readFrom(batch));
+        case MEMORY_LEVEL -> memory.receiveAnnouncement(senderNode, batch);
         case DIGEST -> digests.receiveDigest(senderNode, batch);
       }
     }
@@ -177,6 +181,7 @@ public final class Executor {
       updateAdmission();
     }
     digests.advanceThrough(engine.getThrough());
+    memory.runTimers(nowMicros);
     context.batcher().flushBatches();
     requestDueCheckpoint();
     long durableThrough = store.getDurableThrough();
@@ -201,6 +206,7 @@ public final class Executor {
         waiters.getWaitingCount() + reader.getWaitingCount() + calls.getWaitingCount(),
         report.replication(),
         engine.getStatistics(),
+        memory.getStatus(),
         context.counters().addToMap(report.counters()));
   }
 

@@ -19,6 +19,7 @@ public record NodeStatus(
     int waitingRequestCount,
     ReplicationStatus replication,
     EngineStatistics engine,
+    MemoryStatus memory,
     Map<String, Long> counters) {
   /** Creates the refusal of a node that does not serve, for the reason {@code detail}. */
   public static RequestException createNotServingError(String detail) {

@@ -73,6 +73,7 @@ final class PlanWaiters {
   private final NodeCondition condition;
   private final Counters counters;
   private final AdmissionControl admission;
+  private final MemoryLimit memory;
   private final Map<PlanId, Waiter> waitersById = new LinkedHashMap<>();
 
   /** Waiters with a new commit or a dropped attempt, which are examined after the evaluation. */
@@ -87,12 +88,13 @@ final class PlanWaiters {
   /** Until then, a young waiter may have a short wait or an early retry. */
   private long scanAllUntilMicros;
 
-  PlanWaiters(ExecutorContext context, AdmissionControl admission) {
+  PlanWaiters(ExecutorContext context, AdmissionControl admission, MemoryLimit memory) {
     this.context = context;
     engine = context.engine();
     condition = context.condition();
     counters = context.counters();
     this.admission = admission;
+    this.memory = memory;
   }
 
   void filePlan(ShardRequest.FilePlan filing, ResponseHandler<Acknowledgement> handler) {
@@ -207,6 +209,7 @@ final class PlanWaiters {
     if (isExpired || !condition.isHealthy()) {
       throw createUnavailableError();
     }
+    memory.requireSpace(filing.plan(), filing.zones());
     Waiter waiter =
         new Waiter(filing, PlanCodec.decodeHeader(filing.plan().content()).operator(), nowMicros);
     if (!admission.tryAdmitPlan(waiter.operator, waiter.getId().getHomeZone())) {

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Topology;
  * The settings of one node.
  *
  * @param startNonce a random value for each start
+ * @param indexLimitBytes the size of the index from which new reservations are refused
  */
 public record ReplicaConfig(
     Topology topology,
@@ -17,7 +18,8 @@ public record ReplicaConfig(
     long startNonce,
     long flushIntervalMicros,
     ZonePolicy zonePolicy,
-    boolean isRecoveryForced) {
+    boolean isRecoveryForced,
+    long indexLimitBytes) {
 
   public int getShard() {
     return topology.getShard(nodeIndex);

@@ -54,7 +54,8 @@ final class SnapshotTransferTest implements ExecutorEnvironment {
                 new Topology.Node("west-0", "west", 0, "localhost", 7001, 8001, 9001)));
     Executor executor =
         new Executor(
-            new ReplicaConfig(topology, airspace, shardMap, 0, 1, 2000, ZonePolicy.ADAPTIVE, false),
+            new ReplicaConfig(
+                topology, airspace, shardMap, 0, 1, 2000, ZonePolicy.ADAPTIVE, false, 1 << 30),
             this,
             new MemoryPlanStore(shardMap, 0));
     executor.loadState();

@@ -76,7 +76,7 @@ final class SimulatedCluster {
   }
 
   ReplicaConfig createReplicaConfig(
-      int nodeIndex, ZonePolicy zonePolicy, boolean isRecoveryForced) {
+      int nodeIndex, ZonePolicy zonePolicy, boolean isRecoveryForced, long indexLimitBytes) {
     return new ReplicaConfig(
         topology,
         airspace.getAirspace(),
@@ -85,7 +85,8 @@ final class SimulatedCluster {
         random.nextLong(),
         config.flushIntervalMicros(),
         zonePolicy,
-        isRecoveryForced);
+        isRecoveryForced,
+        indexLimitBytes);
   }
 
   /** Starts every stopped node, and requires all to serve within {@code timeoutMicros}. */

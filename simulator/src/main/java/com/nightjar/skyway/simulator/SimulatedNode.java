@@ -13,6 +13,7 @@ final class SimulatedNode {
   private long clockErrorMicros;
   private long largeClockErrorMicros;
   private boolean hasDamagedDisk;
+  private long indexLimitBytes = 1L << 30;
 
   SimulatedNode(SimulatedCluster cluster, int index) {
     this.cluster = cluster;
@@ -30,7 +31,8 @@ final class SimulatedNode {
   }
 
   SimulatedDisk createEmptyDisk() {
-    return new SimulatedDisk(cluster.createReplicaConfig(index, zonePolicy, false));
+    return new SimulatedDisk(
+        cluster.createReplicaConfig(index, zonePolicy, false, indexLimitBytes));
   }
 
   @Nullable SimulatedProcess getProcess() {
@@ -59,6 +61,11 @@ final class SimulatedNode {
     zonePolicy = policy;
   }
 
+  /** Sets the memory limit of the next start. */
+  void setIndexLimit(long limitBytes) {
+    indexLimitBytes = limitBytes;
+  }
+
   boolean isServing() {
     return process != null && process.getStatus().isServing();
   }
@@ -77,7 +84,9 @@ final class SimulatedNode {
     if (process == null) {
       process =
           new SimulatedProcess(
-              this, cluster, cluster.createReplicaConfig(index, zonePolicy, isRecoveryForced));
+              this,
+              cluster,
+              cluster.createReplicaConfig(index, zonePolicy, isRecoveryForced, indexLimitBytes));
       process.startProcess();
     }
   }

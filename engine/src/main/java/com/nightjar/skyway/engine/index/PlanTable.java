@@ -183,6 +183,11 @@ public final class PlanTable {
     return (long) allocatedRowCount * ROW_SIZE * Long.BYTES;
   }
 
+  /** Returns the size of the evicted rows, which later plans reuse. */
+  public long getFreeByteCount() {
+    return (long) (allocatedRowCount - rowCount) * ROW_SIZE * Long.BYTES;
+  }
+
   private boolean hasId(int handle, PlanId id) {
     return getWord(handle, ID_HASH_HIGH) == id.hashHigh()
         && getWord(handle, ID_HASH_LOW) == id.hashLow()

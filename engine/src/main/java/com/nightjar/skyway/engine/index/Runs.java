@@ -9,7 +9,9 @@ final class Runs {
   private Runs() {}
 
   static long createRun(int address, int size, int capacity) {
-    return (long) capacity << CAPACITY_SHIFT | (long) size << SIZE_SHIFT | address;
+    return (long) capacity << CAPACITY_SHIFT
+        | (long) size << SIZE_SHIFT
+        | Integer.toUnsignedLong(address);
   }
 
   static int getAddress(long run) {

@@ -24,7 +24,12 @@ public final class TileTable {
 
   private static final int FILTER_SIZE = 1 << 13;
 
+  // Estimates of the heap that a tile and a constraint take, with their rows and map entries.
+  private static final long TILE_BYTES = 384;
+  private static final long CONSTRAINT_BYTES = 192;
+
   private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
+  private long constraintCount;
 
   /**
    * One bit for each hash of a tile. It is set if such a tile has a capacity below the default, or
@@ -91,6 +96,7 @@ public final class TileTable {
   public void addConstraint(TileConstraint constraint, boolean isMarked) {
     Tile tile = getOrCreateTile(constraint.tile());
     tile.addConstraint(constraint);
+    constraintCount++;
     constraintsByHandle
         .computeIfAbsent(constraint.handle(), (int _) -> new ArrayList<>(1))
         .add(constraint);
@@ -111,6 +117,7 @@ public final class TileTable {
     if (constraints == null) {
       return;
     }
+    constraintCount -= constraints.size();
     for (TileConstraint constraint : constraints) {
       Tile tile = getTile(constraint.tile());
       tile.removeConstraint(constraint);
@@ -124,6 +131,11 @@ public final class TileTable {
         rows.setWord(rows.findRow(constraint.tile()) + CONSTRAINED_PERIODS, 0);
       }
     }
+  }
+
+  /** Returns an estimate of the memory of the tiles and their constraints. */
+  public long getByteCount() {
+    return TILE_BYTES * tileByKey.size() + CONSTRAINT_BYTES * constraintCount;
   }
 
   private static long getPeriodMask(TileConstraint constraint) {

@@ -17,6 +17,22 @@ public final class WordArena {
   @SuppressWarnings("ArrayRecordComponent") // Blocks are never compared.
   record Block(long[] words, int offset, int size, int address) {}
 
+  /**
+   * Gives out the chunk indexes of an arena and its parts. Their order depends on the loading
+   * threads' timing, but no result depends on an address.
+   */
+  private static final class ChunkCounter {
+    private int nextIndex;
+
+    ChunkCounter(int nextIndex) {
+      this.nextIndex = nextIndex;
+    }
+
+    synchronized int takeIndex() {
+      return nextIndex++;
+    }
+  }
+
   static final int NULL = 0;
 
   /** An array of this many words fills one 4 MiB region of the heap, and is never copied. */
@@ -25,6 +41,9 @@ public final class WordArena {
   private static final int OFFSET_BITS = 19;
 
   private static final int MAX_CHUNK_SIZE = 1 << OFFSET_BITS;
+
+  /** Addresses are unsigned, so the chunks can hold almost 32 GiB. */
+  static final int MAX_CHUNK_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
 
   /** A cache line starts here in an array that starts a region. */
   private static final int FIRST_OFFSET = 6;
@@ -51,10 +70,7 @@ public final class WordArena {
 
   private long[][] chunks = {new long[MIN_CHUNK_SIZE]};
 
-  /** A new chunk takes the first unused index among those {@link #chunkStride} apart from here. */
-  private int nextChunkIndex;
-
-  private int chunkStride = 1;
+  private final ChunkCounter chunkCounter;
 
   /** By size, the free blocks. Runs use them up before the arena grows. */
   private final TreeMap<Integer, IntArrayList> freeBlocks = new TreeMap<>();
@@ -65,20 +81,32 @@ public final class WordArena {
   private int remainingCount = MIN_CHUNK_SIZE - FIRST_OFFSET;
   private long wordCount = MIN_CHUNK_SIZE;
 
+  /** The words of the free runs and blocks. */
+  private long freeWordCount;
+
+  public WordArena() {
+    this(1);
+  }
+
+  /** Creates an arena whose second chunk has {@code nextChunkIndex}. */
+  WordArena(int nextChunkIndex) {
+    this(new ChunkCounter(nextChunkIndex));
+  }
+
+  private WordArena(ChunkCounter chunkCounter) {
+    this.chunkCounter = chunkCounter;
+  }
+
   /**
    * Returns empty arenas for other threads. Their addresses differ from each other's and from this
    * one's.
    */
   List<WordArena> splitArena(int partCount) {
     List<WordArena> parts = new ArrayList<>();
-    chunkStride = partCount + 1;
-    nextChunkIndex = chunks.length;
     while (parts.size() < partCount) {
-      WordArena part = new WordArena();
+      WordArena part = new WordArena(chunkCounter);
       parts.add(part);
       part.remainingCount = 0;
-      part.chunkStride = chunkStride;
-      part.nextChunkIndex = nextChunkIndex + parts.size();
     }
     return parts;
   }
@@ -103,8 +131,6 @@ public final class WordArena {
     part.freeBlocks.forEach(
         (size, addresses) -> addresses.forEachInt(address -> addFreeBlock(address, size)));
     wordCount += part.wordCount;
-    nextChunkIndex = 0;
-    chunkStride = 1;
   }
 
   static int getOffset(int address) {
@@ -122,7 +148,11 @@ public final class WordArena {
   /** Returns the address of a free run of {@code size} words, or {@link #NULL}. */
   int reuseRun(int size) {
     IntArrayList addresses = freeRuns[size / SIZE_STEP];
-    return addresses == null || addresses.isEmpty() ? NULL : addresses.popInt();
+    if (addresses == null || addresses.isEmpty()) {
+      return NULL;
+    }
+    freeWordCount -= size;
+    return addresses.popInt();
   }
 
   /** Returns the address of {@code size} words with arbitrary values. */
@@ -142,7 +172,7 @@ public final class WordArena {
   /** Returns {@code size} words that are 0. */
   Block allocateBlock(int size) {
     if (size > MAX_CHUNK_SIZE / 2) {
-      wordCount += size;
+      wordCount += roundToRegions(size);
       return new Block(new long[size], 0, size, NULL);
     }
     int address = reuseBlock(size);
@@ -160,7 +190,7 @@ public final class WordArena {
 
   void freeBlock(Block block) {
     if (block.address() == NULL) {
-      wordCount -= block.size();
+      wordCount -= roundToRegions(block.size());
     } else {
       addFreeBlock(block.address(), block.size());
     }
@@ -176,6 +206,7 @@ public final class WordArena {
         freeRuns[sizeClass] = addresses;
       }
       addresses.addInt(Runs.getAddress(run));
+      freeWordCount += Runs.getCapacity(run);
     }
   }
 
@@ -227,6 +258,16 @@ public final class WordArena {
     return wordCount * Long.BYTES;
   }
 
+  /** Returns the part of {@link #getByteCount} that later runs and blocks can use. */
+  public long getFreeByteCount() {
+    return (freeWordCount + remainingCount) * Long.BYTES;
+  }
+
+  /** An array above half a region of the heap occupies whole regions. */
+  private static long roundToRegions(int size) {
+    return Math.ceilDiv(size, REGION_SIZE) * (long) REGION_SIZE;
+  }
+
   private int cutWords(int size) {
     nextAddress += size;
     remainingCount -= size;
@@ -235,6 +276,7 @@ public final class WordArena {
 
   private void addFreeBlock(int address, int size) {
     freeBlocks.computeIfAbsent(size, _ -> new IntArrayList()).addInt(address);
+    freeWordCount += size;
   }
 
   private int reuseBlock(int size) {
@@ -245,6 +287,7 @@ public final class WordArena {
     if (addresses.size() == 1) {
       freeBlocks.remove(size);
     }
+    freeWordCount -= size;
     return addresses.popInt();
   }
 
@@ -254,15 +297,13 @@ public final class WordArena {
 
   /** Returns the address of a new chunk. */
   private int addChunk(int size) {
-    while (nextChunkIndex < chunks.length && chunks[nextChunkIndex].length > 0) {
-      nextChunkIndex += chunkStride;
-    }
-    if (nextChunkIndex > Integer.MAX_VALUE >>> OFFSET_BITS) {
+    int index = chunkCounter.takeIndex();
+    if (index >= MAX_CHUNK_COUNT) {
       throw new IllegalStateException("the arena is full at %d words".formatted(wordCount));
     }
-    setChunk(nextChunkIndex, new long[FIRST_OFFSET + size]);
+    setChunk(index, new long[FIRST_OFFSET + size]);
     wordCount += size;
-    return nextChunkIndex << OFFSET_BITS | FIRST_OFFSET;
+    return index << OFFSET_BITS | FIRST_OFFSET;
   }
 
   private void setChunk(int index, long[] chunk) {

@@ -25,7 +25,9 @@ class ReservationIndexTest {
   void keepsCountersAndOrderEqualToPlainList(@ForAll long seed) {
     Random random = new Random(seed);
     BitSet removed = new BitSet();
-    ReservationIndex index = new ReservationIndex(new WordArena(), 4, removed::get);
+    // These addresses are negative as signed integers.
+    WordArena arena = new WordArena(WordArena.MAX_CHUNK_COUNT / 2);
+    ReservationIndex index = new ReservationIndex(arena, 4, removed::get);
     TreeMap<Integer, TileFootprint> footprints = new TreeMap<>();
     for (int handle = 0; handle < 600; handle++) {
       int startSlot = random.nextInt(Tiles.PERIOD_SLOT_COUNT);

@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the configuration of each component from a node's settings. */
 final class NodeConfigs {
+  /** The young generation, the log's tail, the store's batches and the queues. */
+  private static final long WORKING_HEAP_BYTES = 512L << 20;
+
+  /** With the reserve, this stays below the 32 GiB that the index can address. */
+  private static final long MAX_INDEX_LIMIT_BYTES = 29L << 30;
+
   private final NodeSettings settings;
   private final ClusterDirectory cluster;
   private final int nodeIndex;
@@ -43,7 +49,18 @@ final class NodeConfigs {
         startNonce,
         settings.flushIntervalMicros(),
         settings.zonePolicy(),
-        settings.isRecoveryForced());
+        settings.isRecoveryForced(),
+        computeIndexLimit(Runtime.getRuntime().maxMemory()));
+  }
+
+  /**
+   * Returns the bytes of index at which a node with {@code maxHeapBytes} refuses reservations. The
+   * rest holds the reserve, the entries in flight, a restart's load and the collector's slack.
+   */
+  static long computeIndexLimit(long maxHeapBytes) {
+    return Math.min(
+        MAX_INDEX_LIMIT_BYTES,
+        Math.max(maxHeapBytes / 8, maxHeapBytes / 5 * 4 - WORKING_HEAP_BYTES));
   }
 
   TransportConfig createTransportConfig() throws IOException {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.runtime;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
@@ -50,6 +51,9 @@ final class NodeMetrics {
     addGauge("undecided.plans", status -> status.engine().undecidedCount());
     addGauge("live.plans", status -> status.engine().livePlanCount());
     addGauge("index.bytes", status -> status.engine().indexBytes());
+    addGauge("index.free.bytes", status -> status.engine().freeBytes());
+    addGauge("index.limit.bytes", status -> status.memory().indexLimitBytes());
+    addGauge("memory.full", status -> status.memory().level() == MemoryLevel.NORMAL ? 0 : 1);
     addCounter("certified.plans", status -> status.engine().certifiedCount());
     addCounter("doomed.plans", status -> status.engine().doomedCount());
     addCounter("residue.plans", status -> status.engine().residueCount());

@@ -51,6 +51,7 @@ final class QueuedReplicaService implements ReplicaService {
         status.waitingRequestCount(),
         status.replication(),
         status.engine(),
+        status.memory(),
         status.counters());
   }
 

@@ -17,6 +17,8 @@ import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.MemoryLevel;
+import com.nightjar.skyway.replica.MemoryStatus;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
@@ -106,7 +108,8 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
         0,
         0,
         new ReplicationStatus(true, true, 1, "", List.of()),
-        new EngineStatistics(0, 0, 0, 0, 0, 0, List.of(), List.of()),
+        new EngineStatistics(0, 0, 0, 0, 0, 0, 0, List.of(), List.of()),
+        new MemoryStatus(1 << 30, MemoryLevel.NORMAL, "test"),
         Map.of("refused_plans", 0L));
   }
 

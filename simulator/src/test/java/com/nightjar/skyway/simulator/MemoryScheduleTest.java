@@ -1,0 +1,202 @@
+package com.nightjar.skyway.simulator;
+
+import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
+import static com.nightjar.skyway.simulator.ScriptedCluster.WINDOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.MemoryLevel;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.ZonePolicy;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** One node of shard 0 has a smaller heap than all others. */
+final class MemoryScheduleTest {
+  private static final long DAY_SECONDS = 86_400;
+
+  private final ScriptedCluster script = new ScriptedCluster(3, 2, ZonePolicy.ALWAYS_ACTIVE);
+  private final SimulatedNode node = script.getNode(0, 0);
+  private final SimulatedNode smallNode = script.getNode(0, 2);
+  private final long cell = script.getCell(0);
+  private final Plan flight = script.createFlight(1, cell);
+  private final Acknowledgement flightAnswer = script.filePlan(node, flight);
+
+  @Test
+  void refusesReservationsInFullShardAtEveryNode() {
+    limitIndexToPercent(99);
+    long otherCell = script.getCell(1);
+    boolean[] homeShards = new boolean[2];
+
+    for (SimulatedNode other : script.cluster.getNodes()) {
+      assertRefused(other, script.createFlight(1, cell));
+      assertThat(script.filePlan(other, script.createFlight(1, otherCell)).verdict()).isNotNull();
+      for (Plan plan :
+          List.of(createSharedFlight(cell, otherCell), createSharedFlight(otherCell, cell))) {
+        int homeZone = assertRefused(other, plan).getHomeZone();
+        homeShards[script.cluster.getAirspace().getShardMap().getShard(homeZone)] = true;
+      }
+    }
+
+    assertThat(homeShards).containsOnly(true);
+    assertThat(getStatus(node).counters().get("memory_refusals")).isPositive();
+    checkPromises();
+  }
+
+  @Test
+  void servesReadsDuplicatesAndReservePlansWhenFull() {
+    limitIndexToPercent(99);
+    List<Constraint> freeze = List.of(new Constraint.Freeze(WINDOW, CellSet.of(cell)));
+
+    assertThat(getStatus(node).memory().level()).isEqualTo(MemoryLevel.FULL);
+    assertThat(script.filePlan(smallNode, flight)).isEqualTo(flightAnswer);
+    assertThat(
+            script
+                .awaitResult(
+                    script.sendQuery(smallNode, new Query.Occupancy(CellSet.of(cell), WINDOW)))
+                .value())
+        .isNotEmpty();
+    for (Plan plan :
+        List.of(
+            script.createCancellation(flightAnswer.id()),
+            new Plan("authority", "a", 1, Noise.SILENT, false, List.of(), freeze, List.of()),
+            new Plan(
+                "authority",
+                "b",
+                1,
+                Noise.SILENT,
+                true,
+                flight.reservations(),
+                List.of(),
+                List.of()))) {
+      assertThat(script.awaitStatus(script.sendPlan(node, plan))).isEqualTo(Status.ADMITTED);
+    }
+    checkPromises();
+  }
+
+  @Test
+  void refusesCancellationsOnceReserveIsUsed() {
+    limitIndexToPercent(90);
+
+    assertRefused(node, script.createCancellation(flightAnswer.id()));
+    assertThat(script.filePlan(node, flight)).isEqualTo(flightAnswer);
+    checkPromises();
+  }
+
+  @Test
+  void acceptsPlansAfterRestartWithLargerHeap() {
+    limitIndexToPercent(99);
+    Plan plan = script.createFlight(1, cell);
+    assertRefused(node, plan);
+
+    limitIndexToPercent(1000);
+    script.loop.runFor(10 * SECOND_MICROS);
+
+    assertThat(script.awaitStatus(script.sendPlan(node, plan))).isEqualTo(Status.ADMITTED);
+    checkPromises();
+  }
+
+  @Test
+  void acceptsPlansAfterFullNodeStops() {
+    limitIndexToPercent(99);
+    smallNode.crashNode();
+    script.loop.runFor(8 * SECOND_MICROS);
+    assertRefused(node, script.createFlight(1, cell));
+
+    script.loop.runFor(3 * SECOND_MICROS);
+
+    assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, cell))))
+        .isEqualTo(Status.ADMITTED);
+  }
+
+  @Test
+  void reusesMemoryAfterSlotsExpire() {
+    limitIndexToPercent(400);
+    int firstCount = fillMemory(0);
+    long indexBytes = getStatus(smallNode).engine().indexBytes();
+
+    for (int round = 1; round <= 3; round++) {
+      script.cluster.skipTime(29 * DAY_SECONDS * SECOND_MICROS);
+      script.loop.runFor(15 * SECOND_MICROS);
+      assertThat(fillMemory(round * 29 * DAY_SECONDS)).isBetween(firstCount / 2, 2 * firstCount);
+    }
+
+    assertThat(firstCount).isGreaterThan(5);
+    assertThat(getStatus(smallNode).engine().indexBytes()).isLessThan(indexBytes + indexBytes / 16);
+    checkPromises();
+  }
+
+  /** Files consecutive flights of four hours until one is refused, and returns their number. */
+  private int fillMemory(long offsetSeconds) {
+    long startSeconds = SimulatedCluster.START_UNIX_MICROS / SECOND_MICROS + offsetSeconds + 3600;
+    for (int count = 0; ; count++, startSeconds += DAY_SECONDS / 6) {
+      Window window = Window.ofSeconds(startSeconds, startSeconds + DAY_SECONDS / 6);
+      History.Exchange<Submission, Acknowledgement> exchange =
+          script.sendPlan(
+              node,
+              script.createPlan(
+                  1, List.of(new Reservation(CellSet.of(cell), 1, window)), List.of()));
+      script.loop.runUntil(exchange::isAnswered, 15 * SECOND_MICROS);
+      if (exchange.error != null) {
+        assertThat(exchange.error).hasMessageContaining("memory");
+        return count;
+      }
+      script.loop.runFor(SECOND_MICROS / 4);
+    }
+  }
+
+  /** Restarts the small node with a limit relative to the size of its index after a restart. */
+  private void limitIndexToPercent(int percent) {
+    script.loop.runFor(6 * SECOND_MICROS);
+    restartSmallNode();
+    smallNode.setIndexLimit(getStatus(smallNode).engine().indexBytes() * percent / 100);
+    restartSmallNode();
+  }
+
+  /** The check files new plans, so it needs memory. */
+  private void checkPromises() {
+    smallNode.setIndexLimit(1 << 30);
+    restartSmallNode();
+    script.loop.runFor(10 * SECOND_MICROS);
+    script.checkPromises();
+  }
+
+  private void restartSmallNode() {
+    smallNode.crashNode();
+    script.simulator.startCluster();
+    script.loop.runFor(SECOND_MICROS);
+  }
+
+  private Plan createSharedFlight(long firstCell, long secondCell) {
+    Window laterWindow = new Window(WINDOW.endNanos(), 2 * WINDOW.endNanos() - WINDOW.startNanos());
+    return script.createPlan(
+        1,
+        List.of(
+            new Reservation(CellSet.of(firstCell), 1, WINDOW),
+            new Reservation(CellSet.of(secondCell), 1, laterWindow)),
+        List.of());
+  }
+
+  private PlanId assertRefused(SimulatedNode target, Plan plan) {
+    History.Exchange<Submission, Acknowledgement> exchange = script.sendPlan(target, plan);
+    assertThat(script.awaitError(exchange)).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(exchange.error).hasMessageContaining("memory");
+    return exchange.request.encodedPlan().id();
+  }
+
+  private static NodeStatus getStatus(SimulatedNode target) {
+    return Objects.requireNonNull(target.getProcess()).getStatus();
+  }
+}

@@ -157,12 +157,21 @@ public final class Executor {
     }
   }
 
-  /** Evaluates, answers, runs timers and sends. Called after each batch of inputs. */
-  public void flushOutput() {
+  /**
+   * Evaluates the plans that clients wait for, and returns whether it answered any. It precedes
+   * {@link #flushOutput}.
+   */
+  public boolean answerPriorityPlans() {
     isEvaluating = true;
     engine.evaluatePriorityAttempts();
     isEvaluating = false;
+    int waitingCount = waiters.getWaitingCount();
     waiters.answerDecidedPlans(condition.getMonotonicMicros());
+    return waiters.getWaitingCount() != waitingCount;
+  }
+
+  /** Evaluates, answers, runs timers and sends. Called after each batch of inputs. */
+  public void flushOutput() {
     isEvaluating = true;
     do {
       hasDeferredWork = engine.evaluateNextAttempts();

@@ -9,6 +9,9 @@ public interface ReplicaService {
    */
   <T> void runQuery(Query<T> query, long session, ResponseHandler<ReadResult<T>> handler);
 
+  /** Starts on the requests made so far. Without this call they wait for up to a flush interval. */
+  default void flushRequests() {}
+
   /** Returns a report that is at most about 100 ms old. */
   NodeStatus getStatus();
 }

@@ -100,8 +100,19 @@ public final class Sequencer {
     publishEvents();
   }
 
+  /** Sends what cannot wait for the next flush, and publishes events. Called between flushes. */
+  public void flushUrgentOutput() {
+    replicator.sendUrgentEntries();
+    publishEvents();
+  }
+
+  /** See {@link Replicator#pollUrgentSync}. */
+  public boolean pollUrgentSync() {
+    return replicator.pollUrgentSync();
+  }
+
   /** Sends parts, and hands new commits and watermarks to the executor, before the next flush. */
-  public void publishEvents() {
+  private void publishEvents() {
     proposer.flushMessages();
     if (!hasUrgentEvent) {
       return;

@@ -15,6 +15,7 @@ final class FrameCodec {
   private static final int VOTING_FLAG = 2;
   private static final int LEAVING_FLAG = 4;
   private static final int VOTE_URGENT_FLAG = 8;
+  private static final int DEFERRAL_FLAG = 16;
 
   /** Exceeds the size of everything but the segments, for the largest group. */
   private static final int MAX_FIXED_BYTES = 64 << 10;
@@ -87,7 +88,8 @@ final class FrameCodec {
         ((frame.isFetchResponse() ? FETCH_RESPONSE_FLAG : 0)
             | (report.isVoting() ? VOTING_FLAG : 0)
             | (report.isLeaving() ? LEAVING_FLAG : 0)
-            | (report.isVoteUrgent() ? VOTE_URGENT_FLAG : 0));
+            | (report.isVoteUrgent() ? VOTE_URGENT_FLAG : 0)
+            | (report.mayDeferFrames() ? DEFERRAL_FLAG : 0));
   }
 
   private void writeClocks(ClockSample clocks) {
@@ -165,6 +167,7 @@ final class FrameCodec {
         (flags & VOTING_FLAG) != 0,
         (flags & LEAVING_FLAG) != 0,
         (flags & VOTE_URGENT_FLAG) != 0,
+        (flags & DEFERRAL_FLAG) != 0,
         FieldCodec.readUnsigned(input, "storedIncarnation"),
         FieldCodec.readUnsigned(input, "originPosition"),
         FieldCodec.readUnsigned(input, "releasedPosition"),

@@ -77,6 +77,17 @@ final class FrameSender {
     }
   }
 
+  /** Sends new entries to the urgent voters, and allows another early vote to each peer. */
+  void sendUrgentFrames() {
+    for (PeerLink link : peers.getLinks()) {
+      Outbox outbox = outboxes.get(link.peer);
+      outbox.hasSentEarlyVote = false;
+      if (peers.isVoteUrgent(link.peer) && updateCursors(link, outbox)) {
+        sendLiveFrame(link, outbox, createSharedFields());
+      }
+    }
+  }
+
   private boolean isFrameDue(PeerLink link, Outbox outbox) {
     boolean hasUpdate = updateCursors(link, outbox);
     // The last flush within an interval sends the frame.
@@ -86,6 +97,11 @@ final class FrameSender {
       return true;
     }
     if (member.deferralMicros == 0) {
+      if (link.getReport().mayDeferFrames()
+          && peers.mayDeferFrames(link.peer)
+          && gapMicros < peers.getDeferredIntervalMicros()) {
+        return false;
+      }
       return hasUpdate || outbox.sentChangeCount != member.changeCount;
     }
     return outbox.isVotePending || (hasUpdate && gapMicros >= peers.getSlackMicros(link.peer));
@@ -199,6 +215,7 @@ final class FrameSender {
             member.isVoting,
             member.isLeaving,
             peers.isVoteUrgent(link.peer),
+            peers.mayDeferFrames(link.peer),
             member.durableIncarnations[link.peer],
             member.originPosition,
             member.releasedPosition,

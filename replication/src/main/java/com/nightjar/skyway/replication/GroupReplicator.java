@@ -27,6 +27,7 @@ final class GroupReplicator implements Replicator {
   private final FrameCodec decoder;
   private final FrameSender sender;
   private boolean isStarted;
+  private boolean isSyncUrgent;
 
   GroupReplicator(
       ReplicationConfig config,
@@ -123,6 +124,22 @@ final class GroupReplicator implements Replicator {
     retention.dropReleasedEntries();
     events.deliverEvents();
     catchUp.requestSnapshot();
+  }
+
+  @Override
+  public void sendUrgentEntries() {
+    if (isStarted && member.deferralMicros == 0) {
+      clock.updateNow();
+      writer.writeChanges();
+      sender.sendUrgentFrames();
+    }
+  }
+
+  @Override
+  public boolean pollUrgentSync() {
+    boolean isUrgent = isSyncUrgent;
+    isSyncUrgent = false;
+    return isUrgent;
   }
 
   @Override
@@ -234,6 +251,8 @@ final class GroupReplicator implements Replicator {
           catchUp.acceptFetchedSegment(segment);
         } else {
           streams.get(segment.stream()).acceptSegment(segment);
+          isSyncUrgent |=
+              report.isVoteUrgent() && member.deferralMicros == 0 && segment.hasPayload();
         }
       }
     }

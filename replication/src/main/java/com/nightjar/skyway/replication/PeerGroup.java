@@ -101,7 +101,7 @@ final class PeerGroup {
         : MemberMasks.containsMember(timelyMask, peer);
   }
 
-  /** Returns whether the vote of {@code peer} is one of the last two that a local commit needs. */
+  /** Returns whether the vote of {@code peer} usually completes a local commit, or nearly does. */
   boolean isVoteUrgent(int peer) {
     return MemberMasks.containsMember(urgentVoterMask, peer);
   }
@@ -116,8 +116,20 @@ final class PeerGroup {
    * has time to spare, half of which is left for its vote. A farther one is only a substitute.
    */
   long getSlackMicros(int peer) {
-    long spareMicros = quorumRoundTripMicros - links.get(peer).delay.getMinRoundTripMicros();
+    long spareMicros = getSpareMicros(peer);
     return spareMicros >= 0 ? spareMicros / 2 : -spareMicros;
+  }
+
+  /** Returns the time between frames on a link whose two ends both {@link #mayDeferFrames}. */
+  long getDeferredIntervalMicros() {
+    return Timing.DEFERRED_FLUSH_COUNT * member.flushIntervalMicros;
+  }
+
+  /** Returns whether deferring the peer's votes and watermarks delays no local verdict. */
+  boolean mayDeferFrames(int peer) {
+    long delayMicros = getDeferredIntervalMicros() + member.flushIntervalMicros / 2;
+    return Math.abs(getSpareMicros(peer)) > delayMicros
+        && links.get(peer).delay.getMinRoundTripMicros() / 2 + delayMicros < quorumRoundTripMicros;
   }
 
   /** Returns how old a frame or watermark from {@code peer} may be before it counts as missing. */
@@ -197,9 +209,21 @@ final class PeerGroup {
     Arrays.sort(sortBuffer, 0, count);
     quorumRoundTripMicros = sortBuffer[neededCount - 1] / Replicators.MAX_MEMBER_COUNT;
     urgentVoterMask = 0;
-    for (int rank = Math.max(0, neededCount - 2); rank < neededCount; rank++) {
+    for (int rank = Math.max(0, neededCount - 2);
+        rank <= Math.min(neededCount, count - 1);
+        rank++) {
       int peer = (int) (sortBuffer[rank] % Replicators.MAX_MEMBER_COUNT);
-      urgentVoterMask = MemberMasks.addMember(urgentVoterMask, peer);
+      // An ordinary vote waits for two flushes. The first substitute covers a voter's pause.
+      long spareMicros = getSpareMicros(peer);
+      if (spareMicros < 2 * member.flushIntervalMicros
+          && spareMicros > -member.flushIntervalMicros) {
+        urgentVoterMask = MemberMasks.addMember(urgentVoterMask, peer);
+      }
     }
+  }
+
+  /** Returns how much sooner the peer's vote arrives than the one that completes a commit. */
+  private long getSpareMicros(int peer) {
+    return quorumRoundTripMicros - links.get(peer).delay.getMinRoundTripMicros();
   }
 }

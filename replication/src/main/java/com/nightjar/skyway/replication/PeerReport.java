@@ -7,6 +7,8 @@ import java.util.List;
  * What a member tells one peer about itself in every frame.
  *
  * @param isVoteUrgent the recipient's vote usually completes the sender's majority
+ * @param mayDeferFrames the sender's commits wait neither for the recipient's votes nor for its
+ *     watermarks, so the link needs fewer frames
  * @param storedIncarnation the recipient's incarnation in the sender's durable log
  * @param promptMask the members whose frames arrive on schedule, so that the sender can relay them
  * @param timelyMask the members that the sender finds fit to lead
@@ -17,6 +19,7 @@ record PeerReport(
     boolean isVoting,
     boolean isLeaving,
     boolean isVoteUrgent,
+    boolean mayDeferFrames,
     long storedIncarnation,
     long originPosition,
     long releasedPosition,
@@ -29,6 +32,6 @@ record PeerReport(
   /** Returns the report that stands for a peer that has not been heard. */
   static PeerReport createEmptyReport(int memberCount) {
     List<StreamReport> streams = Collections.nCopies(memberCount, StreamReport.EMPTY);
-    return new PeerReport(false, false, false, 0, 0, 0, 0, 0, 0, 0, streams);
+    return new PeerReport(false, false, false, false, 0, 0, 0, 0, 0, 0, 0, streams);
   }
 }

@@ -29,6 +29,15 @@ public interface Replicator {
   /** Runs timers and sends one frame to each peer. Called once each flush interval. */
   void flushOutput();
 
+  /** Sends new entries to the peers whose votes complete a commit, ahead of the next flush. */
+  void sendUrgentEntries();
+
+  /**
+   * Returns whether a peer's commit waits for a record that was appended since the last call, so
+   * that the log should be synced at once.
+   */
+  boolean pollUrgentSync();
+
   /** Returns the wall clock in Unix microseconds, steered by the median of the peers' clocks. */
   long getClockMicros();
 

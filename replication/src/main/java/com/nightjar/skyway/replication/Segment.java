@@ -20,6 +20,10 @@ record Segment(
 
   private static final int OVERHEAD_BYTES = 128;
 
+  boolean hasPayload() {
+    return entries.stream().anyMatch(entry -> entry.kind == EntryKind.PAYLOAD);
+  }
+
   long getLastIndex() {
     return previousIndex + entries.size();
   }

@@ -7,6 +7,9 @@ final class Timing {
   /** The longest gap between two frames to a peer. It bounds the age of an idle watermark. */
   static final long HEARTBEAT_INTERVAL_MICROS = 10_000;
 
+  /** A link that no commit waits for has one frame in this many flushes. */
+  static final int DEFERRED_FLUSH_COUNT = 3;
+
   /** From this flush interval on, only frames that a commit waits for are sent at each flush. */
   static final long MIN_SPARSE_FLUSH_INTERVAL_MICROS = 3_000;
 

@@ -95,7 +95,7 @@ class FrameCodecTest {
         true,
         new long[] {1, 2, 3},
         new ClockSample(1, 2, 3, 4, 5),
-        new PeerReport(true, false, true, 6, 7, 8, 1, 2, 3, 4, reports),
+        new PeerReport(true, false, true, true, 6, 7, 8, 1, 2, 3, 4, reports),
         List.of(new Segment(1, second, 2, 0, 0, 77, entries)),
         List.of(new FetchRequest(2, 1, List.of(new LogTail(first, 4)))),
         List.of(new BaseOffer(0, new LogBase(5, first, 6, 4))));

@@ -13,7 +13,7 @@ final class SimulatedMember implements ReplicationEnvironment {
   CheckingListener listener;
   long clockErrorMicros;
   long syncMicros = 1_000;
-  long sentFrameCount;
+  final long[] sentFrameCounts = new long[Replicators.MAX_MEMBER_COUNT];
   long sentBulkFrameCount;
 
   /** The disk has lost synced data, and recovery has not finished since. */
@@ -59,6 +59,7 @@ final class SimulatedMember implements ReplicationEnvironment {
     }
     replicator.startRecovery(disk.storedPosition);
     repeatTask(group.flushIntervalMicros, this::flushOutput);
+    repeatTask(group.flushIntervalMicros, replicator::sendUrgentEntries);
     repeatTask(STORE_INTERVAL_MICROS, listener::storeDecidedEntries);
   }
 
@@ -125,7 +126,7 @@ final class SimulatedMember implements ReplicationEnvironment {
 
   @Override
   public void sendFrame(int peer, ByteBuffer frame) {
-    sentFrameCount++;
+    sentFrameCounts[peer]++;
     group.network.sendFrame(index, peer, frame, 0);
   }
 

@@ -15,26 +15,6 @@ class TakeoverTest {
 
   private final SimulatedGroup group = SimulatedGroup.startGroup(12);
 
-  @Test
-  void commitsWithinOneMajorityRoundTripAndTwoFlushes() {
-    SimulatedMember owner = group.getMember(0);
-    long startMicros = group.getNowMicros();
-    SimulatedEntry entry = owner.appendEntry(0, 16);
-    group.runFor(SECOND_MICROS);
-    long floorMicros = 2 * group.network.delayMicros[0][3] + owner.syncMicros;
-    assertThat(owner.listener.commitTimesMicros.get(entry.id()) - startMicros)
-        .isBetween(floorMicros, floorMicros + 2 * group.flushIntervalMicros);
-  }
-
-  @Test
-  void sendsOnlyHeartbeatsWhenIdle() {
-    group.appendIntervalMicros = 0;
-    group.runFor(SECOND_MICROS);
-    long startCount = group.getMember(0).sentFrameCount;
-    group.runFor(SECOND_MICROS);
-    assertThat(group.getMember(0).sentFrameCount - startCount).isBetween(11 * 100L, 11 * 110L);
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
   void boundsWatermarkLagWhenMembersCrashAndRejoinWithEmptyDisks(int failedCount) {

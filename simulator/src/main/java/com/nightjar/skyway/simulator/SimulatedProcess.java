@@ -47,7 +47,7 @@ final class SimulatedProcess implements SequencerEnvironment, ExecutorEnvironmen
                 (engineConfig, history, listener) ->
                     BuggyEngine.createEngine(bug, engineConfig, history, listener))
             : new Executor(config, this, disk.getStore());
-    protocolThread = new SimulatedThread(cluster.getLoop(), sequencer::publishEvents);
+    protocolThread = new SimulatedThread(cluster.getLoop(), sequencer::flushUrgentOutput);
     executorThread = new SimulatedThread(cluster.getLoop(), this::flushExecutor);
     diskThread = new SimulatedThread(cluster.getLoop(), () -> {});
   }
@@ -72,6 +72,7 @@ final class SimulatedProcess implements SequencerEnvironment, ExecutorEnvironmen
   }
 
   private void flushExecutor() {
+    executor.answerPriorityPlans();
     executor.flushOutput();
     if (executor.hasDeferredWork()) {
       executorThread.postTask(() -> {});

@@ -90,14 +90,18 @@ public final class WriteAheadLog implements Closeable {
     }
   }
 
-  /** Starts writing the buffered records, if any, as soon as the current write has completed. */
-  public void requestSync() {
+  /**
+   * Starts writing the buffered records, if any, as soon as the current write has completed.
+   * Returns the sequence number of the last record.
+   */
+  public long requestSync() {
     lock.lock();
     try {
       if (openFrame.getRecordCount() > 0) {
         isSyncRequested = true;
         workAvailable.signal();
       }
+      return nextSequence - 1;
     } finally {
       lock.unlock();
     }

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * The threads of the API. Each busy one costs a wake-up in every poll interval, so connections fill
@@ -38,12 +39,23 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
 
   private final List<LoopUsage> usages = new ArrayList<>();
 
-  ApiEventLoops(int eventLoopCount) {
+  private final List<BatchingSelectStrategy> strategies;
+
+  /** {@code onPollEnd} runs on each loop before it sleeps. */
+  ApiEventLoops(int eventLoopCount, Runnable onPollEnd) {
+    List<BatchingSelectStrategy> newStrategies =
+        Stream.generate(() -> new BatchingSelectStrategy(onPollEnd)).limit(eventLoopCount).toList();
     super(
         eventLoopCount,
         createThreadFactory(),
-        EpollIoHandler.newFactory(0, BatchingSelectStrategy::new));
+        EpollIoHandler.newFactory(0, newStrategies.iterator()::next));
+    strategies = newStrategies;
     forEach(executor -> usages.add(new LoopUsage((EventLoop) executor, new AtomicInteger())));
+  }
+
+  /** Makes the loops that sleep between two polls run their tasks and poll now. */
+  void endPollIntervals() {
+    strategies.forEach(BatchingSelectStrategy::endPollInterval);
   }
 
   private static ThreadFactory createThreadFactory() {

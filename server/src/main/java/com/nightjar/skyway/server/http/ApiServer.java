@@ -27,7 +27,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 16_384;
 
   private final ApiServices services;
-  private final EventLoopGroup eventLoops;
+  private final ApiEventLoops eventLoops;
 
   /**
    * A busy event loop accepts too slowly: the kernel's queue overflows, and clients back off for
@@ -41,7 +41,7 @@ public final class ApiServer implements AutoCloseable {
 
   private ApiServer(ApiConfig config, ReplicaService replica, PrometheusMeterRegistry registry) {
     services = ApiServices.create(config, replica, registry);
-    eventLoops = new ApiEventLoops(config.eventLoopCount());
+    eventLoops = new ApiEventLoops(config.eventLoopCount(), replica::flushRequests);
   }
 
   /** Returns once the ports are bound. */
@@ -56,6 +56,11 @@ public final class ApiServer implements AutoCloseable {
       server.close();
       throw exception;
     }
+  }
+
+  /** Writes the answers that the replica has given, ahead of the next poll. */
+  public void flushAnswers() {
+    eventLoops.endPollIntervals();
   }
 
   /** Closes all connections. Requests in progress get no answer. */

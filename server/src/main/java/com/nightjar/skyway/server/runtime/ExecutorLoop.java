@@ -10,8 +10,8 @@ import org.jctools.queues.MpscArrayQueue;
 
 /**
  * The thread of the {@link Executor} and the connections between shards. A message from another
- * shard wakes it at once. Client requests and stream events wait for the protocol thread's next
- * poll.
+ * shard wakes it at once. Client requests and stream events wake it at the end of the poll that
+ * queued them.
  */
 final class ExecutorLoop {
   static final int MAX_QUEUED_REQUEST_COUNT = 16_384;
@@ -36,6 +36,7 @@ final class ExecutorLoop {
   private final BulkInbox snapshotInbox = new BulkInbox();
   private final CoreThread thread;
   private volatile NodeStatus status;
+  private Runnable apiWakeup = () -> {};
   private long statusNanos = System.nanoTime();
 
   ExecutorLoop(LoadedReplica replica, FailureLatch failure) {
@@ -47,6 +48,11 @@ final class ExecutorLoop {
 
   CoreThread getThread() {
     return thread;
+  }
+
+  /** Sets what runs after a batch of verdicts, before the thread starts. */
+  void setApiWakeup(Runnable wakeup) {
+    apiWakeup = wakeup;
   }
 
   BulkInbox getSnapshotInbox() {
@@ -101,6 +107,9 @@ final class ExecutorLoop {
         message ->
             executor.receiveMessage(
                 message.sourceNode(), Lane.SNAPSHOT, message.payload().array()));
+    if (executor.answerPriorityPlans()) {
+      apiWakeup.run();
+    }
     executor.flushOutput();
     long nowNanos = System.nanoTime();
     if (nowNanos - statusNanos >= STATUS_INTERVAL_NANOS) {

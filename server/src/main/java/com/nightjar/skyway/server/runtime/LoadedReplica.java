@@ -11,20 +11,15 @@ import com.nightjar.skyway.storage.LogListener;
 import com.nightjar.skyway.storage.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
 
-/**
- * A replica whose state has been read from its data directory, before any thread drives it.
- *
- * @param syncedSequence the last durable log record, which the log thread updates
- */
+/** A replica whose state has been read from its data directory, before any thread drives it. */
 record LoadedReplica(
     SystemEnvironment environment,
     DiskPlanStore store,
     Sequencer sequencer,
     Executor executor,
-    AtomicLong syncedSequence) {
+    SyncProgress syncProgress) {
 
   /** Loads the state. Corrupt data is moved aside, and the node then recovers from its peers. */
   static LoadedReplica load(
@@ -72,10 +67,10 @@ record LoadedReplica(
       executor.loadState();
       Sequencer sequencer = new Sequencer(config, environment);
       LogObserver observer =
-          new LogObserver(directory.getLogDirectory(), failure, new AtomicLong());
+          new LogObserver(directory.getLogDirectory(), failure, new SyncProgress());
       environment.attachLog(
           WriteAheadLog.open(directory.getLogDirectory(), sequencer::replayRecord, observer));
-      return new LoadedReplica(environment, store, sequencer, executor, observer.syncedSequence());
+      return new LoadedReplica(environment, store, sequencer, executor, observer.syncProgress());
     } catch (IOException | RuntimeException error) {
       try (store) {
         throw error;
@@ -83,11 +78,11 @@ record LoadedReplica(
     }
   }
 
-  private record LogObserver(Path directory, FailureLatch failure, AtomicLong syncedSequence)
+  private record LogObserver(Path directory, FailureLatch failure, SyncProgress syncProgress)
       implements LogListener {
     @Override
     public void onSynced(long sequence) {
-      syncedSequence.set(sequence);
+      syncProgress.reportSynced(sequence);
     }
 
     @Override

@@ -65,6 +65,7 @@ public final class NodeRuntime {
             .next();
     service = new QueuedReplicaService(executorLoop);
     apiServer = ApiServer.start(configs.createApiConfig(), service, startMonitoring());
+    executorLoop.setApiWakeup(apiServer::flushAnswers);
   }
 
   /**

@@ -7,12 +7,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The thread of the {@link Sequencer} and the live connections. Nothing wakes it: it sleeps, and
- * polls its sockets, mailbox and log twice in each flush interval.
+ * The thread of the {@link Sequencer} and the live connections. It sleeps, and polls its sockets,
+ * mailbox and log twice in each flush interval. Only a sync that a peer's commit waits for wakes
+ * it.
  *
- * <p>The poll in the middle of an interval starts the log's write and lets the executor turn new
- * submissions into proposals, so both are usually ready for the flush at its end. See
- * journal/node-runtime.md.
+ * <p>The poll in the middle of an interval starts the log's write, which is usually complete for
+ * the flush at its end. See journal/node-runtime.md and journal/commit-path.md.
  */
 final class ProtocolLoop {
   private static final int BULK_BYTES_PER_POLL = 256 << 10;
@@ -52,7 +52,7 @@ final class ProtocolLoop {
   }
 
   private void runPoll() {
-    LockSupport.parkNanos(nextPollNanos - System.nanoTime());
+    waitForPoll();
     nextPollNanos =
         Math.max(nextPollNanos, System.nanoTime() - pollIntervalNanos / 2) + pollIntervalNanos;
     thread.getEventLoop().runNow();
@@ -61,19 +61,39 @@ final class ProtocolLoop {
         message -> sequencer.receiveMessage(message.sourceNode(), Lane.BULK, message.payload()));
     Mailbox<Sequencer> mailbox = replica.environment().getSequencerMailbox();
     mailbox.runTasks(sequencer, mailbox.getTaskCount());
-    long syncedSequence = replica.syncedSequence().get();
-    if (syncedSequence > reportedSequence) {
-      reportedSequence = syncedSequence;
-      sequencer.handleLogSynced(syncedSequence);
-    }
+    reportSyncedRecords();
     if (isFlushDue) {
       sequencer.flushOutput();
     } else {
-      replica.environment().getLog().requestSync();
-      sequencer.publishEvents();
+      sequencer.flushUrgentOutput();
+    }
+    boolean isSyncUrgent = sequencer.pollUrgentSync();
+    if (isSyncUrgent || !isFlushDue) {
+      long sequence = replica.environment().getLog().requestSync();
+      if (isSyncUrgent) {
+        replica.syncProgress().requestWakeup(sequence);
+      }
     }
     isFlushDue = !isFlushDue;
     executorWakeup.run();
     thread.getEventLoop().runNonBlockingTasks(0);
+  }
+
+  /** Sleeps until the next poll, and meanwhile sends the votes that urgent syncs allow. */
+  private void waitForPoll() {
+    LockSupport.parkNanos(nextPollNanos - System.nanoTime());
+    while (nextPollNanos - System.nanoTime() > 0) {
+      reportSyncedRecords();
+      thread.getEventLoop().runNonBlockingTasks(0);
+      LockSupport.parkNanos(nextPollNanos - System.nanoTime());
+    }
+  }
+
+  private void reportSyncedRecords() {
+    long syncedSequence = replica.syncProgress().getSyncedSequence();
+    if (syncedSequence > reportedSequence) {
+      reportedSequence = syncedSequence;
+      sequencer.handleLogSynced(syncedSequence);
+    }
   }
 }

@@ -39,6 +39,11 @@ final class QueuedReplicaService implements ReplicaService {
   }
 
   @Override
+  public void flushRequests() {
+    executorLoop.wakeIfNeeded();
+  }
+
+  @Override
   public NodeStatus getStatus() {
     NodeStatus status = executorLoop.getStatus();
     if (!isShuttingDown) {

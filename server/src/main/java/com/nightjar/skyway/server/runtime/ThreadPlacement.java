@@ -40,6 +40,10 @@ public final class ThreadPlacement {
 
   private final BitSet allowedCpus = LinuxScheduler.getAffinity(ProcessHandle.current().pid());
   private final int[] cpus = allowedCpus.stream().toArray();
+
+  /** Where a pinned thread goes while it must wait for its own CPU. */
+  private final BitSet reliefCpus = (BitSet) allowedCpus.clone();
+
   private final int nodeIndex;
   private final boolean isPinningEnabled;
   private final List<SampledPolicy> policies = new ArrayList<>();
@@ -49,6 +53,10 @@ public final class ThreadPlacement {
     this.nodeIndex = nodeIndex;
     // Every node of the cluster may be on this machine, and no two may choose the same CPU.
     isPinningEnabled = cpus.length >= CPUS_PER_NODE * nodeCount;
+    // On another node's CPU it would displace that node's thread in turn.
+    if (cpus.length - CPUS_PER_NODE * nodeCount > Math.ceilDiv(nodeCount, 2)) {
+      reliefCpus.clear(0, cpus[CPUS_PER_NODE * nodeCount]);
+    }
   }
 
   /** Starts placing the threads of this process, which runs one node. */
@@ -128,6 +136,7 @@ public final class ThreadPlacement {
               new ObservedThread(thread),
               new RestrictionBackoff(maxWaitShare),
               cpus[CPUS_PER_NODE * nodeIndex + cpuOffset],
+              reliefCpus,
               allowedCpus);
       policies.add(new SampledPolicy(pinning, sampleStride));
     }

@@ -13,7 +13,12 @@ sealed interface ThreadPolicy {
   void liftRestriction();
 
   /** Keeps a thread on one CPU, where its caches stay warm. */
-  record Pinning(ObservedThread thread, RestrictionBackoff backoff, int cpu, BitSet allowedCpus)
+  record Pinning(
+      ObservedThread thread,
+      RestrictionBackoff backoff,
+      int cpu,
+      BitSet reliefCpus,
+      BitSet allowedCpus)
       implements ThreadPolicy {
     @Override
     public void updateThread(long nowNanos) throws IOException {
@@ -25,7 +30,7 @@ sealed interface ThreadPolicy {
         case RESTRICT -> mask.set(cpu);
         case RELIEVE -> {
           // A thread that never sleeps would stay where it is.
-          mask.or(allowedCpus);
+          mask.or(reliefCpus);
           mask.clear(thread.readCurrentCpu());
         }
       }

@@ -1,0 +1,70 @@
+package com.nightjar.skyway.replication;
+
+import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** When frames are sent in a group of 12. Peers 3 and 9 complete the majority of member 0. */
+class FrameTimingTest {
+  private final SimulatedGroup group = SimulatedGroup.startGroup(12);
+  private final SimulatedMember owner = group.getMember(0);
+
+  @Test
+  void commitsWithinOneMajorityRoundTripAndTwoFlushesUnderLoad() {
+    group.appendIntervalMicros = 100;
+    long floorMicros = 2 * group.network.delayMicros[0][3] + owner.syncMicros;
+    for (int count = 0; count < 20; count++) {
+      long startMicros = group.getNowMicros();
+      SimulatedEntry entry = owner.appendEntry(0, 16);
+      group.runFor(100_300);
+      assertThat(owner.listener.commitTimesMicros.get(entry.id()) - startMicros)
+          .isBetween(floorMicros, floorMicros + 2 * group.flushIntervalMicros);
+    }
+  }
+
+  @Test
+  void sendsOnlyHeartbeatsWhenIdle() {
+    group.appendIntervalMicros = 0;
+    group.runFor(SECOND_MICROS);
+    assertThat(Arrays.stream(countFramesOfOneSecond()).sum()).isBetween(11 * 100L, 11 * 110L);
+  }
+
+  @Test
+  void defersFramesOnlyOnLinksThatNoCommitWaitsFor() {
+    group.appendIntervalMicros = 100;
+    long[] frameCounts = countFramesOfOneSecond();
+    long flushCount = SECOND_MICROS / group.flushIntervalMicros;
+    assertThat(frameCounts[3]).isGreaterThan(flushCount);
+    assertThat(frameCounts[1]).isBetween(flushCount / 3, flushCount / 3 + 1);
+    assertThat(frameCounts[6]).isBetween(flushCount / 3, flushCount / 3 + 1);
+  }
+
+  @Test
+  void stopsDeferringFramesToSubstituteOfCrashedVoters() {
+    group.appendIntervalMicros = 100;
+    group.getMember(3).crashProcess();
+    group.getMember(9).crashProcess();
+    group.runFor(SECOND_MICROS);
+    assertThat(countFramesOfOneSecond()[4])
+        .isGreaterThan(SECOND_MICROS / group.flushIntervalMicros);
+  }
+
+  @Test
+  void requestsUrgentSyncOnlyFromVotersThatCompleteMajority() {
+    group.appendIntervalMicros = 0;
+    group.runFor(SECOND_MICROS);
+    group.members.forEach(member -> member.replicator.pollUrgentSync());
+    owner.appendEntry(0, 16);
+    group.runFor(SECOND_MICROS / 10);
+    assertThat(group.members.stream().filter(member -> member.replicator.pollUrgentSync()))
+        .containsExactly(group.getMember(3), group.getMember(9));
+  }
+
+  private long[] countFramesOfOneSecond() {
+    Arrays.fill(owner.sentFrameCounts, 0);
+    group.runFor(SECOND_MICROS);
+    return owner.sentFrameCounts.clone();
+  }
+}

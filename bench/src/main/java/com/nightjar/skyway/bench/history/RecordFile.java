@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
@@ -51,6 +52,12 @@ public record RecordFile<T>(
   }
 
   public List<T> readFile(Path path) throws IOException {
+    List<T> records = new ArrayList<>();
+    visitRecords(path, records::add);
+    return records;
+  }
+
+  public void visitRecords(Path path, Consumer<T> visitor) throws IOException {
     try (InputStream file = Files.newInputStream(path);
         DataInputStream input =
             new DataInputStream(
@@ -58,18 +65,16 @@ public record RecordFile<T>(
       if (!Arrays.equals(input.readNBytes(getHeader().length), getHeader())) {
         throw new MalformedDataException("the header names another format");
       }
-      List<T> records = new ArrayList<>();
       for (int length = input.readInt(); length != END_MARK; length = input.readInt()) {
         if (length < 0 || length > MAX_RECORD_BYTES) {
           throw new MalformedDataException("a record length is " + length);
         }
-        records.add(decoder.apply(new BinaryReader(input.readNBytes(length))));
+        visitor.accept(decoder.apply(new BinaryReader(input.readNBytes(length))));
       }
       // Reading to the end verifies the checksum.
       if (input.read() != -1) {
         throw new MalformedDataException("data follows the end mark");
       }
-      return records;
     } catch (EOFException | ZipException | MalformedDataException exception) {
       throw new IOException(
           "%s is not a complete \"%s\" file: %s"

@@ -104,19 +104,8 @@ public final class HistoryVerifier {
       }
       if (listed == null && isAcknowledged(submission)) {
         findings.addViolation(Violation.LOST_PLAN, "plan " + submission.id());
-      } else if (listed != null
-          && submission.verdict() != null
-          && (listed.position() != submission.position()
-              || !listed.verdict().equals(submission.verdict()))) {
-        findings.addViolation(
-            Violation.CHANGED_VERDICT,
-            "plan %s was answered %s at %s, and is listed %s at %s"
-                .formatted(
-                    submission.id(),
-                    submission.verdict(),
-                    Positions.formatPosition(submission.position()),
-                    listed.verdict(),
-                    Positions.formatPosition(listed.position())));
+      } else if (listed != null) {
+        checkAnswer(submission, listed, findings);
       }
     }
     refusedIds.stream()
@@ -128,6 +117,23 @@ public final class HistoryVerifier {
     findings.addCoverage(
         "listed plans in no history",
         plans.stream().filter(plan -> !submissionById.containsKey(plan.getId())).count());
+  }
+
+  static void checkAnswer(
+      HistoryEntry.Submission submission, DecidedPlan listed, Findings findings) {
+    if (submission.verdict() != null
+        && (listed.position() != submission.position()
+            || !listed.verdict().equals(submission.verdict()))) {
+      findings.addViolation(
+          Violation.CHANGED_VERDICT,
+          "plan %s was answered %s at %s, and is listed %s at %s"
+              .formatted(
+                  submission.id(),
+                  submission.verdict(),
+                  Positions.formatPosition(submission.position()),
+                  listed.verdict(),
+                  Positions.formatPosition(listed.position())));
+    }
   }
 
   /** A token covers every plan that was acknowledged with that token or a lower one. */
@@ -207,12 +213,12 @@ public final class HistoryVerifier {
         });
   }
 
-  private static boolean isAcknowledged(HistoryEntry.Submission submission) {
+  static boolean isAcknowledged(HistoryEntry.Submission submission) {
     Outcome outcome = submission.exchange().outcome();
     return outcome == Outcome.ANSWERED || outcome == Outcome.PENDING;
   }
 
-  private static boolean isRefused(HistoryEntry.Submission submission) {
+  static boolean isRefused(HistoryEntry.Submission submission) {
     Outcome outcome = submission.exchange().outcome();
     return outcome == Outcome.REFUSED || outcome == Outcome.REJECTED;
   }

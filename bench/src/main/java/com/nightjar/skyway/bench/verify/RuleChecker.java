@@ -11,8 +11,10 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Replays one component, and checks its ids, verdicts, conflicts, certificates and reads. */
@@ -30,21 +32,42 @@ final class RuleChecker {
   }
 
   void checkComponent(ComponentSplitter.Component component) {
-    component.plans().forEach(this::checkPlan);
+    component.plans().forEach(listed -> checkPlan(listed, listed.plan().decodePlan()));
     component.reads().forEach(this::checkRead);
-    findings.addCoverage("occupancy reads", component.reads().size());
-    findings.addCoverage(
-        "conflicts",
-        component.plans().stream().filter(plan -> plan.verdict().conflict() != null).count());
-    findings.addCoverage(
-        "instance certificates",
-        component.plans().stream()
-            .filter(plan -> plan.evidence().path() == Evidence.Path.CERTIFIED)
-            .count());
+    recordCoverage(component.plans(), component.reads().size());
   }
 
-  private void checkPlan(DecidedPlan listed) {
-    Plan plan = listed.plan().decodePlan();
+  /**
+   * Applies an admitted plan that another checker covers. Fewer plans break no rule, so it must be
+   * admitted here too, apart from the targets that this checker lacks.
+   */
+  void applyContext(DecidedPlan listed, Plan plan) {
+    Plan reduced =
+        new Plan(
+            plan.operator(),
+            plan.reference(),
+            plan.units(),
+            plan.noiseDb(),
+            plan.isEmergency(),
+            plan.reservations(),
+            plan.constraints(),
+            plan.replaces().stream().filter(rule::isActive).toList());
+    Verdict verdict = rule.applyPlan(listed.getId(), reduced, listed.position());
+    if (verdict.status() != Status.ADMITTED) {
+      reportDefect(Violation.WRONG_VERDICT, listed, "it is admitted, expected " + verdict);
+    }
+  }
+
+  void recordCoverage(List<DecidedPlan> plans, int readCount) {
+    findings.addCoverage("occupancy reads", readCount);
+    findings.addCoverage(
+        "conflicts", plans.stream().filter(plan -> plan.verdict().conflict() != null).count());
+    findings.addCoverage(
+        "instance certificates",
+        plans.stream().filter(plan -> plan.evidence().path() == Evidence.Path.CERTIFIED).count());
+  }
+
+  void checkPlan(DecidedPlan listed, Plan plan) {
     if (!PlanCodec.encodePlan(plan, airspace).id().equals(listed.getId())) {
       reportDefect(Violation.WRONG_LISTING, listed, "the id is not that of the listed content");
     }
@@ -65,7 +88,7 @@ final class RuleChecker {
     }
   }
 
-  private void checkRead(HistoryEntry.Read read) {
+  void checkRead(HistoryEntry.Read read) {
     Set<OccupancyEntry> expected =
         new HashSet<>(rule.readOccupancy(read.cells(), read.window(), read.through()));
     Set<OccupancyEntry> actual = new HashSet<>(read.entries());

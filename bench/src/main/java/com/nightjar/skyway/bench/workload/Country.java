@@ -14,8 +14,9 @@ final class Country {
 
   private static final long DAILY_FLIGHT_COUNT = 2_000_000;
   private static final long DAILY_SECONDS = 15 * 3600;
+  private static final long DAY_SECONDS = 86_400;
   private static final long MIN_HORIZON_SECONDS = 600;
-  private static final long MAX_HORIZON_SECONDS = 14 * 86_400;
+  private static final long MAX_HORIZON_SECONDS = 14 * DAY_SECONDS;
 
   private final WorkloadConfig config;
   private final List<MetroLayout> layouts;
@@ -46,6 +47,9 @@ final class Country {
    * the density of flights, and thus the share of exclusions, is the same at every size.
    */
   long getHorizonSeconds() {
+    if (config.dayCount() > 0) {
+      return (config.dayCount() - 1) * DAY_SECONDS + DAILY_SECONDS;
+    }
     return Math.clamp(
         config.getOperationCount() * DAILY_SECONDS / DAILY_OPERATION_COUNT,
         MIN_HORIZON_SECONDS,
@@ -53,6 +57,11 @@ final class Country {
   }
 
   long drawDepartureSeconds(SplittableRandom random) {
+    if (config.dayCount() > 0) {
+      return Plans.LEAD_SECONDS
+          + random.nextInt(config.dayCount()) * DAY_SECONDS
+          + random.nextLong(DAILY_SECONDS);
+    }
     return Plans.LEAD_SECONDS + random.nextLong(getHorizonSeconds());
   }
 

@@ -29,7 +29,9 @@ public final class GeneratedWorkload implements Workload {
     this.config = config;
     random =
         new SplittableRandom(
-            new SplittableRandom(config.seed()).nextLong() + config.part().index());
+            new SplittableRandom(config.seed()).nextLong()
+                + config.part().index()
+                + ((long) config.runIndex() << Integer.SIZE));
     nextIndex = config.part().index();
     scenario =
         switch (config.profile()) {

@@ -60,6 +60,27 @@ final class GeneratedWorkloadTest {
   }
 
   @Test
+  void spreadsEachRunOverThirtyDays() {
+    List<Long> firstEnds = listEndSeconds(0);
+
+    assertThat(firstEnds.stream().map(seconds -> seconds / 86_400).distinct()).hasSize(30);
+    assertThat(firstEnds)
+        .allMatch(seconds -> seconds % 86_400 < 16 * 3600 && seconds < 30 * 86_400);
+    assertThat(listEndSeconds(1)).isNotEqualTo(firstEnds);
+  }
+
+  private static List<Long> listEndSeconds(int runIndex) {
+    WorkloadConfig config =
+        new WorkloadConfig(
+            Profile.RUSH, 1000, 1, 1, 0, ReferenceNetwork.REGIONS, Part.WHOLE, 30, runIndex);
+    return new GeneratedWorkload(config)
+        .streamPlans(0)
+        .flatMap(plan -> plan.reservations().stream())
+        .map(reservation -> reservation.window().endNanos() / 1_000_000_000)
+        .toList();
+  }
+
+  @Test
   void rushHasTheDocumentedMix() {
     WorkloadConfig config = new WorkloadConfig(Profile.RUSH, 2000, 14, 1);
     List<Operation> operations = listOperations(new GeneratedWorkload(config));

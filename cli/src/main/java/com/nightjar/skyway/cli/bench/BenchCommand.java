@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       EngineCommand.class,
       RunCommand.class,
       ReportCommand.class,
+      VerifyStoreCommand.class,
       CompareCommand.class,
       FeaturesCommand.class,
       BaselineNodeCommand.class

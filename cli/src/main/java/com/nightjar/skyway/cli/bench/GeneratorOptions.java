@@ -38,9 +38,29 @@ final class GeneratorOptions {
               + " Default: ${DEFAULT-VALUE}.")
   private double remoteShare;
 
+  @Option(
+      names = "--days",
+      description =
+          "Spreads departures over 15 hours of each of this many days, up to 30."
+              + " Default: one period that grows with the workload.")
+  private int dayCount;
+
+  @Option(
+      names = "--run",
+      description = "Another number gives other traffic in the same airspace. Default: 0.")
+  private int runIndex;
+
   WorkloadConfig createConfig(int ratePerSecond, List<Topology.Region> regions, Part part) {
     return new WorkloadConfig(
-        profile, ratePerSecond, durationSeconds, seed, remoteShare, regions, part);
+        profile,
+        ratePerSecond,
+        durationSeconds,
+        seed,
+        remoteShare,
+        regions,
+        part,
+        dayCount,
+        runIndex);
   }
 
   /** Accepts the names that the help shows. */

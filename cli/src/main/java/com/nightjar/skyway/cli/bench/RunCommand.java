@@ -161,7 +161,7 @@ final class RunCommand implements Callable<Integer> {
           generator.createConfig(ratePerSecond, cluster.topology().regions(), part));
     }
     boolean hasGeneratorOption =
-        Stream.of("--rate", "--profile", "--seconds", "--seed", "--remote-share")
+        Stream.of("--rate", "--profile", "--seconds", "--seed", "--remote-share", "--days", "--run")
             .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption);
     if (workloadDirectory == null || hasGeneratorOption) {
       throw new ParameterException(

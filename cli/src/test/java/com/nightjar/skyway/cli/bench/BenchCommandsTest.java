@@ -96,6 +96,23 @@ final class BenchCommandsTest {
   }
 
   @Test
+  void verifiesOnlyPlansUpToHistoryWhenLaterPlansAreIgnored() {
+    Path history = directory.resolve("early-history");
+    runConflicts(1, history);
+    long earlyCount =
+        readListedCount(expectSuccess("verify", "--cluster", clusterDirectory, history));
+    runConflicts(2, directory.resolve("late-history"));
+
+    String report =
+        expectSuccess("verify", "--cluster", clusterDirectory, history, "--ignore-later-plans");
+
+    assertThat(report).doesNotContain("regional states").endsWith("PASS\n");
+    assertThat(readListedCount(report)).isEqualTo(earlyCount);
+    assertThat(readListedCount(expectSuccess("verify", "--cluster", clusterDirectory, history)))
+        .isGreaterThan(earlyCount);
+  }
+
+  @Test
   void everyInterfaceGivesTheExpectedAnswerToEveryFeature() {
     assertThat(expectSuccess("bench", "features", "--cluster", clusterDirectory, "--repetitions=1"))
         .contains("grpc", "entries: 100000", "cells: 10000, hours: 168");
@@ -106,6 +123,7 @@ final class BenchCommandsTest {
     "--profile=rush, airspace differs",
     "--profile=calm, 'profile is \"calm\"'",
     "--remote-share=0.9, remote-share is 0.9",
+    "--days=31, days is 31",
     "--part=2/2, part is 2/2",
     "--part=0/2, requires --start-at",
     "--workload=other, expected either --workload"
@@ -116,6 +134,28 @@ final class BenchCommandsTest {
 
     assertThat(result.exitCode()).isNotZero();
     assertThat(result.errors()).contains(expectedMessage);
+  }
+
+  private static void runConflicts(int runIndex, Path history) {
+    expectSuccess(
+        "bench",
+        "run",
+        "--cluster",
+        clusterDirectory,
+        "--profile=conflicts",
+        "--rate=50",
+        "--seconds=1",
+        "--run=" + runIndex,
+        "--offset-hours=" + 24 * runIndex,
+        "--warm-up-seconds=0",
+        "--history",
+        history);
+  }
+
+  private static long readListedCount(String report) {
+    String line =
+        report.lines().filter(text -> text.endsWith("listed plans")).findFirst().orElseThrow();
+    return Long.parseLong(line.replaceAll("\\D", ""));
   }
 
   private static String expectSuccess(Object... arguments) {

@@ -101,6 +101,23 @@ public final class Airspace {
     return corridors == null ? List.of() : corridors;
   }
 
+  /** Adds the zone of each network that has one of {@code cells} in a corridor. */
+  void addNetworkZones(CellSet cells, ZoneSetBuilder zones) {
+    long group = -1;
+    long corridorMask = 0;
+    for (int index = 0; index < cells.size(); index++) {
+      long path = Cells.getPath(cells.getCell(index), config.cellResolution());
+      if (path / Long.SIZE != group) {
+        group = path / Long.SIZE;
+        corridorMask = corridorMaskByCellGroup.get(group);
+      }
+      if ((corridorMask >>> path & 1) != 0) {
+        zones.addZone(
+            Zones.getNetworkZone(listCorridors(cells.getCell(index)).getFirst().networkIndex()));
+      }
+    }
+  }
+
   /** Returns the corridor named {@code name}, or raises {@link RequestException}. */
   public CorridorIndex getCorridor(String name) {
     CorridorIndex corridor = corridorByName.get(name);

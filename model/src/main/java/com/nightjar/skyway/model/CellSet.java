@@ -20,6 +20,9 @@ public final class CellSet implements Comparable<CellSet> {
   /** Returns the set of the first {@code count} elements of {@code cells}. */
   public static CellSet copyOf(long[] cells, int count) {
     long[] sorted = Arrays.copyOf(cells, count);
+    if (isStrictlyRising(sorted)) {
+      return new CellSet(sorted);
+    }
     Arrays.sort(sorted);
     int distinctCount = 0;
     for (long cell : sorted) {
@@ -90,5 +93,14 @@ public final class CellSet implements Comparable<CellSet> {
   @Override
   public String toString() {
     return stream().mapToObj(Cells::formatCell).toList().toString();
+  }
+
+  private static boolean isStrictlyRising(long[] cells) {
+    for (int index = 1; index < cells.length; index++) {
+      if (cells[index - 1] >= cells[index]) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.model;
 import com.uber.h3core.H3Core;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 
 /** Operations on H3 cell indexes. */
 public final class Cells {
@@ -15,7 +16,30 @@ public final class Cells {
   private static final int RESOLUTION_OFFSET = 52;
   private static final long CELL_MODE = 1L << 59;
 
+  private static final int BASE_CELL_COUNT = 122;
+
+  /** The lowest bit of each of the 15 digits. */
+  private static final long DIGIT_LOW_BITS = 0_111_111_111_111_111L;
+
+  private static final BitSet PENTAGON_BASE_CELLS = listPentagonBaseCells();
+
   private Cells() {}
+
+  /**
+   * Equals {@link H3Core#isValidCell}, without a native call for the usual cell of a hexagonal base
+   * cell.
+   */
+  static boolean isValidCell(long cell) {
+    int resolution = getResolution(cell);
+    long path = getPath(cell, resolution);
+    int baseCell = (int) getPath(cell, 0);
+    long digits = path & ((1L << DIGIT_BITS * resolution) - 1);
+    boolean hasDigitSeven = (digits & digits >>> 1 & digits >>> 2 & DIGIT_LOW_BITS) != 0;
+    return cell == createCell(path, resolution)
+        && baseCell < BASE_CELL_COUNT
+        && !hasDigitSeven
+        && (!PENTAGON_BASE_CELLS.get(baseCell) || H3.isValidCell(cell));
+  }
 
   public static int getResolution(long cell) {
     return (int) (cell >>> RESOLUTION_OFFSET) & MAX_RESOLUTION;
@@ -44,6 +68,12 @@ public final class Cells {
 
   private static int getUnusedBitCount(int resolution) {
     return DIGIT_BITS * (MAX_RESOLUTION - resolution);
+  }
+
+  private static BitSet listPentagonBaseCells() {
+    BitSet baseCells = new BitSet();
+    H3.getPentagons(0).forEach(cell -> baseCells.set(H3.getBaseCellNumber(cell)));
+    return baseCells;
   }
 
   private static H3Core loadLibrary() {

@@ -1,8 +1,5 @@
 package com.nightjar.skyway.model;
 
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -71,18 +68,23 @@ public final class PlanCodec {
             window == null ? 0 : window.getEndSeconds(),
             resolution,
             Cells.getPath(firstCell, resolution));
-    List<Constraint> constraints =
-        sortDistinct(
-            plan.constraints(), Comparator.comparing(codec::encodeConstraint, Arrays::compare));
+    List<Constraint> constraints = codec.sortConstraints(plan.constraints());
 
-    BinaryWriter writer = new BinaryWriter(512);
+    PlanHasher hasher = PlanHasher.getInstance();
+    BinaryWriter writer = hasher.startInput();
     writer.writeVarint(VERSION).writeVarint(codec.baseSeconds).writeList(replaces, PlanId::writeTo);
     writer.writeString(plan.operator()).writeString(plan.reference());
     writer.writeVarint(plan.units()).writeSignedVarint(plan.noiseDb());
     writer.writeBoolean(plan.isEmergency()).writeVarint(resolution).writeVarint(codec.basePath);
-    writer.writeList(reservations, codec::writeReservation);
+    writer.writeVarint(reservations.size());
+    for (Reservation reservation : reservations) {
+      codec.writeReservation(reservation, writer);
+    }
     writer.writeList(constraints, codec::writeConstraint);
     byte[] content = writer.toByteArray();
+    hasher.hashInput();
+    long hashHigh = hasher.getHashWord(0);
+    long hashLow = hasher.getHashWord(1);
 
     int homeZone;
     if (!reservations.isEmpty()) {
@@ -92,15 +94,16 @@ public final class PlanCodec {
     } else {
       homeZone = replaces.getFirst().getHomeZone();
     }
-    ByteBuffer hash = computeHash(content);
     long prefix = hashReference(plan.operator(), plan.reference()) | homeZone;
-    return new EncodedPlan(new PlanId(prefix, hash.getLong(), hash.getLong()), content);
+    return new EncodedPlan(new PlanId(prefix, hashHigh, hashLow), content);
   }
 
   /** Returns the {@link PlanId#REFERENCE_MASK} bits of every plan with these labels. */
   public static long hashReference(String operator, String reference) {
-    byte[] labels = new BinaryWriter(64).writeString(operator).writeString(reference).toByteArray();
-    return computeHash(labels).getLong() & PlanId.REFERENCE_MASK;
+    PlanHasher hasher = PlanHasher.getInstance();
+    hasher.startInput().writeString(operator).writeString(reference);
+    hasher.hashInput();
+    return hasher.getHashWord(0) & PlanId.REFERENCE_MASK;
   }
 
   /** Decodes only the leading fields. */
@@ -218,6 +221,12 @@ public final class PlanCodec {
     }
   }
 
+  private List<Constraint> sortConstraints(List<Constraint> constraints) {
+    return constraints.isEmpty()
+        ? constraints
+        : sortDistinct(constraints, Comparator.comparing(this::encodeConstraint, Arrays::compare));
+  }
+
   private byte[] encodeConstraint(Constraint constraint) {
     BinaryWriter writer = new BinaryWriter(64);
     writeConstraint(constraint, writer);
@@ -301,7 +310,12 @@ public final class PlanCodec {
   }
 
   private static <T> List<T> sortDistinct(List<T> values, Comparator<T> comparator) {
-    if (values.size() < 2) {
+    int risingCount = 1;
+    while (risingCount < values.size()
+        && comparator.compare(values.get(risingCount - 1), values.get(risingCount)) < 0) {
+      risingCount++;
+    }
+    if (risingCount >= values.size()) {
       return values;
     }
     List<T> sorted = new ArrayList<>(values);
@@ -314,13 +328,5 @@ public final class PlanCodec {
     }
     sorted.subList(distinctCount, sorted.size()).clear();
     return sorted;
-  }
-
-  private static ByteBuffer computeHash(byte[] bytes) {
-    try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException("every Java platform provides SHA-256", exception);
-    }
   }
 }

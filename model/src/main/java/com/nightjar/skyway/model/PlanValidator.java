@@ -1,6 +1,5 @@
 package com.nightjar.skyway.model;
 
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -99,7 +98,7 @@ public final class PlanValidator {
   }
 
   static void validateCell(String fieldName, long cell, int resolution) {
-    if (!Cells.H3.isValidCell(cell)) {
+    if (!Cells.isValidCell(cell)) {
       throw RequestException.createInvalid(
           "%s has \"%s\", which is not an H3 cell", fieldName, Cells.formatCell(cell));
     }
@@ -117,8 +116,12 @@ public final class PlanValidator {
           "%s has %d characters, expected 1 to %d", fieldName, length, MAX_LABEL_LENGTH);
     }
     // UTF-8 encodes every unpaired surrogate as '?', which would give different labels one id.
-    if (!label.equals(new String(label.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8))) {
-      throw RequestException.createInvalid("%s has an unpaired UTF-16 surrogate", fieldName);
+    for (int index = 0; index < label.length(); ) {
+      int codePoint = label.codePointAt(index);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw RequestException.createInvalid("%s has an unpaired UTF-16 surrogate", fieldName);
+      }
+      index += Character.charCount(codePoint);
     }
   }
 

@@ -1,8 +1,6 @@
 package com.nightjar.skyway.model;
 
-import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.IntHashSet;
 
 /**
  * Zones, the units of sharding, and coarse zones, the units of quiet promises. A zone is a
@@ -57,9 +55,9 @@ public final class Zones {
 
   /** Returns the sorted, distinct zones of {@code cells}, without corridor networks. */
   public static int[] listCellZones(CellSet cells) {
-    IntHashSet zones = new IntHashSet();
+    ZoneSetBuilder zones = new ZoneSetBuilder();
     addCellZones(cells, zones);
-    return copyZones(zones);
+    return zones.toSortedArray();
   }
 
   /**
@@ -68,20 +66,25 @@ public final class Zones {
    */
   public static int[] listPlanZones(
       PlanId id, Plan plan, List<EncodedPlan> targets, Airspace airspace) {
-    IntHashSet zones = new IntHashSet();
+    ZoneSetBuilder zones = new ZoneSetBuilder();
     addPlanZones(id, plan, airspace, zones);
+    return mergeTargetZones(zones.toSortedArray(), targets, airspace);
+  }
+
+  /** Returns {@link #listPlanZones} with {@code targets}, given its result without them. */
+  public static int[] mergeTargetZones(
+      int[] planZones, List<EncodedPlan> targets, Airspace airspace) {
+    if (targets.isEmpty()) {
+      return planZones;
+    }
+    ZoneSetBuilder zones = new ZoneSetBuilder();
+    for (int zone : planZones) {
+      zones.addZone(zone);
+    }
     for (EncodedPlan target : targets) {
       addPlanZones(target.id(), target.decodePlan(), airspace, zones);
     }
-    return copyZones(zones);
-  }
-
-  private static int[] copyZones(IntHashSet zones) {
-    int[] result = new int[zones.size()];
-    IntHashSet.IntIterator iterator = zones.iterator();
-    Arrays.setAll(result, _ -> iterator.nextValue());
-    Arrays.sort(result);
-    return result;
+    return zones.toSortedArray();
   }
 
   static int getFirstZone(Constraint constraint, Airspace airspace) {
@@ -93,35 +96,24 @@ public final class Zones {
     };
   }
 
-  private static void addPlanZones(PlanId id, Plan plan, Airspace airspace, IntHashSet zones) {
-    zones.add(id.getHomeZone());
+  private static void addPlanZones(PlanId id, Plan plan, Airspace airspace, ZoneSetBuilder zones) {
+    zones.addZone(id.getHomeZone());
     for (Reservation reservation : plan.reservations()) {
       addCellZones(reservation.cells(), zones);
-      for (int index = 0; index < reservation.cells().size(); index++) {
-        List<Airspace.CorridorIndex> corridors =
-            airspace.listCorridors(reservation.cells().getCell(index));
-        if (!corridors.isEmpty()) {
-          zones.add(getNetworkZone(corridors.getFirst().networkIndex()));
-        }
-      }
+      airspace.addNetworkZones(reservation.cells(), zones);
     }
     for (Constraint constraint : plan.constraints()) {
       if (constraint instanceof Constraint.CellConstraint cellConstraint) {
         addCellZones(cellConstraint.cells(), zones);
       } else {
-        zones.add(getFirstZone(constraint, airspace));
+        zones.addZone(getFirstZone(constraint, airspace));
       }
     }
   }
 
-  private static void addCellZones(CellSet cells, IntHashSet zones) {
-    int previousZone = -1;
+  private static void addCellZones(CellSet cells, ZoneSetBuilder zones) {
     for (int index = 0; index < cells.size(); index++) {
-      int zone = getCellZone(cells.getCell(index));
-      if (zone != previousZone) {
-        zones.add(zone);
-        previousZone = zone;
-      }
+      zones.addZone(getCellZone(cells.getCell(index)));
     }
   }
 }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -51,6 +52,16 @@ class ZonesTest {
     PlanId id = PlanCodec.encodePlan(cancellation, AIRSPACE).id();
     assertThat(Zones.listPlanZones(id, cancellation, List.of(amendment), AIRSPACE))
         .containsExactly(Zones.getCellZone(CELLS.getFirst()), Zones.getNetworkZone(1));
+  }
+
+  @Property(tries = 200)
+  void builderSortsAndRemovesDuplicates(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 300) int zoneBound) {
+    int[] zones = new SplittableRandom(seed).ints(500, 0, zoneBound).toArray();
+    ZoneSetBuilder builder = new ZoneSetBuilder();
+    IntStream.of(zones).forEach(builder::addZone);
+    assertThat(builder.toSortedArray())
+        .isEqualTo(IntStream.of(zones).distinct().sorted().toArray());
   }
 
   private static int compareAncestors(long first, long second, int resolution) {

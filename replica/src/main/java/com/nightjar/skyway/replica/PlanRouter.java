@@ -45,7 +45,7 @@ final class PlanRouter {
       handler.onError(error);
       return;
     }
-    List<PlanId> targetIds = submission.plan().replaces();
+    List<PlanId> targetIds = submission.replaces();
     if (targetIds.isEmpty()) {
       filePlan(submission, List.of(), handler);
       return;
@@ -84,9 +84,7 @@ final class PlanRouter {
     }
     int[] zones =
         EntryPayload.selectZones(
-            targets.isEmpty()
-                ? submission.zones()
-                : Zones.listPlanZones(plan.id(), submission.plan(), targetPlans, config.airspace()),
+            Zones.mergeTargetZones(submission.zones(), targetPlans, config.airspace()),
             config.shardMap());
     try {
       EntryPayload.validateSize(plan, zones);
@@ -157,7 +155,7 @@ final class PlanRouter {
       if (submission.mayReplaceAnyPlan()
           || PlanCodec.decodeHeader(target.plan().content())
               .operator()
-              .equals(submission.plan().operator())) {
+              .equals(submission.operator())) {
         handler.onResult(target);
       } else {
         rejectTarget(ErrorCode.FORBIDDEN, "which is another operator's plan");

@@ -3,13 +3,15 @@ package com.nightjar.skyway.replica;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A validated plan to file. The replica checks the age of its windows.
+ * A validated plan to file, without its decoded reservations and constraints. The replica checks
+ * the age of its windows.
  *
  * @param window {@link Plan#findEnclosingWindow}
  * @param zones the zones of the plan without those of its targets
@@ -19,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
 public record Submission(
-    Plan plan,
     EncodedPlan encodedPlan,
+    String operator,
+    List<PlanId> replaces,
     @Nullable Window window,
     int[] zones,
     long session,
@@ -36,8 +39,9 @@ public record Submission(
       long waitMillis,
       boolean mayReplaceAnyPlan) {
     return new Submission(
-        plan,
         encodedPlan,
+        plan.operator(),
+        plan.replaces(),
         plan.findEnclosingWindow(),
         Zones.listPlanZones(encodedPlan.id(), plan, List.of(), airspace),
         session,

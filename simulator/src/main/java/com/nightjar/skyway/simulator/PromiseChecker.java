@@ -75,7 +75,7 @@ final class PromiseChecker {
       if (error == null || error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         possiblySavedIds.add(id);
       } else if (error.getCode() == ErrorCode.INVALID_REQUEST) {
-        long expiryMicros = getExpiryMicros(exchange.request.plan());
+        long expiryMicros = getExpiryMicros(exchange.request.encodedPlan().decodePlan());
         requirePromise(
             expiryMicros < exchange.receiveUnixMicros + MAX_POSITION_LEAD_MICROS
                 && !planById.containsKey(id),

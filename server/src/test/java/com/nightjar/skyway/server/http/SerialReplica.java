@@ -134,13 +134,13 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
 
   private Acknowledgement applySubmission(Submission submission) {
     EncodedPlan plan = submission.encodedPlan();
-    List<PlanId> targets = submission.plan().replaces();
+    List<PlanId> targets = submission.replaces();
     for (PlanId target : targets) {
       if (!planById.containsKey(target)) {
         throw new RequestException(ErrorCode.NOT_FOUND, "unknown target");
       }
       if (!submission.mayReplaceAnyPlan()
-          && !getHeader(planById.get(target)).operator().equals(submission.plan().operator())) {
+          && !getHeader(planById.get(target)).operator().equals(submission.operator())) {
         throw new RequestException(ErrorCode.FORBIDDEN, "the target belongs to another operator");
       }
     }

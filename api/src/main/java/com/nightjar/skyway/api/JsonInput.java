@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -21,6 +20,9 @@ import java.util.List;
 public final class JsonInput {
   private static final int MAX_QUOTED_LENGTH = 64;
   private static final int MAX_CELL_DIGITS = 16;
+
+  /** The value of each ASCII character as a hexadecimal digit, or -1. */
+  private static final byte[] HEX_VALUES = createHexValues();
 
   /** Reads the value at the current token. */
   @FunctionalInterface
@@ -38,7 +40,15 @@ public final class JsonInput {
 
   /** Reads a document that consists of exactly one value. A byte order mark is skipped. */
   public static <T> T parseDocument(byte[] bytes, ValueReader<T> reader) {
-    try (JsonParser parser = JsonOutput.FACTORY.createParser(bytes)) {
+    return parseDocument(bytes, bytes.length, reader);
+  }
+
+  /**
+   * Reads the document in the first {@code length} of {@code bytes}, and keeps no reference to
+   * them.
+   */
+  public static <T> T parseDocument(byte[] bytes, int length, ValueReader<T> reader) {
+    try (JsonParser parser = JsonOutput.FACTORY.createParser(bytes, 0, length)) {
       if (parser.nextToken() == null) {
         throw RequestException.createInvalid("the document is empty, expected JSON");
       }
@@ -207,13 +217,25 @@ public final class JsonInput {
       throw createMismatch(expectation);
     }
     long cell = 0;
+    int errorBits = 0;
     for (int index = offset; index < offset + length; index++) {
-      if (!HexFormat.isHexDigit(characters[index])) {
-        throw createMismatch(expectation);
-      }
-      cell = cell << 4 | HexFormat.fromHexDigit(characters[index]);
+      char character = characters[index];
+      int digit = HEX_VALUES[character & 0x7f];
+      errorBits |= digit | (0x7f - character);
+      cell = cell << 4 | digit;
+    }
+    if (errorBits < 0) {
+      throw createMismatch(expectation);
     }
     return cell;
+  }
+
+  private static byte[] createHexValues() {
+    byte[] values = new byte[128];
+    for (int character = 0; character < values.length; character++) {
+      values[character] = (byte) Character.digit(character, 16);
+    }
+    return values;
   }
 
   private void requireToken(JsonToken token, String expectation) throws IOException {
@@ -243,7 +265,7 @@ public final class JsonInput {
     private final List<String> names;
     private int seenMask;
     private int presentMask;
-    private String name = "";
+    private int index = -1;
 
     private Fields(List<String> names) {
       this.names = names;
@@ -252,7 +274,11 @@ public final class JsonInput {
     /** Advances to the value of the next field, and returns false at the end of the object. */
     public boolean advanceField() throws IOException {
       for (String next = parser.nextFieldName(); next != null; next = parser.nextFieldName()) {
-        int index = names.indexOf(next);
+        // Writers usually keep the declared order.
+        index =
+            index + 1 < names.size() && names.get(index + 1).equals(next)
+                ? index + 1
+                : names.indexOf(next);
         if (index < 0) {
           throw RequestException.createInvalid(
               "%s is an unknown field, expected one of %s", getPath(), String.join(", ", names));
@@ -263,7 +289,6 @@ public final class JsonInput {
         seenMask |= 1 << index;
         if (parser.nextToken() != JsonToken.VALUE_NULL) {
           presentMask |= 1 << index;
-          name = next;
           return true;
         }
       }
@@ -271,7 +296,7 @@ public final class JsonInput {
     }
 
     public String getName() {
-      return name;
+      return names.get(index);
     }
 
     public boolean hasField(String fieldName) {
@@ -280,10 +305,13 @@ public final class JsonInput {
 
     /** Checks, at the end of the object, that it had all of {@code requiredNames}. */
     public void requireFields(List<String> requiredNames) {
-      for (int index = 0; index < requiredNames.size(); index++) {
-        if (!hasField(requiredNames.get(index))) {
+      if (Integer.bitCount(presentMask) == names.size()) {
+        return;
+      }
+      for (String requiredName : requiredNames) {
+        if (!hasField(requiredName)) {
           throw RequestException.createInvalid(
-              "%s lacks the required field %s", getPath(), requiredNames.get(index));
+              "%s lacks the required field %s", getPath(), requiredName);
         }
       }
     }
@@ -300,7 +328,7 @@ public final class JsonInput {
 
     /** Returns the failure for the default branch of a switch over {@link #getName}. */
     public IllegalStateException createUnhandled() {
-      return new IllegalStateException("field " + name + " is declared but has no reader");
+      return new IllegalStateException("field " + getName() + " is declared but has no reader");
     }
   }
 }

@@ -3,9 +3,10 @@ package com.nightjar.skyway.api;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import java.nio.charset.StandardCharsets;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.YearMonth;
+import java.util.stream.IntStream;
 
 /**
  * Parses and formats RFC 3339 times. A plan has tens of times, and {@code DateTimeFormatter} would
@@ -24,6 +25,17 @@ public final class Rfc3339 {
 
   private static final int DATE_TIME_LENGTH = "2027-01-06T18:00:00".length();
   private static final int OFFSET_LENGTH = "+00:00".length();
+
+  /** With an offset, a time in this year can be at or after the epoch. */
+  private static final int FIRST_YEAR = 1969;
+
+  /**
+   * The epoch day on which each month starts, from {@link #FIRST_YEAR} to beyond the latest time.
+   */
+  private static final int[] MONTH_START_DAYS =
+      IntStream.rangeClosed(0, (2256 - FIRST_YEAR) * 12)
+          .map(index -> (int) LocalDate.of(FIRST_YEAR, 1, 1).plusMonths(index).toEpochDay())
+          .toArray();
 
   private Rfc3339() {}
 
@@ -108,11 +120,17 @@ public final class Rfc3339 {
       return INVALID;
     }
 
+    int monthIndex = (century * 100 + year - FIRST_YEAR) * 12 + month - 1;
     long epochDay;
-    try {
-      epochDay = LocalDate.of(century * 100 + year, month, day).toEpochDay();
-    } catch (DateTimeException _) {
+    if (month == 0 || day == 0) {
       return INVALID;
+    } else if (monthIndex >= 0 && monthIndex < MONTH_START_DAYS.length - 1) {
+      epochDay = MONTH_START_DAYS[monthIndex] + day - 1L;
+      if (epochDay >= MONTH_START_DAYS[monthIndex + 1]) {
+        return INVALID;
+      }
+    } else {
+      return YearMonth.of(century * 100 + year, month).isValidDay(day) ? OUT_OF_RANGE : INVALID;
     }
     long unixSeconds = epochDay * 86_400 + hour * 3600L + minute * 60L + second - offsetSeconds;
     return unixSeconds < 0 || unixSeconds > MAX_UNIX_SECONDS

@@ -23,6 +23,10 @@ public final class Rfc3339 {
   /** The latest accepted time, in the year 2255. */
   public static final long MAX_UNIX_SECONDS = 9_000_000_000L;
 
+  static final int MAX_TEXT_LENGTH = Instant.MAX.toString().length();
+
+  private static final byte[] TEMPLATE =
+      "0000-00-00T00:00:00Z".getBytes(StandardCharsets.ISO_8859_1);
   private static final int DATE_TIME_LENGTH = "2027-01-06T18:00:00".length();
   private static final int OFFSET_LENGTH = "+00:00".length();
 
@@ -53,25 +57,31 @@ public final class Rfc3339 {
     return formatTime(Instant.EPOCH.plusNanos(unixNanos));
   }
 
-  /**
-   * Equals {@link Instant#toString}, with a fast path for the whole seconds of occupancy entries.
-   */
+  /** Equals {@link Instant#toString}, with a fast path for whole seconds. */
   static String formatTime(Instant time) {
+    byte[] text = new byte[MAX_TEXT_LENGTH];
+    return new String(text, 0, writeTime(time, text, 0), StandardCharsets.ISO_8859_1);
+  }
+
+  /** Writes {@link #formatTime} into {@code text} at {@code start}, and returns its length. */
+  static int writeTime(Instant time, byte[] text, int start) {
     long unixSeconds = time.getEpochSecond();
     if (time.getNano() != 0 || unixSeconds < 0 || unixSeconds > MAX_UNIX_SECONDS) {
-      return time.toString();
+      byte[] bytes = time.toString().getBytes(StandardCharsets.ISO_8859_1);
+      System.arraycopy(bytes, 0, text, start, bytes.length);
+      return bytes.length;
     }
     LocalDate date = LocalDate.ofEpochDay(unixSeconds / 86_400);
     int secondOfDay = (int) (unixSeconds % 86_400);
-    byte[] text = "0000-00-00T00:00:00Z".getBytes(StandardCharsets.ISO_8859_1);
-    writeTwoDigits(text, 0, date.getYear() / 100);
-    writeTwoDigits(text, 2, date.getYear() % 100);
-    writeTwoDigits(text, 5, date.getMonthValue());
-    writeTwoDigits(text, 8, date.getDayOfMonth());
-    writeTwoDigits(text, 11, secondOfDay / 3600);
-    writeTwoDigits(text, 14, secondOfDay / 60 % 60);
-    writeTwoDigits(text, 17, secondOfDay % 60);
-    return new String(text, StandardCharsets.ISO_8859_1);
+    System.arraycopy(TEMPLATE, 0, text, start, TEMPLATE.length);
+    writeTwoDigits(text, start, date.getYear() / 100);
+    writeTwoDigits(text, start + 2, date.getYear() % 100);
+    writeTwoDigits(text, start + 5, date.getMonthValue());
+    writeTwoDigits(text, start + 8, date.getDayOfMonth());
+    writeTwoDigits(text, start + 11, secondOfDay / 3600);
+    writeTwoDigits(text, start + 14, secondOfDay / 60 % 60);
+    writeTwoDigits(text, start + 17, secondOfDay % 60);
+    return TEMPLATE.length;
   }
 
   /** Returns Unix nanoseconds, {@link #INVALID} or {@link #OUT_OF_RANGE}. */

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.http;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.AnswerWriter;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ClusterAnswer;
@@ -133,7 +134,9 @@ final class Endpoints {
     return services
         .plans()
         .submitPlan(context, planReader.parsePlan(request.body()), waitMillis)
-        .thenApply(answer -> Response.createJson(getHttpStatus(answer.status()), answer));
+        .thenApply(answer ->
+            Response.createFormattedJson(
+                getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer)));
   }
 
   private CompletableFuture<Response> getGrid(Request request) {
@@ -198,7 +201,7 @@ final class Endpoints {
 
   private Response createOccupancyResponse(OccupancyAnswer answer) {
     return answer.entries().size() <= MAX_INLINE_ENTRY_COUNT
-        ? createSuccess(answer)
+        ? Response.createFormattedJson(200, AnswerWriter.formatOccupancyAnswer(answer))
         : streamArray(
             "entries",
             answer.entries(),

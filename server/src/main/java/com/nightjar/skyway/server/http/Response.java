@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,14 @@ record Response(int status, HttpHeaders headers, ByteBuf content, @Nullable Body
   static Response createJson(int status, Object answer) {
     return createComplete(
         status, HttpHeaderValues.APPLICATION_JSON, AnswerJson.formatAnswer(answer));
+  }
+
+  static Response createFormattedJson(int status, ByteBuffer json) {
+    return new Response(
+        status,
+        createHeaders(HttpHeaderValues.APPLICATION_JSON),
+        Unpooled.wrappedBuffer(json),
+        null);
   }
 
   static Response createStreamed(CharSequence contentType, BodyStream stream) {

@@ -1,0 +1,187 @@
+package com.nightjar.skyway.api;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import com.nightjar.skyway.model.PlanId;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Writes the two answers of the rush, byte for byte as {@link AnswerJson#formatAnswer} does, but
+ * without reflection. See journal/http-api.md.
+ */
+public final class AnswerWriter {
+  /** The sizes of usual answers. The buffer grows for others. */
+  private static final int VERDICT_BYTES = 144;
+
+  private static final int CONFLICT_BYTES = 384;
+  private static final int ENTRY_BYTES = 96;
+  private static final int ID_DIGIT_COUNT = 48;
+  private static final byte[] HEX_DIGITS = encodeText("0123456789abcdef");
+  private static final byte[] ID = encodeText("{\"id\":");
+  private static final byte[] POSITION = encodeText(",\"position\":");
+  private static final byte[] SESSION = encodeText(",\"session\":");
+  private static final byte[] CONFLICT_RULE = encodeText(",\"conflict\":{\"rule\":");
+  private static final byte[] CELL = encodeText(",\"cell\":");
+  private static final byte[] LAYER = encodeText(",\"layer\":");
+  private static final byte[] NETWORK = encodeText(",\"network\":");
+  private static final byte[] SLOT_START = encodeText(",\"slot_start\":");
+  private static final byte[] TARGET = encodeText(",\"target\":");
+  private static final byte[] CORE = encodeText(",\"core\":");
+  private static final byte[] ENTRIES = encodeText("{\"entries\":[");
+  private static final byte[] ENTRY_CELL = encodeText("{\"cell\":");
+  private static final byte[] UNITS = encodeText(",\"units\":");
+  private static final byte[] CAPACITY = encodeText(",\"capacity\":");
+  private static final byte[] APPLIED_THROUGH = encodeText("],\"applied_set\":{\"through\":");
+  private static final byte[] PLUS = encodeText(",\"plus\":");
+  private static final byte[][] FIELD_BY_STATUS =
+      Arrays.stream(PlanStatus.values())
+          .map(status -> encodeText(",\"status\":\"" + status.getApiName() + '"'))
+          .toArray(byte[][]::new);
+
+  private byte[] bytes;
+  private int length;
+
+  private AnswerWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The table is built from the same enum.
+  public static ByteBuffer formatSubmitAnswer(SubmitAnswer answer) {
+    ConflictAnswer conflict = answer.conflict();
+    AnswerWriter writer = new AnswerWriter(VERDICT_BYTES + (conflict == null ? 0 : CONFLICT_BYTES));
+    writer.writeRaw(ID).writeId(answer.id()).writeRaw(FIELD_BY_STATUS[answer.status().ordinal()]);
+    if (answer.position() != null) {
+      writer.writeRaw(POSITION).writeString(answer.position());
+    }
+    writer.writeRaw(SESSION).writeString(answer.session());
+    if (conflict != null) {
+      writer.writeConflict(conflict);
+    }
+    return writer.finishDocument();
+  }
+
+  public static ByteBuffer formatOccupancyAnswer(OccupancyAnswer answer) {
+    List<OccupancyAnswer.Entry> entries = answer.entries();
+    AnswerWriter writer = new AnswerWriter((entries.size() + 1) * ENTRY_BYTES);
+    writer.writeRaw(ENTRIES);
+    for (int index = 0; index < entries.size(); index++) {
+      OccupancyAnswer.Entry entry = entries.get(index);
+      writer.writeSeparator(index).writeRaw(ENTRY_CELL).writeString(entry.cell());
+      writer.writeRaw(LAYER).writeNumber(entry.layer());
+      writer.writeRaw(SLOT_START).writeTime(entry.slotStart());
+      writer.writeRaw(UNITS).writeNumber(entry.units());
+      writer.writeRaw(CAPACITY).writeNumber(entry.capacity()).writeRaw('}');
+    }
+    writer.writeRaw(APPLIED_THROUGH).writeString(answer.appliedSet().through());
+    return writer
+        .writeRaw(PLUS)
+        .writeIds(answer.appliedSet().plus())
+        .writeRaw('}')
+        .finishDocument();
+  }
+
+  private void writeConflict(ConflictAnswer conflict) {
+    writeRaw(CONFLICT_RULE).writeString(conflict.rule().getApiName());
+    if (conflict.cell() != null) {
+      writeRaw(CELL).writeString(conflict.cell());
+    }
+    if (conflict.layer() != null) {
+      writeRaw(LAYER).writeNumber(conflict.layer());
+    }
+    if (conflict.network() != null) {
+      writeRaw(NETWORK).writeString(conflict.network());
+    }
+    if (conflict.slotStart() != null) {
+      writeRaw(SLOT_START).writeTime(conflict.slotStart());
+    }
+    if (conflict.target() != null) {
+      writeRaw(TARGET).writeId(conflict.target());
+    }
+    writeRaw(CORE).writeIds(conflict.core()).writeRaw('}');
+  }
+
+  private AnswerWriter writeIds(List<PlanId> ids) {
+    writeRaw('[');
+    for (int index = 0; index < ids.size(); index++) {
+      writeSeparator(index).writeId(ids.get(index));
+    }
+    return writeRaw(']');
+  }
+
+  private AnswerWriter writeId(PlanId id) {
+    writeRaw('"').reserveBytes(ID_DIGIT_COUNT);
+    writeHexDigits(id.prefix());
+    writeHexDigits(id.hashHigh());
+    writeHexDigits(id.hashLow());
+    return writeRaw('"');
+  }
+
+  private void writeHexDigits(long value) {
+    for (int index = 0; index < 16; index++) {
+      bytes[length + index] = HEX_DIGITS[(int) (value >>> (60 - 4 * index)) & 15];
+    }
+    length += 16;
+  }
+
+  /** Leaves any text that is not printable ASCII, or needs an escape, to Jackson. */
+  private AnswerWriter writeString(String text) {
+    reserveBytes(text.length() + 1);
+    bytes[length] = '"';
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character < ' ' || character > '~' || character == '"' || character == '\\') {
+        return writeRaw(AnswerJson.formatAnswer(text));
+      }
+      bytes[length + 1 + index] = (byte) character;
+    }
+    length += text.length() + 1;
+    return writeRaw('"');
+  }
+
+  private AnswerWriter writeTime(Instant time) {
+    writeRaw('"').reserveBytes(Rfc3339.MAX_TEXT_LENGTH);
+    length += Rfc3339.writeTime(time, bytes, length);
+    return writeRaw('"');
+  }
+
+  private AnswerWriter writeNumber(long value) {
+    reserveBytes("-9223372036854775808".length());
+    length = NumberOutput.outputLong(value, bytes, length);
+    return this;
+  }
+
+  private AnswerWriter writeSeparator(int elementIndex) {
+    return elementIndex == 0 ? this : writeRaw(',');
+  }
+
+  private AnswerWriter writeRaw(char character) {
+    reserveBytes(1);
+    bytes[length++] = (byte) character;
+    return this;
+  }
+
+  private AnswerWriter writeRaw(byte[] text) {
+    reserveBytes(text.length);
+    System.arraycopy(text, 0, bytes, length, text.length);
+    length += text.length;
+    return this;
+  }
+
+  private ByteBuffer finishDocument() {
+    writeRaw('}');
+    return ByteBuffer.wrap(bytes, 0, length);
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (bytes.length - length < byteCount) {
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length + byteCount);
+    }
+  }
+
+  private static byte[] encodeText(String text) {
+    return text.getBytes(StandardCharsets.US_ASCII);
+  }
+}

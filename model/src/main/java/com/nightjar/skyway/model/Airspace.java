@@ -18,14 +18,21 @@ public final class Airspace {
   public record CorridorIndex(int networkIndex, int corridorIndex) {}
 
   private static final long NO_CAPACITY = -1;
+  private static final long NO_NETWORK = -1;
+  private static final int FILTER_WORD_COUNT = 1 << 15;
 
   private final AirspaceConfig config;
   private final Long2LongHashMap capacityByCell = new Long2LongHashMap(NO_CAPACITY);
   private final Long2ObjectHashMap<List<CorridorIndex>> corridorsByCell =
       new Long2ObjectHashMap<>();
 
-  /** One bit for each corridor cell, so that the cells of a route share a few cache lines. */
-  private final Long2LongHashMap corridorMaskByCellGroup = new Long2LongHashMap(0);
+  private final Long2LongHashMap networkByCell = new Long2LongHashMap(NO_NETWORK);
+
+  /**
+   * Has a bit set for each corridor cell, at its path modulo the size, so that the cells of a route
+   * share a few cache lines. Another cell can have the same bit.
+   */
+  private final long[] corridorFilter = new long[FILTER_WORD_COUNT];
 
   private final Map<String, CorridorIndex> corridorByName = new HashMap<>();
 
@@ -95,25 +102,17 @@ public final class Airspace {
 
   /** Returns the corridors that contain {@code cell}. All are of one network. */
   public List<CorridorIndex> listCorridors(long cell) {
-    long path = Cells.getPath(cell, config.cellResolution());
-    boolean isInCorridor = (corridorMaskByCellGroup.get(path / Long.SIZE) >>> path & 1) != 0;
-    List<CorridorIndex> corridors = isInCorridor ? corridorsByCell.get(cell) : null;
+    List<CorridorIndex> corridors = mayBeInCorridor(cell) ? corridorsByCell.get(cell) : null;
     return corridors == null ? List.of() : corridors;
   }
 
   /** Adds the zone of each network that has one of {@code cells} in a corridor. */
   void addNetworkZones(CellSet cells, ZoneSetBuilder zones) {
-    long group = -1;
-    long corridorMask = 0;
     for (int index = 0; index < cells.size(); index++) {
-      long path = Cells.getPath(cells.getCell(index), config.cellResolution());
-      if (path / Long.SIZE != group) {
-        group = path / Long.SIZE;
-        corridorMask = corridorMaskByCellGroup.get(group);
-      }
-      if ((corridorMask >>> path & 1) != 0) {
-        zones.addZone(
-            Zones.getNetworkZone(listCorridors(cells.getCell(index)).getFirst().networkIndex()));
+      long cell = cells.getCell(index);
+      long networkIndex = mayBeInCorridor(cell) ? networkByCell.get(cell) : NO_NETWORK;
+      if (networkIndex != NO_NETWORK) {
+        zones.addZone(Zones.getNetworkZone((int) networkIndex));
       }
     }
   }
@@ -173,7 +172,16 @@ public final class Airspace {
     }
     corridors.add(corridor);
     long path = Cells.getPath(cell, config.cellResolution());
-    corridorMaskByCellGroup.put(
-        path / Long.SIZE, corridorMaskByCellGroup.get(path / Long.SIZE) | 1L << path);
+    corridorFilter[getFilterIndex(path)] |= 1L << path;
+    networkByCell.put(cell, corridor.networkIndex());
+  }
+
+  private boolean mayBeInCorridor(long cell) {
+    long path = Cells.getPath(cell, config.cellResolution());
+    return (corridorFilter[getFilterIndex(path)] >>> path & 1) != 0;
+  }
+
+  private static int getFilterIndex(long path) {
+    return (int) (path / Long.SIZE) & (FILTER_WORD_COUNT - 1);
   }
 }

@@ -7,6 +7,7 @@ import com.nightjar.skyway.server.service.ApiConfig;
 import com.nightjar.skyway.server.service.ApiServices;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -25,6 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class ApiServer implements AutoCloseable {
   /** A load generator opens thousands of connections at once. The kernel lowers it to somaxconn. */
   private static final int ACCEPT_BACKLOG = 16_384;
+
+  /**
+   * Netty's minimum follows a connection's latest requests, so a larger plan would take two reads.
+   */
+  private static final int MIN_READ_BYTES = 8 << 10;
+
+  private static final int MAX_READ_BYTES = 64 << 10;
 
   private final ApiServices services;
   private final ApiEventLoops eventLoops;
@@ -82,6 +90,9 @@ public final class ApiServer implements AutoCloseable {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES))
             .childHandler(new ConnectionInitializer(services, new Router(services, registry)))
             .bind(node.host(), node.apiPort())
             .awaitUninterruptibly();

@@ -2,9 +2,6 @@ package com.nightjar.skyway.server.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.HttpContent;
 import java.util.concurrent.CompletableFuture;
 
 /** A response body that is produced as fast as the client accepts it. */
@@ -13,10 +10,6 @@ interface BodyStream extends AutoCloseable {
   record Chunk(ByteBuf content, boolean isLast) {
     Chunk(byte[] content, boolean isLast) {
       this(Unpooled.wrappedBuffer(content), isLast);
-    }
-
-    HttpContent createMessage() {
-      return isLast ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content);
     }
   }
 

@@ -13,13 +13,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
-import io.netty.handler.codec.http2.Http2MultiplexHandler;
-import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import java.util.List;
@@ -29,12 +25,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Builds the pipeline of a connection. Both HTTP versions end in a {@link RequestHandler}. */
+/**
+ * Builds the pipeline of a connection. Both HTTP versions create an {@link Exchange} for each
+ * request.
+ */
 final class ConnectionInitializer extends ChannelInitializer<Channel> {
   private static final int MAX_CONNECTION_COUNT = 50_000;
-  private static final int MAX_STREAM_COUNT = 4096;
   private static final int MAX_HEADER_BYTES = 16 << 10;
-  private static final int STREAM_WINDOW_BYTES = 1 << 20;
 
   /** Each change of writability visits every stream, so a batch of verdicts must fit below it. */
   private static final WriteBufferWaterMark HTTP2_WATER_MARK =
@@ -73,50 +70,17 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     }
     channel
         .pipeline()
-        .addLast(new VersionDetector(startTimeout(channel)))
+        .addLast(new VersionDetector(IdleTimeout.start(channel, services.config().idleTimeout())))
         .addLast(ERROR_HANDLER_NAME, new ErrorHandler());
-  }
-
-  private IdleTimeout startTimeout(Channel channel) {
-    return IdleTimeout.start(channel, services.config().idleTimeout());
   }
 
   private List<ChannelHandler> createHttp1Handlers(IdleTimeout timeout) {
     HttpDecoderConfig config =
         new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(64 << 10);
     return List.of(
-        new HttpServerCodec(config), new RequestHandler(router, services.requestBudget(), timeout));
-  }
-
-  private List<ChannelHandler> createHttp2Handlers(IdleTimeout connectionTimeout) {
-    Http2Settings settings =
-        new Http2Settings()
-            .maxConcurrentStreams(MAX_STREAM_COUNT)
-            .maxHeaderListSize(MAX_HEADER_BYTES)
-            .initialWindowSize(STREAM_WINDOW_BYTES);
-    ChannelInitializer<Channel> streamInitializer =
-        new ChannelInitializer<>() {
-          @Override
-          protected void initChannel(Channel stream) {
-            connectionTimeout.suspendTimer();
-            stream.closeFuture().addListener(_ -> connectionTimeout.resumeTimer());
-            stream
-                .pipeline()
-                .addLast(
-                    new Http2StreamFrameToHttpObjectCodec(true),
-                    new RequestHandler(router, services.requestBudget(), startTimeout(stream)),
-                    new ErrorHandler());
-          }
-        };
-    return List.of(
-        // The answers of one batch of verdicts share a system call.
-        new FlushConsolidationHandler(
-            FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
-        Http2FrameCodecBuilder.forServer()
-            .initialSettings(settings)
-            .gracefulShutdownTimeoutMillis(0)
-            .build(),
-        new Http2MultiplexHandler(streamInitializer));
+        new HttpRequestDecoder(config),
+        new Http1Handler(router, timeout),
+        new HttpResponseEncoder());
   }
 
   /** Chooses HTTP/2 if the client starts with its preface, after ALPN or by prior knowledge. */
@@ -141,13 +105,15 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
         context.channel().config().setWriteBufferWaterMark(HTTP2_WATER_MARK);
       }
       List<ChannelHandler> handlers =
-          matchesPreface ? createHttp2Handlers(timeout) : createHttp1Handlers(timeout);
+          matchesPreface
+              ? List.of(Http2Handler.create(router, timeout, MAX_HEADER_BYTES))
+              : createHttp1Handlers(timeout);
       handlers.forEach(handler -> context.pipeline().addBefore(ERROR_HANDLER_NAME, null, handler));
       context.pipeline().remove(this);
     }
   }
 
-  /** Closes a connection or stream after a reset, a failed handshake or a protocol violation. */
+  /** Closes a connection after a reset, a failed handshake or a protocol violation. */
   private static final class ErrorHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ErrorHandler.class);
 

@@ -13,6 +13,7 @@ import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.TimeFormat;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Status;
@@ -27,6 +28,7 @@ import com.nightjar.skyway.server.service.RequestContext;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +41,7 @@ import java.util.stream.Stream;
 /** Converts between HTTP and the services, for each {@link Route}. It is thread-safe. */
 final class Endpoints {
   private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+  private static final AsciiString LAST_EVENT_HEADER = AsciiString.cached("last-event-id");
   private static final List<String> STATUS_NAMES =
       Stream.of(Status.values()).map(Status::getApiName).toList();
 
@@ -66,12 +69,12 @@ final class Endpoints {
   }
 
   CompletableFuture<Response> callEndpoint(Request request, RequestContext context) {
-    return switch (request.route()) {
+    return switch (request.target().route()) {
       case SUBMIT_PLAN -> submitPlan(request, context);
       case CHECK_PLAN ->
           services
               .plans()
-              .checkPlan(context, planReader.parsePlan(request.body()))
+              .checkPlan(context, request.body().parseJson(planReader::readPlan))
               .thenApply(Endpoints::createSuccess);
       case GET_PLAN ->
           services
@@ -86,7 +89,7 @@ final class Endpoints {
       case GET_OCCUPANCY ->
           services
               .reads()
-              .getOccupancy(context, AreaRequest.parseArea(request.body()))
+              .getOccupancy(context, parseArea(request))
               .thenApply(this::createOccupancyResponse);
       case LIST_PLANS -> listPlans(request, context).thenApply(this::createListingResponse);
       case LIST_ACTIVE_PLANS ->
@@ -94,7 +97,7 @@ final class Endpoints {
               .listings()
               .listActivePlans(
                   context,
-                  AreaRequest.parseArea(request.body()),
+                  parseArea(request),
                   request.getPage(),
                   request.getChoiceParameter("kind", List.of("constraints")) != null)
               .thenApply(this::createListingResponse);
@@ -105,7 +108,7 @@ final class Endpoints {
       case GET_CLUSTER_STATUS ->
           services
               .statuses()
-              .collectStatuses(request.headers().get(HttpHeaderNames.AUTHORIZATION))
+              .collectStatuses(request.head().getHeader(HttpHeaderNames.AUTHORIZATION))
               .thenApplyAsync(Endpoints::createSuccess, services.workers());
       case GET_GRID -> getGrid(request);
       case GET_STATUS -> returnJson(AnswerJson.formatAnswer(services.statuses().getStatus()));
@@ -133,7 +136,7 @@ final class Endpoints {
     long waitMillis = request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS);
     return services
         .plans()
-        .submitPlan(context, planReader.parsePlan(request.body()), waitMillis)
+        .submitPlan(context, request.body().parseJson(planReader::readPlan), waitMillis)
         .thenApply(answer ->
             Response.createFormattedJson(
                 getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer)));
@@ -162,17 +165,18 @@ final class Endpoints {
     }
     if (operator == null
         || reference == null
-        || Stream.of("after", "limit", "status").anyMatch(request.parameters()::containsKey)) {
+        || Stream.of("after", "limit", "status")
+            .anyMatch(request.target().parameters()::containsKey)) {
       throw RequestException.createInvalid(
           "the query parameters are %s, expected operator and reference together and without after, limit or status",
-          request.parameters().keySet());
+          request.target().parameters().keySet());
     }
     return services.listings().findPlans(context, operator, reference, includesPlan);
   }
 
   private CompletableFuture<Response> openFeed(Request request, RequestContext context) {
     // A reconnecting EventSource repeats its first URL, so the header is the later position.
-    String lastEventId = request.headers().get("last-event-id");
+    String lastEventId = request.head().getHeader(LAST_EVENT_HEADER);
     return services
         .feed()
         .openSubscription(
@@ -181,6 +185,10 @@ final class Endpoints {
             Response.createStreamed(
                     HttpHeaderValues.TEXT_EVENT_STREAM, new EventStream(subscription))
                 .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
+  }
+
+  private static AreaRequest parseArea(Request request) {
+    return request.body().parseJson(input -> AreaRequest.readArea(input, TimeFormat.RFC_3339));
   }
 
   private static Response createPlanResponse(PlanLookup lookup) {

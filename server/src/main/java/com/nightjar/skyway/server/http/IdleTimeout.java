@@ -7,9 +7,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes a connection or stream whose client makes no progress. Only a complete request or a
- * completed write is progress, so that sending one byte at a time holds nothing for long. It is
- * confined to the channel's event loop.
+ * Closes a connection whose client makes no progress. Only a complete request or a completed write
+ * is progress, so that sending one byte at a time holds nothing for long. It is confined to the
+ * channel's event loop.
  */
 final class IdleTimeout {
   private final Channel channel;
@@ -28,6 +28,10 @@ final class IdleTimeout {
     idleTimeout.checkProgress();
     channel.closeFuture().addListener(_ -> idleTimeout.cancelCheck());
     return idleTimeout;
+  }
+
+  long getTimeoutNanos() {
+    return timeoutNanos;
   }
 
   /** Stops the timer while the client waits for the server. Suspensions nest. */

@@ -3,38 +3,17 @@ package com.nightjar.skyway.server.http;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.service.PageRequest;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A complete request for {@code route}. An unknown or repeated query parameter is refused. */
-@SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
-record Request(
-    Route route,
-    String path,
-    Map<String, List<String>> parameters,
-    HttpHeaders headers,
-    byte[] body) {
-  Request {
-    parameters.forEach((name, values) -> {
-      if (!route.getParameterNames().contains(name)) {
-        throw RequestException.createInvalid(
-            "%.64s is an unknown query parameter, expected one of %s",
-            name, route.getParameterNames());
-      }
-      if (values.size() > 1) {
-        throw RequestException.createInvalid("the query parameter %s is repeated", name);
-      }
-    });
-  }
-
+/** A complete request. An endpoint reads {@code body} before it returns. */
+record Request(RequestHead head, Target target, RequestBody.Bytes body) {
   PlanId getPlanId() {
-    return PlanId.parseId(route.getIdSegment(path));
+    return PlanId.parseId(target.route().getIdSegment(target.path()));
   }
 
   @Nullable String getParameter(String name) {
-    List<String> values = parameters.get(name);
+    List<String> values = target.parameters().get(name);
     return values == null ? null : values.getFirst();
   }
 

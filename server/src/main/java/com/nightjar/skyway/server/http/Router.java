@@ -6,20 +6,19 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.Failures;
+import com.nightjar.skyway.server.service.MemoryBudget;
 import com.nightjar.skyway.server.service.RequestContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +27,18 @@ import org.jspecify.annotations.Nullable;
 final class Router {
   private static final AsciiString SESSION_HEADER = AsciiString.cached("skyway-session");
   private static final AsciiString FETCH_SITE_HEADER = AsciiString.cached("sec-fetch-site");
+  private static final int RECENT_TARGET_COUNT = 256;
 
   private final ApiServices services;
   private final PrometheusMeterRegistry registry;
   private final Endpoints endpoints;
   private final ConsoleFiles consoleFiles = new ConsoleFiles();
-  private final Map<Integer, Counter> counterByStatus = new ConcurrentHashMap<>();
+  private final AtomicReferenceArray<@Nullable Counter> counterByStatus =
+      new AtomicReferenceArray<>(600);
+
+  /** Targets of POST requests, by hash. They repeat, as those of other requests rarely do. */
+  private final AtomicReferenceArray<@Nullable Target> recentTargets =
+      new AtomicReferenceArray<>(RECENT_TARGET_COUNT);
 
   Router(ApiServices services, PrometheusMeterRegistry registry) {
     this.services = services;
@@ -41,23 +46,20 @@ final class Router {
     this.endpoints = new Endpoints(services, registry);
   }
 
+  MemoryBudget getRequestBudget() {
+    return services.requestBudget();
+  }
+
   /** Starts a request on {@code eventLoop}. The future completes on any thread. */
-  CompletableFuture<Response> handleRequest(HttpRequest head, byte[] body, Executor eventLoop) {
+  CompletableFuture<Response> handleRequest(
+      RequestHead head, RequestBody.Bytes body, Executor eventLoop) {
     try {
-      QueryStringDecoder target = decodeTarget(head.uri());
-      String method = head.method().name();
-      String path = target.path();
-      for (Route route : Route.ALL) {
-        if (route.getMethod().equals(method) && route.matchesPath(path)) {
-          return authenticateRequest(
-              new Request(route, path, target.parameters(), head.headers(), body), eventLoop);
-        }
-      }
-      if (head.method().equals(HttpMethod.GET) && ConsoleFiles.matchesPath(path)) {
-        return CompletableFuture.supplyAsync(
-            () -> consoleFiles.createResponse(path), services.workers());
-      }
-      return CompletableFuture.completedFuture(refuseUnknownRoute(method, path));
+      Target target = recentTargets.get(getTargetIndex(head));
+      return target != null
+              && target.text().equals(head.target())
+              && target.route().getMethod().equals(head.method())
+          ? authenticateRequest(new Request(head, target, body), eventLoop)
+          : routeRequest(head, body, eventLoop);
     } catch (RuntimeException exception) {
       return CompletableFuture.failedFuture(exception);
     }
@@ -73,32 +75,63 @@ final class Router {
     if (counter == null) {
       counter =
           registry.counter("skyway.http.responses", "status", Integer.toString(result.status()));
-      counterByStatus.put(result.status(), counter);
+      counterByStatus.set(result.status(), counter);
     }
     counter.increment();
     return result;
   }
 
+  private CompletableFuture<Response> routeRequest(
+      RequestHead head, RequestBody.Bytes body, Executor eventLoop) {
+    QueryStringDecoder decoder = decodeTarget(head.target());
+    String method = head.method();
+    String path = decoder.path();
+    for (Route route : Route.ALL) {
+      if (route.getMethod().equals(method) && route.matchesPath(path)) {
+        Target target = new Target(head.target(), route, path, decoder.parameters());
+        if (method.equals(HttpMethod.POST.name())) {
+          recentTargets.set(getTargetIndex(head), target);
+        }
+        return authenticateRequest(new Request(head, target, body), eventLoop);
+      }
+    }
+    if (method.equals(HttpMethod.GET.name()) && ConsoleFiles.matchesPath(path)) {
+      return CompletableFuture.supplyAsync(
+          () -> consoleFiles.createResponse(path), services.workers());
+    }
+    return CompletableFuture.completedFuture(refuseUnknownRoute(method, path));
+  }
+
+  private static int getTargetIndex(RequestHead head) {
+    return Math.floorMod(head.target().hashCode(), RECENT_TARGET_COUNT);
+  }
+
   private CompletableFuture<Response> authenticateRequest(Request request, Executor eventLoop) {
-    HttpHeaders headers = request.headers();
+    RequestHead head = request.head();
     // An insecure cluster has no token to keep the pages of other sites from filing plans.
-    String fetchSite = headers.get(FETCH_SITE_HEADER);
-    if (request.body().length > 0 && fetchSite != null && fetchSite.endsWith("-site")) {
+    String fetchSite = head.getHeader(FETCH_SITE_HEADER);
+    if (request.body().length() > 0 && fetchSite != null && fetchSite.endsWith("-site")) {
       throw new RequestException(
           ErrorCode.FORBIDDEN,
           "Sec-Fetch-Site is \"%.32s\", expected same-origin".formatted(fetchSite));
     }
-    if (request.route() == Route.GET_HEALTH) {
+    if (request.target().route() == Route.GET_HEALTH) {
       return endpoints.getHealth();
     }
-    long session = RequestContext.parseSession("Skyway-Session", headers.get(SESSION_HEADER));
+    long session = RequestContext.parseSession("Skyway-Session", head.getHeader(SESSION_HEADER));
     CompletableFuture<Caller> authentication =
-        services.authenticator().authenticateCaller(headers.get(HttpHeaderNames.AUTHORIZATION));
+        services.authenticator().authenticateCaller(head.getHeader(HttpHeaderNames.AUTHORIZATION));
+    boolean isInline = request.body().length() <= ApiServices.MAX_INLINE_REQUEST_BYTES;
+    if (isInline && authentication.state() == Future.State.SUCCESS) {
+      return endpoints.callEndpoint(
+          request, new RequestContext(authentication.resultNow(), session, eventLoop));
+    }
+    Request detached = new Request(head, request.target(), request.body().detachBytes());
     Function<Caller, CompletableFuture<Response>> callEndpoint =
-        caller -> endpoints.callEndpoint(request, new RequestContext(caller, session, eventLoop));
-    return request.body().length > ApiServices.MAX_INLINE_REQUEST_BYTES
-        ? authentication.thenComposeAsync(callEndpoint, services.workers())
-        : authentication.thenCompose(callEndpoint);
+        caller -> endpoints.callEndpoint(detached, new RequestContext(caller, session, eventLoop));
+    return isInline
+        ? authentication.thenCompose(callEndpoint)
+        : authentication.thenComposeAsync(callEndpoint, services.workers());
   }
 
   private static QueryStringDecoder decodeTarget(String uri) {

@@ -8,7 +8,10 @@ import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.model.OccupancyEntry;
-import java.io.DataInputStream;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -20,7 +23,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -62,6 +64,37 @@ class HttpProtocolTest {
     expected.add("200");
 
     assertThat(listStatuses(exchangeText(requests + LAST_REQUEST))).isEqualTo(expected);
+  }
+
+  @Test
+  void closesConnectionWithTooManyPipelinedRequests() throws IOException {
+    CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
+    String requests = formatSubmission("a", "") + "GET / HTTP/1.1\r\n\r\n".repeat(128);
+
+    assertThat(exchangeText(requests)).isEmpty();
+    resumption.complete(null);
+  }
+
+  @Test
+  void answersHeadRequestWithoutContent() throws IOException {
+    assertThat(exchangeText("HEAD /v1/health HTTP/1.1\r\nHost: x\r\n\r\n" + LAST_REQUEST))
+        .startsWith("HTTP/1.1 405")
+        .contains("\r\n\r\nHTTP/1.1 200");
+  }
+
+  @Test
+  void encodesPlainSuccessAsNettyDoes() {
+    EmbeddedChannel channel = new EmbeddedChannel(new HttpResponseEncoder());
+    channel.writeOutbound(
+        Http1Responses.createMessage(Response.createJson(200, "text"), true, false));
+    ByteBuf expected = Unpooled.wrappedBuffer(channel.outboundMessages().toArray(ByteBuf[]::new));
+    ByteBuf actual =
+        Http1Responses.encodePlainSuccess(Response.createJson(200, "text"), channel.alloc());
+
+    assertThat(actual.toString(StandardCharsets.UTF_8))
+        .isEqualTo(expected.toString(StandardCharsets.UTF_8));
+    actual.release();
+    expected.release();
   }
 
   @Test
@@ -122,31 +155,6 @@ class HttpProtocolTest {
       writeText(socket, formatSubmission("a", "") + formatSubmission("b", ""));
       socket.shutdownOutput();
       assertThat(listStatuses(readToEnd(socket))).containsExactly("200", "200");
-    }
-  }
-
-  @Test
-  void speaksHttp2ByPriorKnowledge() throws IOException {
-    try (Socket socket = openSocket(server)) {
-      writeText(socket, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
-      // An empty SETTINGS frame, then HEADERS of GET http://x/v1/health, which ends stream 1.
-      socket
-          .getOutputStream()
-          .write(
-              HexFormat.of()
-                  .parseHex(
-                      "000000040000000000" + "000011010500000001" + "8286" + "410178" + "040a"));
-      writeText(socket, "/v1/health");
-      DataInputStream input = new DataInputStream(socket.getInputStream());
-      int frameType;
-      byte[] payload;
-      do {
-        int lengthAndType = input.readInt();
-        input.skipNBytes(5);
-        frameType = lengthAndType & 0xff;
-        payload = input.readNBytes(lengthAndType >>> 8);
-      } while (frameType != 0);
-      assertThat(new String(payload, StandardCharsets.UTF_8)).isEqualTo("{\"status\":\"serving\"}");
     }
   }
 

@@ -1,0 +1,212 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.model.RequestException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the requests of one HTTP/1.1 connection, one at a time. While a request is in progress, a
+ * pipelined one stops further reads. It is confined to the channel's event loop.
+ *
+ * <p>The response encoder follows this handler in the pipeline. So a message written to the channel
+ * is encoded, and a buffer written to the handler's context is sent as it is.
+ */
+final class Http1Handler extends ChannelInboundHandlerAdapter {
+  /** A connection is closed if more requests than this are unanswered. */
+  private static final int MAX_PIPELINE_DEPTH = 128;
+
+  private final Router router;
+  private final IdleTimeout timeout;
+  private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>(0);
+  private int pipelinedRequestCount;
+  private @Nullable Exchange exchange;
+  private boolean isReadingPaused;
+  private boolean isDraining;
+  private boolean isInputShutDown;
+
+  Http1Handler(Router router, IdleTimeout timeout) {
+    this.router = router;
+    this.timeout = timeout;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!(message instanceof HttpObject httpMessage) || isDiscarding()) {
+      ReferenceCountUtil.release(message);
+    } else if (!isResponding()) {
+      receiveMessage(context, httpMessage);
+    } else {
+      pipelinedMessages.add(httpMessage);
+      setReadingPaused(context, true);
+      if (message instanceof HttpRequest && ++pipelinedRequestCount >= MAX_PIPELINE_DEPTH) {
+        var _ = context.close();
+      }
+    }
+  }
+
+  /** No later handler needs this event. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {}
+
+  /** A client may close its output after its last request, and still gets every answer. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isInputShutDown = true;
+      if (!isResponding()) {
+        var _ = context.close();
+      }
+    }
+    context.fireUserEventTriggered(event);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (exchange != null) {
+      exchange.cancelExchange();
+    }
+    pipelinedMessages.forEach(ReferenceCountUtil::release);
+    pipelinedMessages.clear();
+  }
+
+  private boolean isResponding() {
+    return exchange != null && exchange.isResponding();
+  }
+
+  private boolean isDiscarding() {
+    return exchange != null && exchange.isDiscarding();
+  }
+
+  private void receiveMessage(ChannelHandlerContext context, HttpObject message) {
+    try {
+      Exchange current = exchange;
+      if (current == null) {
+        // The decoder starts each request with its head, even a malformed one.
+        current = new Http1Exchange(context, (HttpRequest) message);
+        exchange = current;
+      }
+      if (message.decoderResult().isFailure()) {
+        current.refuseRequest(
+            RequestException.createInvalid(
+                "the HTTP request is malformed: %.200s",
+                String.valueOf(message.decoderResult().cause().getMessage())));
+        return;
+      }
+      if (message instanceof HttpRequest request) {
+        current.receiveHead(
+            new RequestHead(request.method().name(), request.uri(), request.headers()::get),
+            HttpUtil.getContentLength(request, 0L),
+            HttpUtil.is100ContinueExpected(request));
+      }
+      if (message instanceof HttpContent content) {
+        current.receiveContent(content.content(), content instanceof LastHttpContent);
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void receivePipelinedMessages(ChannelHandlerContext context) {
+    // A request that is answered at once returns here; the outer call continues the loop.
+    if (isDraining) {
+      return;
+    }
+    isDraining = true;
+    while (!isResponding() && !isDiscarding() && !pipelinedMessages.isEmpty()) {
+      HttpObject message = pipelinedMessages.remove();
+      pipelinedRequestCount -= message instanceof HttpRequest ? 1 : 0;
+      receiveMessage(context, message);
+    }
+    isDraining = false;
+    if (!isInputShutDown) {
+      setReadingPaused(context, !pipelinedMessages.isEmpty() && !isDiscarding());
+    } else if (!isResponding()) {
+      var _ = context.close();
+    }
+  }
+
+  private void setReadingPaused(ChannelHandlerContext context, boolean isPaused) {
+    isReadingPaused = isPaused;
+    context.channel().config().setAutoRead(!isPaused);
+  }
+
+  private final class Http1Exchange extends Exchange {
+    private final ChannelHandlerContext context;
+    private final boolean isKeepAlive;
+    private final boolean isHeadMethod;
+
+    Http1Exchange(ChannelHandlerContext context, HttpRequest request) {
+      super(router, context.executor());
+      this.context = context;
+      isKeepAlive =
+          request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
+      isHeadMethod = request.method().equals(HttpMethod.HEAD);
+    }
+
+    @Override
+    void writeContinue() {
+      var _ =
+          context
+              .channel()
+              .writeAndFlush(
+                  new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+
+    @Override
+    Future<?> writeResponse(Response response) {
+      boolean staysOpen = isKeepAlive && !isDiscarding();
+      return staysOpen && !isHeadMethod && Http1Responses.isPlainSuccess(response)
+          ? context.writeAndFlush(Http1Responses.encodePlainSuccess(response, context.alloc()))
+          : context
+              .channel()
+              .writeAndFlush(Http1Responses.createMessage(response, staysOpen, isHeadMethod));
+    }
+
+    @Override
+    Future<?> writeChunk(BodyStream.Chunk chunk) {
+      return context.channel().writeAndFlush(Http1Responses.createMessage(chunk));
+    }
+
+    @Override
+    void finishExchange() {
+      if (!isKeepAlive) {
+        abortExchange();
+        return;
+      }
+      exchange = null;
+      if (isReadingPaused || isInputShutDown) {
+        receivePipelinedMessages(context);
+      }
+    }
+
+    @Override
+    void abortExchange() {
+      var _ = context.close();
+    }
+
+    @Override
+    void suspendTimer() {
+      timeout.suspendTimer();
+    }
+
+    @Override
+    void resumeTimer() {
+      timeout.resumeTimer();
+    }
+  }
+}

@@ -121,14 +121,21 @@ final class FrameSender {
     }
   }
 
-  /** Answers with the entries after the part that both logs share, or after the log's base. */
-  void sendFetchResponse(int peer, FetchRequest request) {
+  /** Returns the size of the retained entries that the sender of {@code request} lacks. */
+  long getMissingBytes(FetchRequest request) {
+    StreamLog log = leaders.get(request.stream()).stream.log;
+    return log.getPackedEntries()
+        .getByteCountAfter(Math.max(findCommonIndex(log, request), log.getBase().index()));
+  }
+
+  /**
+   * Answers with the entries after the part that both logs share, or after the log's base. Returns
+   * the size of the frame.
+   */
+  int sendFetchResponse(int peer, FetchRequest request) {
     StreamReplica stream = leaders.get(request.stream()).stream;
     StreamLog log = stream.log;
-    long commonIndex = Math.min(request.commitIndex(), log.getLastIndex());
-    for (LogTail tail : request.tails()) {
-      commonIndex = Math.max(commonIndex, log.findCommonIndex(tail));
-    }
+    long commonIndex = findCommonIndex(log, request);
     boolean isDropped = commonIndex < log.getBase().index();
     // The base moves on within a round trip, so the entries after it must come with the offer.
     long previousIndex = Math.max(commonIndex, log.getBase().index());
@@ -139,11 +146,21 @@ final class FrameSender {
         codec.encodeFrame(
             createFrame(
                 peers.getLink(peer), createSharedFields(), true, segments, List.of(), offers));
-    if (encoded.remaining() > MAX_LIVE_RESPONSE_BYTES) {
+    int byteCount = encoded.remaining();
+    if (byteCount > MAX_LIVE_RESPONSE_BYTES) {
       environment.sendBulkFrame(peer, encoded);
     } else {
       environment.sendFrame(peer, encoded);
     }
+    return byteCount;
+  }
+
+  private static long findCommonIndex(StreamLog log, FetchRequest request) {
+    long commonIndex = Math.min(request.commitIndex(), log.getLastIndex());
+    for (LogTail tail : request.tails()) {
+      commonIndex = Math.max(commonIndex, log.findCommonIndex(tail));
+    }
+    return commonIndex;
   }
 
   private boolean isPushed(PeerLink link, StreamLeader leader) {

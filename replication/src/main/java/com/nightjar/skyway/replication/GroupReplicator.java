@@ -26,6 +26,7 @@ final class GroupReplicator implements Replicator {
   private final RelaySelector relays;
   private final FrameCodec decoder;
   private final FrameSender sender;
+  private final FetchQueue fetchQueue;
   private boolean isStarted;
   private boolean isSyncUrgent;
 
@@ -54,6 +55,7 @@ final class GroupReplicator implements Replicator {
     relays = new RelaySelector(member, peers, streams);
     decoder = new FrameCodec(member.memberCount);
     sender = new FrameSender(environment, member, clock, peers, leaders, detector, relays);
+    fetchQueue = new FetchQueue(clock, sender);
   }
 
   @Override
@@ -121,6 +123,7 @@ final class GroupReplicator implements Replicator {
     }
     writer.writeChanges();
     sender.sendDueFrames();
+    fetchQueue.answerDueRequest();
     retention.dropReleasedEntries();
     events.deliverEvents();
     catchUp.requestSnapshot();
@@ -266,7 +269,7 @@ final class GroupReplicator implements Replicator {
       recovery.recordAnswer(link);
     }
     for (FetchRequest request : frame.requests()) {
-      sender.sendFetchResponse(link.peer, request);
+      fetchQueue.addRequest(link.peer, request);
     }
   }
 

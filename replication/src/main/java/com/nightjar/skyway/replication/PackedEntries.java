@@ -40,6 +40,10 @@ final class PackedEntries {
     this.lastIndex = baseIndex;
   }
 
+  long getLastIndex() {
+    return lastIndex;
+  }
+
   long getBallot(long index) {
     return fields[getCheckedSlot(index) + BALLOT];
   }

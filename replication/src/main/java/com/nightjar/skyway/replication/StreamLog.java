@@ -16,7 +16,6 @@ final class StreamLog {
   private LogBase base = LogBase.EMPTY;
   private PackedEntries packed = new PackedEntries(base.index());
   private long releasedIndex;
-  private long lastIndex;
   private long lastBallot;
 
   LogBase getBase() {
@@ -24,7 +23,7 @@ final class StreamLog {
   }
 
   long getLastIndex() {
-    return lastIndex;
+    return packed.getLastIndex();
   }
 
   long getLastBallot() {
@@ -32,7 +31,7 @@ final class StreamLog {
   }
 
   LogTail getTail() {
-    return new LogTail(lastBallot, lastIndex);
+    return new LogTail(lastBallot, getLastIndex());
   }
 
   /** Returns the fields of the entries. Only this class appends and removes them. */
@@ -41,7 +40,7 @@ final class StreamLog {
   }
 
   LogEntry getEntry(long index) {
-    return index > releasedIndex && index <= lastIndex
+    return index > releasedIndex && index <= getLastIndex()
         ? Objects.requireNonNull(ring[getSlot(index)])
         : packed.copyEntry(index);
   }
@@ -52,13 +51,13 @@ final class StreamLog {
   }
 
   boolean containsEntry(long index, long ballot) {
-    return index >= base.index() && index <= lastIndex && getBallot(index) == ballot;
+    return index >= base.index() && index <= getLastIndex() && getBallot(index) == ballot;
   }
 
   /** Returns the last index whose ballot is at most {@code ballot}, or one below the base. */
   long findLastIndex(long ballot) {
     long low = base.index() - 1;
-    long high = lastIndex;
+    long high = getLastIndex();
     while (low < high) {
       long middle = (low + high + 1) / 2;
       if (getBallot(middle) <= ballot) {
@@ -81,12 +80,12 @@ final class StreamLog {
 
   /** Returns the entries after {@code index}, up to the one that reaches {@code maxBytes}. */
   List<LogEntry> copyEntriesAfter(long index, int maxBytes) {
-    if (index == lastIndex) {
+    if (index == getLastIndex()) {
       return List.of();
     }
     List<LogEntry> entries = new ArrayList<>();
     long copiedBytes = 0;
-    for (long next = index + 1; next <= lastIndex && copiedBytes < maxBytes; next++) {
+    for (long next = index + 1; next <= getLastIndex() && copiedBytes < maxBytes; next++) {
       LogEntry entry = getEntry(next);
       entries.add(entry);
       copiedBytes += entry.getByteCount();
@@ -95,21 +94,21 @@ final class StreamLog {
   }
 
   void appendEntry(LogEntry entry) {
-    if (lastIndex - releasedIndex == ring.length) {
+    if (getLastIndex() - releasedIndex == ring.length) {
       growRing();
     }
-    ring[getSlot(++lastIndex)] = entry;
-    lastBallot = entry.ballot;
     packed.appendEntry(entry);
+    ring[getSlot(getLastIndex())] = entry;
+    lastBallot = entry.ballot;
   }
 
   void truncateAfter(long index) {
-    for (; lastIndex > index; lastIndex--) {
-      ring[getSlot(lastIndex)] = null;
+    for (long removedIndex = getLastIndex(); removedIndex > index; removedIndex--) {
+      ring[getSlot(removedIndex)] = null;
     }
-    packed.truncateAfter(lastIndex);
-    releasedIndex = Math.min(releasedIndex, lastIndex);
-    lastBallot = getBallot(lastIndex);
+    packed.truncateAfter(Math.min(index, getLastIndex()));
+    releasedIndex = Math.min(releasedIndex, getLastIndex());
+    lastBallot = getBallot(getLastIndex());
   }
 
   void releaseObjectsThrough(long index) {
@@ -149,10 +148,9 @@ final class StreamLog {
   void resetLog(LogBase newBase) {
     ring = new LogEntry[INITIAL_CAPACITY];
     base = newBase;
-    lastIndex = newBase.index();
     lastBallot = newBase.ballot();
-    releasedIndex = lastIndex;
-    packed = new PackedEntries(lastIndex);
+    releasedIndex = newBase.index();
+    packed = new PackedEntries(newBase.index());
   }
 
   private int getSlot(long index) {
@@ -161,7 +159,7 @@ final class StreamLog {
 
   private void growRing() {
     @Nullable LogEntry[] grown = new LogEntry[ring.length * 2];
-    for (long index = releasedIndex + 1; index <= lastIndex; index++) {
+    for (long index = releasedIndex + 1; index <= getLastIndex(); index++) {
       grown[(int) index & (grown.length - 1)] = ring[getSlot(index)];
     }
     ring = grown;

@@ -62,6 +62,29 @@ class FrameTimingTest {
         .containsExactly(group.getMember(3), group.getMember(9));
   }
 
+  @Test
+  void pacesFetchResponsesToRejoiningMember() {
+    group.payloadBytes = 4_000;
+    group.appendIntervalMicros = 500;
+    group.getMember(1).crashProcess();
+    group.runFor(3 * SECOND_MICROS);
+    group.appendIntervalMicros = 0;
+    group.startAllMembers();
+    long maxBytesPerFlush = 0;
+    for (int count = 0; count < 500; count++) {
+      long startCount = countBulkBytes();
+      group.runFor(group.flushIntervalMicros);
+      maxBytesPerFlush = Math.max(maxBytesPerFlush, countBulkBytes() - startCount);
+    }
+    assertThat(countBulkBytes()).isGreaterThan(15 << 20);
+    assertThat(maxBytesPerFlush).isLessThan(5 << 20);
+    group.verifyConvergence();
+  }
+
+  private long countBulkBytes() {
+    return group.members.stream().mapToLong(member -> member.sentBulkByteCount).sum();
+  }
+
   private long[] countFramesOfOneSecond() {
     Arrays.fill(owner.sentFrameCounts, 0);
     group.runFor(SECOND_MICROS);

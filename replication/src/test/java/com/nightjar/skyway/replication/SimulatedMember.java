@@ -13,6 +13,7 @@ final class SimulatedMember implements ReplicationEnvironment {
   CheckingListener listener;
   long clockErrorMicros;
   long syncMicros = 1_000;
+  long sentBulkByteCount;
   final long[] sentFrameCounts = new long[Replicators.MAX_MEMBER_COUNT];
   long sentBulkFrameCount;
 
@@ -133,6 +134,7 @@ final class SimulatedMember implements ReplicationEnvironment {
   @Override
   public void sendBulkFrame(int peer, ByteBuffer frame) {
     sentBulkFrameCount++;
+    sentBulkByteCount += frame.remaining();
     group.network.sendFrame(index, peer, frame, frame.remaining() / 100);
   }
 

@@ -22,6 +22,7 @@ import java.util.List;
  */
 final class LoadGuard {
   private static final Rule[] RULES = Rule.values();
+  private static final int MAX_NARROWED_ENTRY_COUNT = 256;
 
   private final UnitCounter unitCounter = new UnitCounter();
   private final EngineState state;
@@ -177,7 +178,7 @@ final class LoadGuard {
     unitCounter.startArea(suspects);
     EntryCursor entry = state.reservations.openCursor(suspects);
     for (int count = 0; entry.advanceEntry() && !view.isAbove(entry.getHandle()); count++) {
-      if (count == UnitCounter.MAX_ENTRY_COUNT) {
+      if (count == MAX_NARROWED_ENTRY_COUNT) {
         return suspects;
       }
       if (certificates.getPresence(Rule.CAPACITY, view, entry.getHandle()).compareTo(minPresence)

@@ -1,13 +1,14 @@
 package com.nightjar.skyway.engine.index;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 
 /**
- * A set of resources in one bucket: a mask for each of some {@link Lanes}. It is a view of words
- * that an {@link AreaBuilder} wrote.
+ * A set of resources in one bucket, as disjoint {@link Boxes}. It is a view of words that an {@link
+ * AreaBuilder} wrote. Exact checks read it lane by lane, for which it computes masks on first use.
  */
 public final class Area {
-  // The words before the lane words.
+  // The words before the boxes.
   static final int BUCKET_KEY = 0;
 
   /** The period in the upper half, and the coarse zone in the lower. */
@@ -21,8 +22,11 @@ public final class Area {
 
   private final long[] words;
   private final int offset;
+  private final int boxCount;
+  private long @Nullable [] laneMasks;
 
-  Area(long[] words, int offset) {
+  Area(long[] words, int offset, int boxCount) {
+    this.boxCount = boxCount;
     this.words = words;
     this.offset = offset;
   }
@@ -62,11 +66,14 @@ public final class Area {
   }
 
   public int getLane(int index) {
-    return Lanes.getWordLane(words[getLaneOffset() + index]);
+    return Long.numberOfTrailingZeros(Long.expand(1L << index, getLanes()));
   }
 
   public long getMask(int index) {
-    return Lanes.getWordMask(words[getLaneOffset() + index]);
+    if (laneMasks == null) {
+      laneMasks = computeLaneMasks();
+    }
+    return laneMasks[index];
   }
 
   public long getSlot(int index) {
@@ -102,17 +109,36 @@ public final class Area {
     return words[offset + LANES];
   }
 
-  /** Returns the array whose lane words start at {@link #getLaneOffset}. */
+  int getBoxCount() {
+    return boxCount;
+  }
+
+  long getBox(int index) {
+    return words[getBoxOffset() + index];
+  }
+
+  /** Returns the array whose boxes start at {@link #getBoxOffset}. */
   long[] getWords() {
     return words;
   }
 
-  int getLaneOffset() {
+  int getBoxOffset() {
     return offset + HEADER_SIZE;
   }
 
   /** Returns an equal area that does not share the builder's buffer. */
   Area copyArea() {
-    return new Area(Arrays.copyOfRange(words, offset, getLaneOffset() + getLaneCount()), 0);
+    return new Area(Arrays.copyOfRange(words, offset, getBoxOffset() + boxCount), 0, boxCount);
+  }
+
+  private long[] computeLaneMasks() {
+    long[] masks = new long[getLaneCount()];
+    for (int index = 0; index < boxCount; index++) {
+      long box = getBox(index);
+      for (long rest = Long.compress(Boxes.getLanes(box), getLanes()); rest != 0; rest &= rest - 1) {
+        masks[Long.numberOfTrailingZeros(rest)] |= Boxes.getMask(box);
+      }
+    }
+    return masks;
   }
 }

@@ -23,7 +23,7 @@ final class Buckets {
 
   static final int ROW_SIZE = CONSTRAINED_MASK + 1;
   static final int MAX_RUN_SIZE = 256;
-  static final int MAX_SMALL_SIZE = MAX_RUN_SIZE;
+  static final int MAX_SMALL_SIZE = Integer.getInteger("small", 128);
 
   private static final long LARGE_FLAG = Long.MIN_VALUE;
   private static final int LANE_SUMS = 1;
@@ -48,7 +48,7 @@ final class Buckets {
   private static final int MIN_PLANE_COUNT = 3;
 
   /** A large bucket's next run is the first of these that small ones have freed, or the last. */
-  private static final int[] RUN_CAPACITIES = {256, 192, 96, 128};
+  private static final int[] RUN_CAPACITIES = {96, 128};
 
   private final WordArena arena;
   private final IntPredicate isRemoved;
@@ -81,8 +81,7 @@ final class Buckets {
    */
   void prefetchAppend(long[] rows, int row, Area area, long maxUnits) {
     long run = rows[row];
-    int laneCount = area.getLaneCount();
-    boolean hasSpace = Runs.hasSpace(run, 1 + laneCount);
+    boolean hasSpace = Runs.hasSpace(run, 1 + area.getBoxCount());
     if (isLarge(rows, row)) {
       int address = Runs.getAddress(rows[row + COUNTERS]);
       int planeCount = Runs.getSize(rows[row + COUNTERS]);
@@ -99,26 +98,26 @@ final class Buckets {
     }
     if (hasSpace) {
       arena.prefetchWord(Runs.getAddress(run) + Runs.getSize(run));
-      arena.prefetchWord(Runs.getAddress(run) + Runs.getSize(run) + laneCount);
+      arena.prefetchWord(Runs.getAddress(run) + Runs.getSize(run) + area.getBoxCount());
     }
   }
 
   /** Appends an entry, and returns an upper bound on the units of each resource of {@code area}. */
   long addEntry(long[] rows, int row, long header, Area area) {
     long lanes = area.getLanes();
-    int laneCount = Long.bitCount(lanes);
-    if (!Runs.hasSpace(rows[row], 1 + laneCount)) {
-      makeSpace(rows, row, 1 + laneCount);
+    int boxCount = area.getBoxCount();
+    if (!Runs.hasSpace(rows[row], 1 + boxCount)) {
+      makeSpace(rows, row, 1 + boxCount);
     }
     long run = rows[row];
     long[] words = arena.getChunk(Runs.getAddress(run));
     int offset = WordArena.getOffset(Runs.getAddress(run)) + Runs.getSize(run);
     words[offset] = header;
-    System.arraycopy(area.getWords(), area.getLaneOffset(), words, offset + 1, laneCount);
-    rows[row] = Runs.addSize(run, 1 + laneCount);
+    System.arraycopy(area.getWords(), area.getBoxOffset(), words, offset + 1, boxCount);
+    rows[row] = Runs.addSize(run, 1 + boxCount);
     if (isLarge(rows, row)) {
       rows[row + OPEN_LANES] |= lanes;
-      return countEntry(rows, row, words, offset, offset + 1 + laneCount);
+      return countEntry(rows, row, words, offset, offset + 1 + boxCount);
     }
     LaneSums.addUnits(rows, row + LANE_SUMS, lanes, Entries.getUnits(header));
     return LaneSums.findMaximum(rows, row + LANE_SUMS, lanes);

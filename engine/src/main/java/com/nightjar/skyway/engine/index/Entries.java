@@ -4,7 +4,7 @@ import com.nightjar.skyway.model.Noise;
 
 /**
  * The layout of a bucket's entries. An entry is one plan's {@link Area}: a header word, which is
- * negative and holds the plan's handle, noise and units, followed by the lane words.
+ * negative and holds the plan's handle, noise and units, followed by its {@link Boxes}.
  */
 final class Entries {
   private static final int UNITS_MASK = 0x3ff;
@@ -52,7 +52,7 @@ final class Entries {
   static long getLanes(long[] words, int startOffset, int endOffset) {
     long lanes = 0;
     for (int offset = startOffset + 1; offset < endOffset; offset++) {
-      lanes |= 1L << Lanes.getWordLane(words[offset]);
+      lanes |= Boxes.getLanes(words[offset]);
     }
     return lanes;
   }

@@ -3,28 +3,34 @@ package com.nightjar.skyway.engine.index;
 import java.util.function.IntPredicate;
 
 /**
- * Iterates, in position order, over the lane words of one bucket that overlap a filter. It collects
+ * Iterates, in position order, over the lanes of one bucket's boxes that overlap a filter. It collects
  * the matches of one run at a time.
  */
 public final class EntryCursor {
   private static final int NO_RUN = -1;
 
-  /** The filter's mask by lane. The upper half stays 0, so that no header word matches. */
-  private final long[] filterMasks = new long[2 * Lanes.LANE_COUNT];
+  /** The filter's mask in each of its lanes. */
+  private final long[] filterMasks = new long[Lanes.LANE_COUNT];
 
-  /** Pairs of a header and a lane word. */
+  /** Pairs of a header and a box. */
   private final long[] matches = new long[2 * Buckets.MAX_RUN_SIZE];
 
   private final WordArena arena;
   private final Buckets buckets;
   private final IntPredicate isRemoved;
   private long filterLanes;
+  private long filterUnionMask;
   private long[] rows = {};
   private int row;
   private boolean isPurging;
   private int nextRunIndex;
   private int matchOffset;
   private int endMatchOffset;
+
+  /** The lanes of the current match that are still to be visited. */
+  private long remainingLanes;
+
+  private int lane;
 
   EntryCursor(WordArena arena, Buckets buckets, IntPredicate isRemoved) {
     this.arena = arena;
@@ -38,13 +44,18 @@ public final class EntryCursor {
    * @param shouldPurge whether to drop the entries of removed plans instead of returning them
    */
   EntryCursor openBucket(long[] bucketRows, int bucketRow, Area filter, boolean shouldPurge) {
+    filterLanes = filter.getLanes();
+    filterUnionMask = filter.getUnionMask();
     for (long rest = filterLanes; rest != 0; rest &= rest - 1) {
       filterMasks[Long.numberOfTrailingZeros(rest)] = 0;
     }
-    filterLanes = filter.getLanes();
-    for (int index = 0; index < Long.bitCount(filterLanes); index++) {
-      filterMasks[filter.getLane(index)] = filter.getMask(index);
+    for (int index = 0; index < filter.getBoxCount(); index++) {
+      long box = filter.getBox(index);
+      for (long rest = Boxes.getLanes(box); rest != 0; rest &= rest - 1) {
+        filterMasks[Long.numberOfTrailingZeros(rest)] |= Boxes.getMask(box);
+      }
     }
+    remainingLanes = 0;
     rows = bucketRows;
     row = bucketRow;
     isPurging = shouldPurge;
@@ -54,15 +65,15 @@ public final class EntryCursor {
     return this;
   }
 
-  /** Moves to the next lane word that overlaps the filter, and returns whether there is one. */
+  /** Moves to the next lane of a box that overlaps the filter, and returns whether there is one. */
   public boolean advanceEntry() {
-    matchOffset += 2;
-    while (matchOffset >= endMatchOffset) {
-      if (nextRunIndex == NO_RUN) {
+    do {
+      if (remainingLanes == 0 && !advanceMatch()) {
         return false;
       }
-      scanNextRun();
-    }
+      lane = Long.numberOfTrailingZeros(remainingLanes);
+      remainingLanes &= remainingLanes - 1;
+    } while (getMask() == 0);
     return true;
   }
 
@@ -79,12 +90,24 @@ public final class EntryCursor {
   }
 
   public int getLane() {
-    return Lanes.getWordLane(matches[matchOffset + 1]);
+    return lane;
   }
 
   /** Returns the resources that the plan reserves in the lane and that the filter has. */
   public long getMask() {
-    return matches[matchOffset + 1] & filterMasks[getLane()];
+    return matches[matchOffset + 1] & filterMasks[lane];
+  }
+
+  private boolean advanceMatch() {
+    matchOffset += 2;
+    while (matchOffset >= endMatchOffset) {
+      if (nextRunIndex == NO_RUN) {
+        return false;
+      }
+      scanNextRun();
+    }
+    remainingLanes = Boxes.getLanes(matches[matchOffset + 1]) & filterLanes;
+    return true;
   }
 
   private void scanNextRun() {
@@ -105,26 +128,17 @@ public final class EntryCursor {
     long[] words = arena.getChunk(Runs.getAddress(run));
     int startOffset = WordArena.getOffset(Runs.getAddress(run));
     int endOffset = startOffset + Runs.getSize(run);
-    long[] masks = filterMasks;
+    long mask = filterUnionMask;
+    long lanes = filterLanes;
+    long[] output = matches;
+    long header = 0;
     int count = 0;
     for (int offset = startOffset; offset < endOffset; offset++) {
       long word = words[offset];
-      if ((word & masks[Lanes.getWordLane(word)]) != 0) {
-        matches[count++] = offset;
-        matches[count++] = word;
-      }
-    }
-    // Each offset is replaced by the last header before it.
-    long header = 0;
-    int searchedOffset = startOffset - 1;
-    for (int index = 0; index < count; index += 2) {
-      int offset = (int) matches[index] - 1;
-      while (offset > searchedOffset && !Entries.isHeader(words[offset])) {
-        offset--;
-      }
-      header = offset > searchedOffset ? words[offset] : header;
-      searchedOffset = (int) matches[index];
-      matches[index] = header;
+      header ^= (header ^ word) & (word >> (Long.SIZE - 1));
+      output[count] = header;
+      output[count + 1] = word;
+      count += 2 * Boxes.countOverlap(word, mask, lanes);
     }
     return count;
   }

@@ -29,7 +29,7 @@ public final class FootprintBuilder {
     @Override
     public void visitCells(long prefix, long mask) {
       if (tiles.hasFullTiles()) {
-        addTile(prefix, mask);
+        addTile(prefix, Tiles.getGroupMask(mask));
         return;
       }
       for (long rest = mask; rest != 0; rest &= rest - 1) {
@@ -53,10 +53,12 @@ public final class FootprintBuilder {
       while (slot < endSlot) {
         int startOffset = Tiles.getSlotOffset(slot);
         int slotCount = (int) Math.min(endSlot - slot, Tiles.PERIOD_SLOT_COUNT - startOffset);
-        int slotMask = ((1 << slotCount) - 1) << startOffset;
         for (long layers = layerMask; layers != 0; ) {
           int band = Lanes.getBand(Long.numberOfTrailingZeros(layers));
-          addTiles(band, Tiles.getPeriod(slot), Lanes.createLaneSet(band, layers, slotMask));
+          long emptyBox =
+              Boxes.createBox(
+                  0, Lanes.getBandLayers(band, layers), startOffset, startOffset + slotCount - 1);
+          addTiles(band, Tiles.getPeriod(slot), emptyBox);
           layers &= ~Lanes.getLayerMask(band);
         }
         slot += slotCount;
@@ -64,11 +66,11 @@ public final class FootprintBuilder {
       wordCount = 0;
     }
 
-    private void addTiles(int band, long period, long lanes) {
+    private void addTiles(int band, long period, long emptyBox) {
       int index = 0;
       // The compiler would unroll a counted loop, which costs more than one or two iterations do.
       do {
-        builder.startArea(words[index], band, period).addLanes(words[index + 1], lanes);
+        builder.startArea(words[index], band, period).addBox(emptyBox | words[index + 1]);
         index += 2;
       } while (index != wordCount);
     }
@@ -141,13 +143,17 @@ public final class FootprintBuilder {
 
   private void addCorridor(Area area, long cellMask, long corridorTile, long corridorBit) {
     long lanes = 0;
-    for (int index = 0; index < area.getLaneCount(); index++) {
-      lanes |= (long) Long.signum(area.getMask(index) & cellMask) << area.getLane(index);
+    for (int index = 0; index < area.getBoxCount(); index++) {
+      long box = area.getBox(index);
+      lanes |= Boxes.getLanes(box) & -Long.signum(box & cellMask);
     }
+    builder.startArea(corridorTile, 0, area.getPeriod());
     // A corridor has only the first layer, whose lanes are the slot offsets.
-    builder
-        .startArea(corridorTile, 0, area.getPeriod())
-        .addLanes(corridorBit, Lanes.getSlotMask(lanes));
+    for (int rest = Lanes.getSlotMask(lanes); rest != 0; rest &= rest + (rest & -rest)) {
+      int firstLane = Integer.numberOfTrailingZeros(rest);
+      int laneCount = Integer.numberOfTrailingZeros(~(rest >>> firstLane));
+      builder.addBox(Boxes.createLaneBox(corridorBit, firstLane, laneCount));
+    }
   }
 
   private void addConstraint(Constraint constraint, int handle, List<TileConstraint> output) {

@@ -2,15 +2,11 @@ package com.nightjar.skyway.engine.index;
 
 /**
  * A <em>bucket</em> is one tile in one period and one <em>band</em> of four layers. A <em>lane</em>
- * is one of its 64 pairs of a layer and a slot, so a set of lanes is one word. A <em>lane word</em>
- * holds a lane's number and a mask of the tile's resources, and is never negative.
+ * is one of its 64 pairs of a layer and a slot, so a set of lanes is one word.
  */
 public final class Lanes {
   public static final int LANE_COUNT = Long.SIZE;
   public static final int BAND_LAYER_COUNT = LANE_COUNT / Tiles.PERIOD_SLOT_COUNT;
-
-  private static final int LANE_SHIFT = 57;
-  private static final long ALL_RESOURCES = (1L << LANE_SHIFT) - 1;
 
   /** The lane of each layer's first slot, and the factor that moves the bit of a layer there. */
   private static final long FIRST_LANES = 1 | 1L << 16 | 1L << 32 | 1L << 48;
@@ -43,9 +39,13 @@ public final class Lanes {
     return lane & (Tiles.PERIOD_SLOT_COUNT - 1);
   }
 
-  /** Returns the lanes of {@code band} in the layers of {@code layerMask} and the given slots. */
-  public static long createLaneSet(int band, long layerMask, int slotMask) {
-    long layers = layerMask >>> (band * BAND_LAYER_COUNT) & ((1 << BAND_LAYER_COUNT) - 1);
+  /** Returns the bits of {@code layerMask} that belong to {@code band}. */
+  static int getBandLayers(int band, long layerMask) {
+    return (int) (layerMask >>> (band * BAND_LAYER_COUNT)) & ((1 << BAND_LAYER_COUNT) - 1);
+  }
+
+  /** Returns the lanes of the given layers of a band and the given slot offsets. */
+  static long createLaneSet(int layers, int slotMask) {
     return (layers * LAYER_MULTIPLIER & FIRST_LANES) * slotMask;
   }
 
@@ -56,18 +56,5 @@ public final class Lanes {
       slots |= lanes >>> (layer * Tiles.PERIOD_SLOT_COUNT);
     }
     return (int) slots & ((1 << Tiles.PERIOD_SLOT_COUNT) - 1);
-  }
-
-  static long createWord(int lane, long mask) {
-    return (long) lane << LANE_SHIFT | mask;
-  }
-
-  /** Returns the lane of a lane word, or at least {@link #LANE_COUNT} for a negative word. */
-  static int getWordLane(long word) {
-    return (int) (word >>> LANE_SHIFT);
-  }
-
-  static long getWordMask(long word) {
-    return word & ALL_RESOURCES;
   }
 }

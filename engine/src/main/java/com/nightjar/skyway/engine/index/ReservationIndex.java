@@ -162,7 +162,7 @@ public final class ReservationIndex {
     int row = table.findRow(area.getBucketKey());
     if (row != RowTable.MISSING) {
       buckets.removeEntry(
-          table.getWords(), row, createHeader(area, handle, footprint), 1 + area.getLaneCount());
+          table.getWords(), row, createHeader(area, handle, footprint), 1 + area.getBoxCount());
     }
   }
 

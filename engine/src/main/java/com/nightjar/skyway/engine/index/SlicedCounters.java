@@ -42,16 +42,17 @@ public final class SlicedCounters {
 
   /** Returns the highest counter of {@code area}. */
   public long findMaximum(Area area) {
-    return findMaximum(
-        area.getWords(), area.getLaneOffset(), area.getLaneOffset() + area.getLaneCount());
+    return findMaximum(area.getWords(), area.getBoxOffset(), area.getBoxOffset() + area.getBoxCount());
   }
 
-  /** Returns the highest counter of the lane words in [startOffset, endOffset). */
-  long findMaximum(long[] laneWords, int startOffset, int endOffset) {
+  /** Returns the highest counter of the boxes in [startOffset, endOffset). */
+  long findMaximum(long[] boxes, int startOffset, int endOffset) {
     long maximum = 0;
     for (int index = startOffset; index < endOffset; index++) {
-      long word = laneWords[index];
-      maximum = Math.max(maximum, findMaximum(Lanes.getWordLane(word), Lanes.getWordMask(word)));
+      long mask = Boxes.getMask(boxes[index]);
+      for (long rest = Boxes.getLanes(boxes[index]); rest != 0; rest &= rest - 1) {
+        maximum = Math.max(maximum, findMaximum(Long.numberOfTrailingZeros(rest), mask));
+      }
     }
     return maximum;
   }
@@ -87,10 +88,13 @@ public final class SlicedCounters {
     }
   }
 
-  /** Adds {@code value} to the counters of the lane words in [startOffset, endOffset). */
-  void addValue(long[] laneWords, int startOffset, int endOffset, long value) {
+  /** Adds {@code value} to the counters of the boxes in [startOffset, endOffset). */
+  void addValue(long[] boxes, int startOffset, int endOffset, long value) {
     for (int index = startOffset; index < endOffset; index++) {
-      addValue(Lanes.getWordLane(laneWords[index]), Lanes.getWordMask(laneWords[index]), value);
+      long mask = Boxes.getMask(boxes[index]);
+      for (long rest = Boxes.getLanes(boxes[index]); rest != 0; rest &= rest - 1) {
+        addValue(Long.numberOfTrailingZeros(rest), mask, value);
+      }
     }
   }
 }

@@ -18,6 +18,10 @@ public final class Tiles {
   private static final int PERIOD_BITS = 4;
   public static final int PERIOD_SLOT_COUNT = 1 << PERIOD_BITS;
   public static final int TILE_CORRIDOR_COUNT = 32;
+  static final int TILE_CELL_COUNT = 49;
+
+  /** The values of a path's last two digits, neither of which can be 7. */
+  private static final long VALID_OFFSETS = 0x7f_7f7f_7f7f_7f7fL;
 
   private static final int MAX_TILE_DEPTH = 2;
   private static final long CORRIDOR_FLAG = 1L << 52;
@@ -60,12 +64,18 @@ public final class Tiles {
   }
 
   long getPathBit(long path) {
-    return 1L << (path & ((1L << offsetBitCount) - 1));
+    return getGroupMask(1L << (path & ((1L << offsetBitCount) - 1)));
+  }
+
+  /** Converts a mask with one bit for each value of the last two digits to a tile's mask. */
+  static long getGroupMask(long offsets) {
+    return Long.compress(offsets, VALID_OFFSETS);
   }
 
   /** Returns the cell of the lowest bit of {@code mask}. */
   public long getCell(long tile, long mask) {
-    return Cells.createCell(tile << offsetBitCount | Long.numberOfTrailingZeros(mask), resolution);
+    int offset = Long.numberOfTrailingZeros(Long.expand(mask, VALID_OFFSETS));
+    return Cells.createCell(tile << offsetBitCount | offset, resolution);
   }
 
   /** Returns the mask of each tile that contains one of {@code cells}. */
@@ -143,12 +153,5 @@ public final class Tiles {
 
   public static long getStartSlot(long period) {
     return period * PERIOD_SLOT_COUNT;
-  }
-
-  /** Returns one bit for each slot of {@code period} in [startSlot, endSlot). */
-  public static int getSlotMask(long period, long startSlot, long endSlot) {
-    int startOffset = Math.clamp(startSlot - getStartSlot(period), 0, PERIOD_SLOT_COUNT);
-    int endOffset = Math.clamp(endSlot - getStartSlot(period), 0, PERIOD_SLOT_COUNT);
-    return ((1 << endOffset) - 1) & (-1 << startOffset);
   }
 }

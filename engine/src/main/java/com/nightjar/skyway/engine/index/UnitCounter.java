@@ -2,13 +2,13 @@ package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.model.PlanValidator;
 
-/** Sums the units of some entries over one area after another, in a reused buffer. */
+/**
+ * Sums the units of some entries over one area after another, in a reused buffer. An area takes as
+ * many as a small bucket can hold.
+ */
 public final class UnitCounter {
-  /** The most entries that one area takes. A small bucket has no more. */
-  public static final int MAX_ENTRY_COUNT = Buckets.MAX_RUN_SIZE;
-
   private static final int MAX_PLANE_COUNT =
-      1 + SlicedCounters.getPlaneCount((long) MAX_ENTRY_COUNT * PlanValidator.MAX_UNITS);
+      1 + SlicedCounters.getPlaneCount((long) Buckets.MAX_RUN_SIZE * Lanes.LANE_COUNT * PlanValidator.MAX_UNITS);
 
   /** Enough planes for usual loads. Starting with a fixed number keeps the loops predictable. */
   private static final int MIN_PLANE_COUNT = 4;

@@ -1,0 +1,62 @@
+package com.nightjar.skyway.engine.index;
+
+import java.util.stream.IntStream;
+
+/**
+ * A <em>box</em> is some resources of a tile in some layers of a band and in consecutive slots of a
+ * period, which is the shape of a reservation. It is one word, and never negative.
+ */
+final class Boxes {
+  private static final int FIRST_SLOT_SHIFT = Tiles.TILE_CELL_COUNT;
+  private static final int SLOT_BITS = 4;
+  private static final int LAYERS_SHIFT = FIRST_SLOT_SHIFT + 2 * SLOT_BITS;
+  private static final long ALL_RESOURCES = (1L << FIRST_SLOT_SHIFT) - 1;
+  private static final int ALL_LAYERS = (1 << Lanes.BAND_LAYER_COUNT) - 1;
+  private static final int SLOT_RANGE_MASK = (1 << 2 * SLOT_BITS) - 1;
+
+  /** By the first and the last slot offset, their lanes in all layers. */
+  private static final long[] SLOT_LANES =
+      IntStream.rangeClosed(0, SLOT_RANGE_MASK)
+          .map(range -> (2 << (range >>> SLOT_BITS)) - 1 & -1 << Lanes.getSlotOffset(range))
+          .mapToLong(slotMask -> Lanes.createLaneSet(ALL_LAYERS, slotMask))
+          .toArray();
+
+  /** By the highest bits of a word, the lanes of its layers. A negative word has none. */
+  private static final long[] LAYER_LANES =
+      IntStream.range(0, 1 << (Long.SIZE - LAYERS_SHIFT))
+          .map(layers -> layers > ALL_LAYERS ? 0 : layers)
+          .mapToLong(layers -> Lanes.createLaneSet(layers, (1 << Tiles.PERIOD_SLOT_COUNT) - 1))
+          .toArray();
+
+  private Boxes() {}
+
+  /** {@code layers} has one bit for each layer of the band. The slot offsets are inclusive. */
+  static long createBox(long mask, int layers, int firstOffset, int lastOffset) {
+    long range = firstOffset | lastOffset << SLOT_BITS;
+    return mask | range << FIRST_SLOT_SHIFT | (long) layers << LAYERS_SHIFT;
+  }
+
+  /** Returns the box of {@code laneCount} lanes of one layer. */
+  static long createLaneBox(long mask, int firstLane, int laneCount) {
+    int firstOffset = Lanes.getSlotOffset(firstLane);
+    return createBox(
+        mask, 1 << Lanes.getLayer(0, firstLane), firstOffset, firstOffset + laneCount - 1);
+  }
+
+  static long getMask(long box) {
+    return box & ALL_RESOURCES;
+  }
+
+  /** Returns the lanes of a box, or 0 for a negative word. */
+  static long getLanes(long word) {
+    return SLOT_LANES[(int) (word >>> FIRST_SLOT_SHIFT) & SLOT_RANGE_MASK]
+        & LAYER_LANES[(int) (word >>> LAYERS_SHIFT)];
+  }
+
+  /** Returns 1 if {@code word} is a box with one of {@code mask} in one of {@code lanes}, or 0. */
+  static int countOverlap(long word, long mask, long lanes) {
+    long commonLanes = getLanes(word) & lanes;
+    // Scans match unpredictably, so there is no branch.
+    return (int) ((-(word & mask) & (commonLanes | -commonLanes)) >>> (Long.SIZE - 1));
+  }
+}

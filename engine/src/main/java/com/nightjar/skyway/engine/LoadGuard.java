@@ -72,8 +72,7 @@ final class LoadGuard {
   private void checkCapacities(TrackedAttempt attempt, Area area, long maxUnits, long safeUnits) {
     SlicedCounters counters = state.reservations.readCounters(area);
     clearSuspects();
-    // The bound of a large bucket is exact.
-    peakUnits = counters.isStored() ? maxUnits : counters.findMaximum(area);
+    peakUnits = state.reservations.isLastBoundExact() ? maxUnits : counters.findMaximum(area);
     if (peakUnits > safeUnits) {
       addCapacitySuspects(counters, area, state.tileTable.getTile(area.getTile()), List.of(), 0);
     }

@@ -18,6 +18,8 @@ public final class Area {
   static final int UNION_MASK = 3;
   static final int HEADER_SIZE = 4;
 
+  static final Area EMPTY = new Area(new long[HEADER_SIZE], 0, 0);
+
   private static final int BAND_BITS = 4;
 
   private final long[] words;
@@ -70,10 +72,7 @@ public final class Area {
   }
 
   public long getMask(int index) {
-    if (laneMasks == null) {
-      laneMasks = computeLaneMasks();
-    }
-    return laneMasks[index];
+    return getLaneMasks()[index];
   }
 
   public long getSlot(int index) {
@@ -109,6 +108,19 @@ public final class Area {
     return words[offset + LANES];
   }
 
+  /** Inverts {@link #getLane}. */
+  int getLaneIndex(int lane) {
+    return Long.bitCount(getLanes() & ((1L << lane) - 1));
+  }
+
+  /** Returns the masks by the index of a lane. Nobody modifies them. */
+  long[] getLaneMasks() {
+    if (laneMasks == null) {
+      laneMasks = computeLaneMasks();
+    }
+    return laneMasks;
+  }
+
   int getBoxCount() {
     return boxCount;
   }
@@ -132,12 +144,20 @@ public final class Area {
   }
 
   private long[] computeLaneMasks() {
-    long[] masks = new long[getLaneCount()];
+    int laneCount = getLaneCount();
+    long[] masks = new long[laneCount + 1];
     for (int index = 0; index < boxCount; index++) {
-      long box = getBox(index);
-      for (long rest = Long.compress(Boxes.getLanes(box), getLanes()); rest != 0; rest &= rest - 1) {
-        masks[Long.numberOfTrailingZeros(rest)] |= Boxes.getMask(box);
-      }
+      long mask = Boxes.getMask(getBox(index));
+      long rest = Long.compress(Boxes.getLanes(getBox(index)), getLanes());
+      // Three lanes in each iteration make the branch predictable. The extra word takes the excess.
+      do {
+        masks[Long.numberOfTrailingZeros(rest)] |= mask;
+        rest &= rest - 1;
+        masks[Math.min(Long.numberOfTrailingZeros(rest), laneCount)] |= mask;
+        rest &= rest - 1;
+        masks[Math.min(Long.numberOfTrailingZeros(rest), laneCount)] |= mask;
+        rest &= rest - 1;
+      } while (rest != 0);
     }
     return masks;
   }

@@ -45,7 +45,7 @@ final class Buckets {
   private static final int GROWTH_BITS = 1;
 
   private static final int MIN_GROWTH_STEP = 2 * WordArena.SIZE_STEP;
-  private static final int MIN_PLANE_COUNT = 3;
+  private static final int PREFETCHED_RUN_COUNT = 16;
 
   /** A large bucket's next run is the first of these that small ones have freed, or the last. */
   private static final int[] RUN_CAPACITIES = {96, 128};
@@ -67,11 +67,16 @@ final class Buckets {
     return rows[row] < 0;
   }
 
-  /** Returns an upper bound on the units of each resource in {@code lanes}, without a scan. */
-  static long getMaxUnits(long[] rows, int row, long lanes) {
-    return isLarge(rows, row)
-        ? (1L << Runs.getSize(rows[row + COUNTERS])) - 1
-        : LaneSums.findMaximum(rows, row + LANE_SUMS, lanes);
+  /** Returns an upper bound on the units of each resource, without a scan. */
+  long getMaxUnits(long[] rows, int row) {
+    if (!isLarge(rows, row)) {
+      return LaneSums.findMaximum(rows, row + LANE_SUMS, -1L);
+    }
+    long maxUnits = 0;
+    for (int lane = 0; lane < Lanes.LANE_COUNT; lane++) {
+      maxUnits = Math.max(maxUnits, getCounters(rows, row).findMaximum(lane, -1L));
+    }
+    return maxUnits;
   }
 
   /**
@@ -86,14 +91,10 @@ final class Buckets {
       int address = Runs.getAddress(rows[row + COUNTERS]);
       int planeCount = Runs.getSize(rows[row + COUNTERS]);
       for (long rest = area.getLanes(); rest != 0; rest &= rest - 1) {
-        arena.prefetchWord(address + (Long.numberOfTrailingZeros(rest) + 1) * planeCount - 1);
-      }
-      // The first lane of each range of lanes may start in an earlier line.
-      for (long rest = area.getLanes() & ~(area.getLanes() << 1); rest != 0; rest &= rest - 1) {
         arena.prefetchWord(address + Long.numberOfTrailingZeros(rest) * planeCount);
       }
     } else if (!hasSpace
-        || (maxUnits < LaneSums.UNBOUNDED && getMaxUnits(rows, row, area.getLanes()) > maxUnits)) {
+        || LaneSums.findMaximum(rows, row + LANE_SUMS, area.getLanes()) > maxUnits) {
       arena.prefetchRun(run);
     }
     if (hasSpace) {
@@ -117,7 +118,7 @@ final class Buckets {
     rows[row] = Runs.addSize(run, 1 + boxCount);
     if (isLarge(rows, row)) {
       rows[row + OPEN_LANES] |= lanes;
-      return countEntry(rows, row, words, offset, offset + 1 + boxCount);
+      return countArea(rows, row, header, area);
     }
     LaneSums.addUnits(rows, row + LANE_SUMS, lanes, Entries.getUnits(header));
     return LaneSums.findMaximum(rows, row + LANE_SUMS, lanes);
@@ -157,6 +158,21 @@ final class Buckets {
     while (2 * index < directory.size() && (directory.getLong(2 * index + 1) & lanes) == 0) {
       index++;
     }
+    return index;
+  }
+
+  /**
+   * Loads some runs of a large bucket that may have one of {@code lanes}, so that their cache misses
+   * overlap. Returns the index after the last.
+   */
+  int prefetchRuns(long[] rows, int row, int startIndex, long lanes) {
+    int openIndex = getOpenRunIndex(rows, row);
+    int index = startIndex;
+    for (int count = 0; count < PREFETCHED_RUN_COUNT && index <= openIndex; count++) {
+      index = findRunIndex(rows, row, index, lanes);
+      arena.prefetchRun(getRun(rows, row, index++));
+    }
+    arena.flushPrefetches();
     return index;
   }
 
@@ -282,31 +298,53 @@ final class Buckets {
     Arrays.fill(rows, row + 1, row + CONSTRAINED_MASK, 0);
     rows[row] |= LARGE_FLAG;
     rows[row + DIRECTORY] = freeDirectories.popInt();
-    growCounters(rows, row, MIN_PLANE_COUNT);
+    growCounters(rows, row, Planes.GROUP_SIZE);
     long[] words = arena.getChunk(Runs.getAddress(run));
     int offset = WordArena.getOffset(Runs.getAddress(run));
-    for (int endOffset = offset + Runs.getSize(run); offset < endOffset; ) {
-      int nextOffset = Entries.findNextHeader(words, offset, endOffset);
-      countEntry(rows, row, words, offset, nextOffset);
-      rows[row + OPEN_LANES] |= Entries.getLanes(words, offset, nextOffset);
-      offset = nextOffset;
+    int units = 0;
+    for (int endOffset = offset + Runs.getSize(run); offset < endOffset; offset++) {
+      long word = words[offset];
+      if (Entries.isHeader(word)) {
+        units = Entries.getUnits(word);
+        startCounting(rows, row, word);
+      }
+      rows[row + OPEN_LANES] |= Boxes.getLanes(word);
+      for (long rest = Boxes.getLanes(word); rest != 0; rest &= rest - 1) {
+        countUnits(rows, row, Long.numberOfTrailingZeros(rest), Boxes.getMask(word), units);
+      }
     }
   }
 
-  /**
-   * Adds the entry in [startOffset, endOffset) to the counters of a large bucket, and returns the
-   * highest counter of its resources.
-   */
-  private long countEntry(long[] rows, int row, long[] words, int startOffset, int endOffset) {
-    int units = Entries.getUnits(words[startOffset]);
-    long peakUnits = getCounters(rows, row).findMaximum(words, startOffset + 1, endOffset) + units;
-    if (peakUnits > getMaxUnits(rows, row, -1L)) {
-      growCounters(rows, row, SlicedCounters.getPlaneCount(peakUnits));
+  /** Adds an entry to the counters of a large bucket, and returns the highest of its area. */
+  private long countArea(long[] rows, int row, long header, Area area) {
+    startCounting(rows, row, header);
+    long[] masks = area.getLaneMasks();
+    int index = 0;
+    for (long rest = area.getLanes(); rest != 0; rest &= rest - 1) {
+      countUnits(
+          rows, row, Long.numberOfTrailingZeros(rest), masks[index++], Entries.getUnits(header));
     }
-    getCounters(rows, row).addValue(words, startOffset + 1, endOffset, units);
-    rows[row + ENERGY] =
-        Math.min(rows[row + ENERGY] + Entries.getEnergy(words[startOffset]), SATURATED_ENERGY);
-    return peakUnits;
+    // No rule limits the load of a corridor.
+    return Tiles.isCorridorTile(area.getTile())
+        ? LaneSums.UNBOUNDED
+        : getCounters(rows, row).findMaximum(area);
+  }
+
+  /** Counts the energy of an entry, and makes its units fit in a counter. */
+  private void startCounting(long[] rows, int row, long header) {
+    rows[row + ENERGY] = Math.min(rows[row + ENERGY] + Entries.getEnergy(header), SATURATED_ENERGY);
+    if (Entries.getUnits(header) >= 1L << Runs.getSize(rows[row + COUNTERS])) {
+      growCounters(rows, row, SlicedCounters.getPlaneCount(Entries.getUnits(header)));
+    }
+  }
+
+  private void countUnits(long[] rows, int row, int lane, long mask, int units) {
+    long overflows = getCounters(rows, row).addValue(lane, mask, units);
+    if (overflows != 0) {
+      int planeCount = Runs.getSize(rows[row + COUNTERS]);
+      growCounters(rows, row, planeCount + Planes.GROUP_SIZE);
+      getCounters(rows, row).addValue(lane, overflows, 1L << planeCount);
+    }
   }
 
   private void uncountEntry(long[] rows, int row, long[] words, int startOffset, int endOffset) {
@@ -316,7 +354,10 @@ final class Buckets {
           rows, row + LANE_SUMS, Entries.getLanes(words, startOffset, endOffset), units);
       return;
     }
-    getCounters(rows, row).addValue(words, startOffset + 1, endOffset, -units);
+    for (int offset = startOffset + 1; offset < endOffset; offset++) {
+      getCounters(rows, row)
+          .addToLanes(Boxes.getLanes(words[offset]), Boxes.getMask(words[offset]), -units);
+    }
     if (rows[row + ENERGY] < SATURATED_ENERGY) {
       rows[row + ENERGY] -= Entries.getEnergy(words[startOffset]);
     }
@@ -330,10 +371,10 @@ final class Buckets {
     int address = arena.allocateRun(Lanes.LANE_COUNT * planeCount);
     long[] words = arena.getChunk(address);
     int offset = WordArena.getOffset(address);
-    for (int lane = 0; lane < Lanes.LANE_COUNT; lane++) {
-      for (int plane = 0; plane < planeCount; plane++) {
-        words[offset++] = plane < oldPlaneCount ? oldWords[oldOffset++] : 0;
-      }
+    Arrays.fill(words, offset, offset + Lanes.LANE_COUNT * planeCount, 0);
+    for (int lane = 0; oldPlaneCount > 0 && lane < Lanes.LANE_COUNT; lane++) {
+      System.arraycopy(
+          oldWords, oldOffset + lane * oldPlaneCount, words, offset + lane * planeCount, oldPlaneCount);
     }
     arena.freeRun(oldRun);
     rows[row + COUNTERS] = Runs.createRun(address, planeCount, Lanes.LANE_COUNT * planeCount);

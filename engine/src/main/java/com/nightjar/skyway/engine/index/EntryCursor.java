@@ -9,21 +9,18 @@ import java.util.function.IntPredicate;
 public final class EntryCursor {
   private static final int NO_RUN = -1;
 
-  /** The filter's mask in each of its lanes. */
-  private final long[] filterMasks = new long[Lanes.LANE_COUNT];
-
   /** Pairs of a header and a box. */
   private final long[] matches = new long[2 * Buckets.MAX_RUN_SIZE];
 
   private final WordArena arena;
   private final Buckets buckets;
   private final IntPredicate isRemoved;
-  private long filterLanes;
-  private long filterUnionMask;
+  private Area filter = Area.EMPTY;
   private long[] rows = {};
   private int row;
   private boolean isPurging;
   private int nextRunIndex;
+  private int prefetchedRunCount;
   private int matchOffset;
   private int endMatchOffset;
 
@@ -31,6 +28,7 @@ public final class EntryCursor {
   private long remainingLanes;
 
   private int lane;
+  private long mask;
 
   EntryCursor(WordArena arena, Buckets buckets, IntPredicate isRemoved) {
     this.arena = arena;
@@ -43,19 +41,10 @@ public final class EntryCursor {
    *
    * @param shouldPurge whether to drop the entries of removed plans instead of returning them
    */
-  EntryCursor openBucket(long[] bucketRows, int bucketRow, Area filter, boolean shouldPurge) {
-    filterLanes = filter.getLanes();
-    filterUnionMask = filter.getUnionMask();
-    for (long rest = filterLanes; rest != 0; rest &= rest - 1) {
-      filterMasks[Long.numberOfTrailingZeros(rest)] = 0;
-    }
-    for (int index = 0; index < filter.getBoxCount(); index++) {
-      long box = filter.getBox(index);
-      for (long rest = Boxes.getLanes(box); rest != 0; rest &= rest - 1) {
-        filterMasks[Long.numberOfTrailingZeros(rest)] |= Boxes.getMask(box);
-      }
-    }
+  EntryCursor openBucket(long[] bucketRows, int bucketRow, Area area, boolean shouldPurge) {
+    filter = area;
     remainingLanes = 0;
+    prefetchedRunCount = 0;
     rows = bucketRows;
     row = bucketRow;
     isPurging = shouldPurge;
@@ -73,8 +62,16 @@ public final class EntryCursor {
       }
       lane = Long.numberOfTrailingZeros(remainingLanes);
       remainingLanes &= remainingLanes - 1;
-    } while (getMask() == 0);
+      mask = matches[matchOffset + 1] & filter.getMask(filter.getLaneIndex(lane));
+    } while (mask == 0);
     return true;
+  }
+
+  /** Adds all entries to a counter that has started the filter's area. */
+  void countEntries(UnitCounter counter) {
+    while (advanceMatch()) {
+      counter.addUnits(remainingLanes, Boxes.getMask(matches[matchOffset + 1]), getUnits());
+    }
   }
 
   public int getHandle() {
@@ -95,7 +92,7 @@ public final class EntryCursor {
 
   /** Returns the resources that the plan reserves in the lane and that the filter has. */
   public long getMask() {
-    return matches[matchOffset + 1] & filterMasks[lane];
+    return mask;
   }
 
   private boolean advanceMatch() {
@@ -106,12 +103,15 @@ public final class EntryCursor {
       }
       scanNextRun();
     }
-    remainingLanes = Boxes.getLanes(matches[matchOffset + 1]) & filterLanes;
+    remainingLanes = Boxes.getLanes(matches[matchOffset + 1]) & filter.getLanes();
     return true;
   }
 
   private void scanNextRun() {
-    int runIndex = buckets.findRunIndex(rows, row, nextRunIndex, filterLanes);
+    int runIndex = buckets.findRunIndex(rows, row, nextRunIndex, filter.getLanes());
+    if (runIndex >= prefetchedRunCount && Buckets.isLarge(rows, row)) {
+      prefetchedRunCount = buckets.prefetchRuns(rows, row, runIndex, filter.getLanes());
+    }
     matchOffset = 0;
     endMatchOffset = collectMatches(buckets.getRun(rows, row, runIndex));
     if (isPurging && hasRemovedMatch()) {
@@ -128,8 +128,8 @@ public final class EntryCursor {
     long[] words = arena.getChunk(Runs.getAddress(run));
     int startOffset = WordArena.getOffset(Runs.getAddress(run));
     int endOffset = startOffset + Runs.getSize(run);
-    long mask = filterUnionMask;
-    long lanes = filterLanes;
+    long unionMask = filter.getUnionMask();
+    long lanes = filter.getLanes();
     long[] output = matches;
     long header = 0;
     int count = 0;
@@ -138,7 +138,7 @@ public final class EntryCursor {
       header ^= (header ^ word) & (word >> (Long.SIZE - 1));
       output[count] = header;
       output[count + 1] = word;
-      count += 2 * Boxes.countOverlap(word, mask, lanes);
+      count += 2 * Boxes.countOverlap(word, unionMask, lanes);
     }
     return count;
   }

@@ -38,6 +38,7 @@ public final class ReservationIndex {
   private long maxEnergy;
 
   private long lastConstrainedMask;
+  private boolean isLastBoundExact;
   private final int[] homeOffsets = new int[PREFETCH_BATCH_SIZE];
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
@@ -117,6 +118,7 @@ public final class ReservationIndex {
   public long addEntry(Area area, int handle, TileFootprint footprint) {
     if (area.getPeriod() < firstLivePeriod) {
       lastConstrainedMask = -1L;
+      isLastBoundExact = false;
       return LaneSums.UNBOUNDED;
     }
     maxEnergy = Math.max(maxEnergy, Noise.getEnergy(footprint.noiseDb()));
@@ -125,7 +127,13 @@ public final class ReservationIndex {
     int row = table.getOrCreateRow(area.getBucketKey());
 
     lastConstrainedMask = table.getWord(row + Buckets.CONSTRAINED_MASK);
+    isLastBoundExact = Buckets.isLarge(table.getWords(), row);
     return buckets.addEntry(table.getWords(), row, createHeader(area, handle, footprint), area);
+  }
+
+  /** Returns whether the last result of {@link #addEntry} is the highest load, not only a bound. */
+  public boolean isLastBoundExact() {
+    return isLastBoundExact;
   }
 
   /** Returns the resources that {@link #markConstraint} marked in the last entry's bucket. */
@@ -174,9 +182,7 @@ public final class ReservationIndex {
       return buckets.getCounters(table.getWords(), row);
     }
     unitCounter.startArea(area);
-    for (cursor.openBucket(table.getWords(), row, area, false); cursor.advanceEntry(); ) {
-      unitCounter.addEntry(cursor);
-    }
+    cursor.openBucket(table.getWords(), row, area, false).countEntries(unitCounter);
     return unitCounter.getCounters();
   }
 
@@ -184,7 +190,7 @@ public final class ReservationIndex {
   public long getMaxUnits(long tile, int band, long period) {
     RowTable table = getPeriod(period);
     int row = table.findRow(Area.createBucketKey(tile, band));
-    return row == RowTable.MISSING ? 0 : Buckets.getMaxUnits(table.getWords(), row, -1L);
+    return row == RowTable.MISSING ? 0 : buckets.getMaxUnits(table.getWords(), row);
   }
 
   /** Returns an upper bound on the noise energy in any cell and slot of a tile, without a scan. */

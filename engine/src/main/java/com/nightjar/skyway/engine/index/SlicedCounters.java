@@ -2,8 +2,8 @@ package com.nightjar.skyway.engine.index;
 
 /**
  * A view of one counter for each resource and lane of a bucket. A lane has one word for each
- * <em>plane</em>, and plane k holds bit k of all its counters. An operation on a whole mask of
- * counters therefore takes one step for each plane.
+ * <em>plane</em>, and plane k holds bit k of all its counters. The planes form groups, on each of which
+ * an operation is one call of {@link Planes}.
  */
 public final class SlicedCounters {
   private final long[] words;
@@ -18,41 +18,31 @@ public final class SlicedCounters {
     this.planeCount = planeCount;
   }
 
-  /** Returns whether a large bucket keeps these counters. A scan's buffer has unused planes. */
-  public boolean isStored() {
-    return laneSize == planeCount;
-  }
-
   static int getPlaneCount(long maximum) {
-    return Long.SIZE - Long.numberOfLeadingZeros(maximum);
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(maximum | 1);
+    return Math.ceilDiv(bitCount, Planes.GROUP_SIZE) * Planes.GROUP_SIZE;
   }
 
   /** Returns the highest counter of {@code mask}, or 0 if the mask is empty. */
   public long findMaximum(int lane, long mask) {
     long maximum = 0;
     long candidates = mask;
-    for (int plane = planeCount - 1; plane >= 0; plane--) {
-      long remaining = candidates & words[offset + lane * laneSize + plane];
-      long isSet = (remaining | -remaining) >> (Long.SIZE - 1);
-      maximum = 2 * maximum - isSet;
-      candidates = remaining | (candidates & ~isSet);
-    }
+    int plane = planeCount;
+    do {
+      plane -= Planes.GROUP_SIZE;
+      candidates = Planes.selectHighest(words, getOffset(lane, plane), candidates);
+      maximum |= Planes.getValue(words, getOffset(lane, plane), candidates) << plane;
+    } while (plane != 0);
     return maximum;
   }
 
   /** Returns the highest counter of {@code area}. */
   public long findMaximum(Area area) {
-    return findMaximum(area.getWords(), area.getBoxOffset(), area.getBoxOffset() + area.getBoxCount());
-  }
-
-  /** Returns the highest counter of the boxes in [startOffset, endOffset). */
-  long findMaximum(long[] boxes, int startOffset, int endOffset) {
+    long[] masks = area.getLaneMasks();
     long maximum = 0;
-    for (int index = startOffset; index < endOffset; index++) {
-      long mask = Boxes.getMask(boxes[index]);
-      for (long rest = Boxes.getLanes(boxes[index]); rest != 0; rest &= rest - 1) {
-        maximum = Math.max(maximum, findMaximum(Long.numberOfTrailingZeros(rest), mask));
-      }
+    int index = 0;
+    for (long rest = area.getLanes(); rest != 0; rest &= rest - 1) {
+      maximum = Math.max(maximum, findMaximum(Long.numberOfTrailingZeros(rest), masks[index++]));
     }
     return maximum;
   }
@@ -66,35 +56,36 @@ public final class SlicedCounters {
       return 0;
     }
     long above = 0;
-    long equal = mask;
-    for (int plane = planeCount - 1; plane >= 0; plane--) {
-      long word = words[offset + lane * laneSize + plane];
-      long limitBits = -(limit >>> plane & 1);
-      above |= equal & word & ~limitBits;
-      equal &= ~(word ^ limitBits);
-    }
-    return above;
+    int plane = 0;
+    do {
+      above = Planes.findAbove(words, getOffset(lane, plane), limit >>> plane, above);
+      plane += Planes.GROUP_SIZE;
+    } while (plane != planeCount);
+    return above & mask;
   }
 
-  /** Adds {@code value}, which may be negative, to each counter of {@code mask}. The sums fit. */
-  void addValue(int lane, long mask, long value) {
+  /**
+   * Adds {@code value}, which may be negative, to each counter of {@code mask}. Returns the counters
+   * with a carry out of the highest plane.
+   */
+  long addValue(int lane, long mask, long value) {
     long carry = 0;
-    for (int plane = 0; plane < planeCount; plane++) {
-      int index = offset + lane * laneSize + plane;
-      long word = words[index];
-      long addend = mask & -(value >> plane & 1);
-      words[index] = word ^ addend ^ carry;
-      carry = (word & addend) | (carry & (word ^ addend));
+    int plane = 0;
+    do {
+      carry = Planes.addValue(words, getOffset(lane, plane), mask, value >> plane, carry);
+      plane += Planes.GROUP_SIZE;
+    } while (plane != planeCount);
+    return carry;
+  }
+
+  /** Adds {@code value} to the counters of {@code mask} in each of {@code lanes}. The sums fit. */
+  void addToLanes(long lanes, long mask, long value) {
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      addValue(Long.numberOfTrailingZeros(rest), mask, value);
     }
   }
 
-  /** Adds {@code value} to the counters of the boxes in [startOffset, endOffset). */
-  void addValue(long[] boxes, int startOffset, int endOffset, long value) {
-    for (int index = startOffset; index < endOffset; index++) {
-      long mask = Boxes.getMask(boxes[index]);
-      for (long rest = Boxes.getLanes(boxes[index]); rest != 0; rest &= rest - 1) {
-        addValue(Long.numberOfTrailingZeros(rest), mask, value);
-      }
-    }
+  private int getOffset(int lane, int plane) {
+    return offset + lane * laneSize + plane;
   }
 }

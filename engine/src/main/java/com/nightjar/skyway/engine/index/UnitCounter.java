@@ -8,10 +8,7 @@ import com.nightjar.skyway.model.PlanValidator;
  */
 public final class UnitCounter {
   private static final int MAX_PLANE_COUNT =
-      1 + SlicedCounters.getPlaneCount((long) Buckets.MAX_RUN_SIZE * Lanes.LANE_COUNT * PlanValidator.MAX_UNITS);
-
-  /** Enough planes for usual loads. Starting with a fixed number keeps the loops predictable. */
-  private static final int MIN_PLANE_COUNT = 4;
+      SlicedCounters.getPlaneCount((long) Buckets.MAX_RUN_SIZE * Lanes.LANE_COUNT * PlanValidator.MAX_UNITS);
 
   private final long[] words = new long[Lanes.LANE_COUNT * MAX_PLANE_COUNT];
   private long lanes;
@@ -23,16 +20,21 @@ public final class UnitCounter {
     lanes = area.getLanes();
     planeCount = 0;
     totalUnits = 0;
-    addPlanes(MIN_PLANE_COUNT);
+    addPlanes(Planes.GROUP_SIZE);
   }
 
   /** Adds the current entry of a cursor that is open on the area. */
   public void addEntry(EntryCursor entry) {
-    totalUnits += entry.getUnits();
+    addUnits(1L << entry.getLane(), entry.getMask(), entry.getUnits());
+  }
+
+  /** {@code addedLanes} are lanes of the area. */
+  void addUnits(long addedLanes, long mask, int units) {
+    totalUnits += units;
     if (totalUnits >>> planeCount != 0) {
       addPlanes(SlicedCounters.getPlaneCount(totalUnits));
     }
-    getCounters().addValue(entry.getLane(), entry.getMask(), entry.getUnits());
+    getCounters().addToLanes(addedLanes, mask, units);
   }
 
   public SlicedCounters getCounters() {
@@ -40,12 +42,10 @@ public final class UnitCounter {
   }
 
   private void addPlanes(int newPlaneCount) {
-    for (long rest = lanes; rest != 0; rest &= rest - 1) {
-      int offset = Long.numberOfTrailingZeros(rest) * MAX_PLANE_COUNT;
-      for (int plane = planeCount; plane < newPlaneCount; plane++) {
-        words[offset + plane] = 0;
+    for (; planeCount < newPlaneCount; planeCount += Planes.GROUP_SIZE) {
+      for (long rest = lanes; rest != 0; rest &= rest - 1) {
+        Planes.clearGroup(words, Long.numberOfTrailingZeros(rest) * MAX_PLANE_COUNT + planeCount);
       }
     }
-    planeCount = newPlaneCount;
   }
 }

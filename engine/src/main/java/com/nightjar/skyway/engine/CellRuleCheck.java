@@ -122,8 +122,7 @@ final class CellRuleCheck {
   private void addSuspects(
       Area area, List<TileConstraint> constraints, long ownLoad, List<SuspectArea> output) {
     evaluation.addCost(Evaluation.SCAN_COST);
-    Tile tile = state.tileTable.getTile(area.getTile());
-    if (guard.findSuspects(rule, area, tile, constraints, evaluation.isCounted ? 0 : ownLoad)) {
+    if (guard.findSuspects(rule, area, constraints, evaluation.isCounted ? 0 : ownLoad)) {
       output.add(new SuspectArea(guard.buildSuspectArea(area), constraints, ownLoad));
     }
   }

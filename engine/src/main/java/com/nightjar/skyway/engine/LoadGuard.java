@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CellLimits;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.Lanes;
@@ -25,6 +26,7 @@ final class LoadGuard {
   private static final int MAX_NARROWED_ENTRY_COUNT = 256;
 
   private final UnitCounter unitCounter = new UnitCounter();
+  private final CellLimits limits = new CellLimits();
   private final EngineState state;
   private final RuleCertificates certificates;
   private final boolean isCapacityOrdered;
@@ -74,7 +76,7 @@ final class LoadGuard {
     clearSuspects();
     peakUnits = state.reservations.isLastBoundExact() ? maxUnits : counters.findMaximum(area);
     if (peakUnits > safeUnits) {
-      addCapacitySuspects(counters, area, state.tileTable.getTile(area.getTile()), List.of(), 0);
+      addCapacitySuspects(counters, area, List.of(), 0);
     }
     recordCapacityResult(attempt, area);
   }
@@ -89,12 +91,11 @@ final class LoadGuard {
 
   private void checkRules(
       TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
-    Tile tile = state.tileTable.getTile(area.getTile());
-    List<TileConstraint> constraints = new ArrayList<>();
-    tile.collectConstraints(
-        area.getStartSlot(), area.getEndSlot(), area.getUnionMask(), constraints);
+    List<TileConstraint> constraints =
+        state.tileTable.listConstraints(
+            area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
     int ruleMask = 0;
-    long safeUnits = Math.min(tile.getDefaultCapacity(), tile.getMinClassCapacity());
+    long safeUnits = state.tileTable.getCapacities().getMinCapacity(area.getTile());
     for (int index = 0; index < constraints.size(); index++) {
       TileConstraint constraint = constraints.get(index);
       if (constraint.rule() == Rule.CAPACITY) {
@@ -105,14 +106,14 @@ final class LoadGuard {
     }
     boolean hasCapacity = !Tiles.isCorridorTile(area.getTile());
     if (hasCapacity && (maxUnits > safeUnits || isCapacityOrdered)) {
-      findSuspects(Rule.CAPACITY, area, tile, constraints, 0);
+      findSuspects(Rule.CAPACITY, area, constraints, 0);
       recordCapacityResult(attempt, area);
     } else if (hasCapacity) {
       attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, maxUnits);
     }
     for (int rest = ruleMask & ~attempt.suspectRuleMask; rest != 0; rest &= rest - 1) {
       Rule rule = RULES[Integer.numberOfTrailingZeros(rest)];
-      if (footprint.getLoad(rule) > 0 && findSuspects(rule, area, tile, constraints, 0)) {
+      if (footprint.getLoad(rule) > 0 && findSuspects(rule, area, constraints, 0)) {
         attempt.suspectRuleMask |= getRuleBit(rule);
       }
     }
@@ -125,7 +126,7 @@ final class LoadGuard {
    * @return whether there is a suspect
    */
   boolean findSuspects(
-      Rule rule, Area area, Tile tile, List<TileConstraint> constraints, long extraLoad) {
+      Rule rule, Area area,  List<TileConstraint> constraints, long extraLoad) {
     clearSuspects();
     peakUnits = 0;
     boolean isOrdered = certificates.getPolicy(rule) == RuleCertificates.Policy.ORDER;
@@ -135,7 +136,7 @@ final class LoadGuard {
       }
     } else if (rule == Rule.CAPACITY) {
       findCapacitySuspects(
-          state.reservations.readCounters(area), area, tile, constraints, extraLoad);
+          state.reservations.readCounters(area), area, constraints, extraLoad);
     } else {
       // Counters say nothing about a freeze or a corridor clause, so every overlap is a suspect.
       addOverlaps(rule, area, constraints);
@@ -186,38 +187,31 @@ final class LoadGuard {
       }
     }
     clearSuspects();
-    Tile tile = state.tileTable.getTile(suspects.getTile());
-    findCapacitySuspects(unitCounter.getCounters(), suspects, tile, constraints, ownUnits);
+    findCapacitySuspects(unitCounter.getCounters(), suspects, constraints, ownUnits);
     return buildSuspectArea(suspects);
   }
 
   private void findCapacitySuspects(
       SlicedCounters counters,
       Area area,
-      Tile tile,
+      
       List<TileConstraint> constraints,
       long extraUnits) {
     peakUnits = counters.findMaximum(area) + extraUnits;
-    addCapacitySuspects(counters, area, tile, constraints, extraUnits);
+    addCapacitySuspects(counters, area, constraints, extraUnits);
   }
 
   /** Adds the suspects of an area whose highest load is {@link #peakUnits}. */
   private void addCapacitySuspects(
       SlicedCounters counters,
       Area area,
-      Tile tile,
+      
       List<TileConstraint> constraints,
       long extraUnits) {
-    if (peakUnits > tile.getDefaultCapacity()) {
-      addOverloads(counters, area, ~tile.getClassMask(), tile.getDefaultCapacity() - extraUnits);
-    }
-    if (peakUnits > tile.getMinClassCapacity()) {
-      for (int index = 0;
-          index < tile.getClassCount() && tile.getClassCapacity(index) < peakUnits;
-          index++) {
-        addOverloads(
-            counters, area, tile.getClassMask(index), tile.getClassCapacity(index) - extraUnits);
-      }
+    limits.setLimits(
+        state.tileTable.getCapacities().getCapacities(area.getTile()), extraUnits, counters);
+    for (int index = 0; index < area.getLaneCount(); index++) {
+      addSuspects(index, limits.findAbove(counters, area.getLane(index), area.getMask(index)));
     }
     for (int capIndex = 0; capIndex < constraints.size(); capIndex++) {
       TileConstraint cap = constraints.get(capIndex);
@@ -237,16 +231,6 @@ final class LoadGuard {
           peakUnits =
               Math.max(peakUnits, counters.findMaximum(area.getLane(index), mask) + extraUnits);
         }
-      }
-    }
-  }
-
-  private void addOverloads(SlicedCounters counters, Area area, long mask, long limit) {
-    int laneCount = (mask & area.getUnionMask()) == 0 ? 0 : area.getLaneCount();
-    for (int index = 0; index < laneCount; index++) {
-      long overlap = mask & area.getMask(index);
-      if (overlap != 0) {
-        addSuspects(index, counters.findAbove(area.getLane(index), overlap, limit));
       }
     }
   }

@@ -61,7 +61,7 @@ final class ResourceCheck {
     blocker = null;
     long airspaceLimit =
         rule == Rule.CAPACITY
-            ? state.tileTable.getTile(resource.tile()).getCapacity(resource.bit())
+            ? state.tileTable.getCapacities().getCapacity(resource.tile(), resource.bit())
             : NO_LIMIT;
     long ownLimit = NO_LIMIT;
     for (TileConstraint constraint : constraints) {

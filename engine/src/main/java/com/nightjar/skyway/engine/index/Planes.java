@@ -45,18 +45,26 @@ final class Planes {
   }
 
   /**
-   * Returns the counters above the lowest four bits of {@code limit}, and those of {@code tieMask}
-   * that equal them.
+   * Returns the counters above their limits, and those of {@code tieMask} that equal them. The
+   * limits have the same layout.
    */
-  static long findAbove(long[] words, int offset, long limit, long tieMask) {
-    long above = findAbove(words[offset], limit, tieMask);
-    above = findAbove(words[offset + 1], limit >> 1, above);
-    above = findAbove(words[offset + 2], limit >> 2, above);
-    return findAbove(words[offset + 3], limit >> 3, above);
+  static long findAbove(long[] words, int offset, long[] limits, int limitOffset, long tieMask) {
+    long above = findAbove(words[offset], limits[limitOffset], tieMask);
+    above = findAbove(words[offset + 1], limits[limitOffset + 1], above);
+    above = findAbove(words[offset + 2], limits[limitOffset + 2], above);
+    return findAbove(words[offset + 3], limits[limitOffset + 3], above);
   }
 
-  private static long findAbove(long plane, long limit, long tieMask) {
-    return (plane & tieMask) | ((plane | tieMask) & ((limit & 1) - 1));
+  /** The same for one limit, of which the lowest four bits count. */
+  static long findAbove(long[] words, int offset, long limit, long tieMask) {
+    long above = findAbove(words[offset], -(limit & 1), tieMask);
+    above = findAbove(words[offset + 1], -(limit >> 1 & 1), above);
+    above = findAbove(words[offset + 2], -(limit >> 2 & 1), above);
+    return findAbove(words[offset + 3], -(limit >> 3 & 1), above);
+  }
+
+  private static long findAbove(long plane, long limitPlane, long tieMask) {
+    return (plane & tieMask) | ((plane | tieMask) & ~limitPlane);
   }
 
   private static long addPlane(long[] words, int offset, long addend, long carry) {

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.Arrays;
+
 /**
  * A view of one counter for each resource and lane of a bucket. A lane has one word for each
  * <em>plane</em>, and plane k holds bit k of all its counters. The planes form groups, on each of which
@@ -62,6 +64,27 @@ public final class SlicedCounters {
       plane += Planes.GROUP_SIZE;
     } while (plane != planeCount);
     return above & mask;
+  }
+
+  /** Returns the counters of a lane that exceed those in the planes of {@code limits}. */
+  long findAbove(int lane, long[] limits) {
+    long above = 0;
+    int plane = 0;
+    do {
+      above = Planes.findAbove(words, getOffset(lane, plane), limits, plane, above);
+      plane += Planes.GROUP_SIZE;
+    } while (plane != planeCount);
+    return above;
+  }
+
+  int getPlaneCount() {
+    return planeCount;
+  }
+
+  /** Writes {@code outputCount} planes of a lane, which is at least as many as it has. */
+  void copyLane(int lane, long[] output, int outputCount) {
+    System.arraycopy(words, getOffset(lane, 0), output, 0, planeCount);
+    Arrays.fill(output, planeCount, outputCount, 0);
   }
 
   /**

@@ -8,7 +8,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * The tiles that have their own capacities or constraints. One with a capacity below the default or
+ * The capacities and constraints of the tiles. A tile with a capacity below the default or
  * with a long or wide constraint also has a row of words, which lets the guard pass most areas
  * without reading the tile's objects.
  */
@@ -38,24 +38,24 @@ public final class TileTable {
   private final BitSet restrictedTiles = new BitSet(FILTER_SIZE);
 
   private final long defaultCapacity;
-  private final Tile defaultTile;
+  private final CapacityTable capacities;
+  private final Tile emptyTile = new Tile();
   private final Long2ObjectHashMap<Tile> tileByKey = new Long2ObjectHashMap<>();
   private final Int2ObjectHashMap<List<TileConstraint>> constraintsByHandle =
       new Int2ObjectHashMap<>();
 
   public TileTable(AirspaceConfig config, Tiles tiles) {
     defaultCapacity = config.defaultCapacity();
-    defaultTile = new Tile(defaultCapacity);
+    capacities = new CapacityTable(config, tiles);
     for (AirspaceConfig.Capacity entry : config.capacities()) {
-      tiles
-          .groupCells(entry.cells())
-          .forEachLong((tile, mask) -> getOrCreateTile(tile).setCapacity(mask, entry.capacity()));
-    }
-    tileByKey.forEachLong((key, tile) -> {
-      if (tile.getMinClassCapacity() < defaultCapacity) {
-        getOrCreateRow(key, tile);
+      if (entry.capacity() < defaultCapacity) {
+        tiles.groupCells(entry.cells()).forEachLong((tile, _) -> getOrCreateRow(tile));
       }
-    });
+    }
+  }
+
+  public CapacityTable getCapacities() {
+    return capacities;
   }
 
   /** Reads what {@link #getSafeUnits} reads. */
@@ -82,7 +82,7 @@ public final class TileTable {
 
   public Tile getTile(long tile) {
     Tile entry = tileByKey.get(tile);
-    return entry == null ? defaultTile : entry;
+    return entry == null ? emptyTile : entry;
   }
 
   /** Returns a new list of the constraints on {@code mask} in the slots [startSlot, endSlot). */
@@ -103,7 +103,7 @@ public final class TileTable {
     if (isMarked) {
       return;
     }
-    int row = getOrCreateRow(constraint.tile(), tile);
+    int row = getOrCreateRow(constraint.tile());
     rows.setWord(
         row + CONSTRAINED_RESOURCES, rows.getWord(row + CONSTRAINED_RESOURCES) | constraint.mask());
     rows.setWord(
@@ -121,14 +121,8 @@ public final class TileTable {
     for (TileConstraint constraint : constraints) {
       Tile tile = getTile(constraint.tile());
       tile.removeConstraint(constraint);
-      if (tile.isDefault()) {
-        tileByKey.remove(constraint.tile());
-        if (rows.findRow(constraint.tile()) != RowTable.MISSING) {
-          rows.removeRow(constraint.tile());
-        }
-      } else if (!tile.hasConstraints() && rows.findRow(constraint.tile()) != RowTable.MISSING) {
-        rows.setWord(rows.findRow(constraint.tile()) + CONSTRAINED_RESOURCES, 0);
-        rows.setWord(rows.findRow(constraint.tile()) + CONSTRAINED_PERIODS, 0);
+      if (!tile.hasConstraints()) {
+        removeTile(constraint.tile());
       }
     }
   }
@@ -136,6 +130,16 @@ public final class TileTable {
   /** Returns an estimate of the memory of the tiles and their constraints. */
   public long getByteCount() {
     return TILE_BYTES * tileByKey.size() + CONSTRAINT_BYTES * constraintCount;
+  }
+
+  private void removeTile(long tile) {
+    tileByKey.remove(tile);
+    if (rows.findRow(tile) != RowTable.MISSING) {
+      rows.removeRow(tile);
+    }
+    if (capacities.getMinCapacity(tile) < defaultCapacity) {
+      getOrCreateRow(tile);
+    }
   }
 
   private static long getPeriodMask(TileConstraint constraint) {
@@ -147,17 +151,17 @@ public final class TileTable {
   }
 
   private Tile getOrCreateTile(long tile) {
-    return tileByKey.computeIfAbsent(tile, (long _) -> new Tile(defaultCapacity));
+    return tileByKey.computeIfAbsent(tile, (long _) -> new Tile());
   }
 
   private boolean mayHaveRow(long key) {
     return restrictedTiles.get(RowTable.hashKey(key, FILTER_SIZE - 1));
   }
 
-  private int getOrCreateRow(long key, Tile tile) {
+  private int getOrCreateRow(long key) {
     restrictedTiles.set(RowTable.hashKey(key, FILTER_SIZE - 1));
     int row = rows.getOrCreateRow(key);
-    rows.setWord(row + MIN_CAPACITY, Math.min(defaultCapacity, tile.getMinClassCapacity()));
+    rows.setWord(row + MIN_CAPACITY, capacities.getMinCapacity(key));
     return row;
   }
 }

@@ -22,8 +22,7 @@ final class Buckets {
   static final int CONSTRAINED_MASK = 1 + LaneSums.WORD_COUNT;
 
   static final int ROW_SIZE = CONSTRAINED_MASK + 1;
-  static final int MAX_RUN_SIZE = 256;
-  static final int MAX_SMALL_SIZE = Integer.getInteger("small", 128);
+  static final int MAX_RUN_SIZE = 128;
 
   private static final long LARGE_FLAG = Long.MIN_VALUE;
   private static final int LANE_SUMS = 1;
@@ -57,6 +56,10 @@ final class Buckets {
   private final List<LongArrayList> directories = new ArrayList<>();
 
   private final IntArrayList freeDirectories = new IntArrayList();
+
+  // By the index of an entry in the run that is being purged.
+  private final int[] headerOffsets = new int[MAX_RUN_SIZE];
+  private final boolean[] areRemoved = new boolean[MAX_RUN_SIZE];
 
   Buckets(WordArena arena, IntPredicate isRemoved) {
     this.arena = arena;
@@ -132,9 +135,7 @@ final class Buckets {
     int lastOffset = startOffset + Runs.getSize(run) - entrySize;
     for (int offset = lastOffset; offset >= startOffset; offset--) {
       if (words[offset] == header) {
-        uncountEntry(rows, row, words, offset, offset + entrySize);
-        System.arraycopy(words, offset + entrySize, words, offset, lastOffset - offset);
-        rows[row] = Runs.addSize(run, -entrySize);
+        rows[row] = cutEntry(rows, row, run, offset, entrySize);
         return;
       }
     }
@@ -184,24 +185,24 @@ final class Buckets {
 
   /**
    * Drops the entries of removed plans from a run. A sealed run that becomes empty is freed, and
-   * the next run takes its index.
+   * the next run takes its index. Returns whether that happened.
    */
-  void purgeRun(long[] rows, int row, int runIndex) {
+  boolean purgeRun(long[] rows, int row, int runIndex) {
     long run = getRun(rows, row, runIndex);
     long[] words = arena.getChunk(Runs.getAddress(run));
-    int targetOffset = WordArena.getOffset(Runs.getAddress(run));
-    int endOffset = targetOffset + Runs.getSize(run);
-    for (int offset = targetOffset; offset < endOffset; ) {
-      int nextOffset = Entries.findNextHeader(words, offset, endOffset);
-      if (isRemoved.test(Entries.getHandle(words[offset]))) {
-        uncountEntry(rows, row, words, offset, nextOffset);
-      } else {
-        System.arraycopy(words, offset, words, targetOffset, nextOffset - offset);
-        targetOffset += nextOffset - offset;
-      }
-      offset = nextOffset;
+    int startOffset = WordArena.getOffset(Runs.getAddress(run));
+    int endOffset = startOffset + Runs.getSize(run);
+    int entryCount = Entries.listHeaders(words, startOffset, endOffset, headerOffsets);
+    // A short loop reads the plans' rows, so that their cache misses overlap.
+    for (int index = 0; index < entryCount; index++) {
+      areRemoved[index] = isRemoved.test(Entries.getHandle(words[headerOffsets[index]]));
     }
-    run = Runs.addSize(run, targetOffset - endOffset);
+    for (int index = entryCount - 1; index >= 0; index--) {
+      if (areRemoved[index]) {
+        int entrySize = headerOffsets[index + 1] - headerOffsets[index];
+        run = cutEntry(rows, row, run, headerOffsets[index], entrySize);
+      }
+    }
     if (runIndex == getOpenRunIndex(rows, row)) {
       rows[row] = run;
     } else if (Runs.getSize(run) > 0) {
@@ -209,7 +210,9 @@ final class Buckets {
     } else {
       getDirectory(rows, row).subList(2 * runIndex, 2 * runIndex + 2).clear();
       arena.freeRun(run);
+      return true;
     }
+    return false;
   }
 
   /** Returns the counters of a large bucket. They move when an entry is added. */
@@ -260,7 +263,7 @@ final class Buckets {
   private void makeSpace(long[] rows, int row, int entrySize) {
     long run = rows[row];
     int minCapacity = Runs.getSize(run) + entrySize;
-    if (!isLarge(rows, row) && minCapacity <= MAX_SMALL_SIZE) {
+    if (!isLarge(rows, row) && minCapacity <= MAX_RUN_SIZE) {
       int step = Math.max(MIN_GROWTH_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
       int capacity = (minCapacity + step - 1) & -step;
       int address = arena.allocateRun(capacity);
@@ -345,6 +348,15 @@ final class Buckets {
       growCounters(rows, row, planeCount + Planes.GROUP_SIZE);
       getCounters(rows, row).addValue(lane, overflows, 1L << planeCount);
     }
+  }
+
+  /** Removes the entry at {@code offset} from the counters and from a run, and returns the run. */
+  private long cutEntry(long[] rows, int row, long run, int offset, int entrySize) {
+    long[] words = arena.getChunk(Runs.getAddress(run));
+    int endOffset = WordArena.getOffset(Runs.getAddress(run)) + Runs.getSize(run);
+    uncountEntry(rows, row, words, offset, offset + entrySize);
+    System.arraycopy(words, offset + entrySize, words, offset, endOffset - offset - entrySize);
+    return Runs.addSize(run, -entrySize);
   }
 
   private void uncountEntry(long[] rows, int row, long[] words, int startOffset, int endOffset) {

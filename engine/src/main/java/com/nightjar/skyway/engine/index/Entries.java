@@ -38,14 +38,17 @@ final class Entries {
   }
 
   /**
-   * Returns the offset after the entry at {@code offset}, in a run that ends at {@code endOffset}.
+   * Writes the offsets of the entries in [startOffset, endOffset) to {@code output}, and then {@code
+   * endOffset}. Returns the number of entries.
    */
-  static int findNextHeader(long[] words, int offset, int endOffset) {
-    int nextOffset = offset + 1;
-    while (nextOffset < endOffset && !isHeader(words[nextOffset])) {
-      nextOffset++;
+  static int listHeaders(long[] words, int startOffset, int endOffset, int[] output) {
+    int count = 0;
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      output[count] = offset;
+      count += (int) (words[offset] >>> (Long.SIZE - 1));
     }
-    return nextOffset;
+    output[count] = endOffset;
+    return count;
   }
 
   /** Returns the lanes of the entry in [startOffset, endOffset). */

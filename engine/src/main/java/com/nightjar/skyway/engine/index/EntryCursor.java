@@ -1,16 +1,23 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
  * Iterates, in position order, over the lanes of one bucket's boxes that overlap a filter. It collects
- * the matches of one run at a time.
+ * the matches of several runs at a time, so that their cache misses overlap.
  */
 public final class EntryCursor {
   private static final int NO_RUN = -1;
 
+  /** No further run is scanned once this many words of matches wait. */
+  private static final int MIN_BATCH_SIZE = 64;
+
   /** Pairs of a header and a box. */
-  private final long[] matches = new long[2 * Buckets.MAX_RUN_SIZE];
+  private final long[] matches = new long[MIN_BATCH_SIZE + 2 * Buckets.MAX_RUN_SIZE];
+
+  /** By the index of a match, that of its run. */
+  private final int[] matchRunIndexes = new int[matches.length / 2];
 
   private final WordArena arena;
   private final Buckets buckets;
@@ -101,26 +108,48 @@ public final class EntryCursor {
       if (nextRunIndex == NO_RUN) {
         return false;
       }
-      scanNextRun();
+      scanNextRuns();
     }
     remainingLanes = Boxes.getLanes(matches[matchOffset + 1]) & filter.getLanes();
     return true;
   }
 
-  private void scanNextRun() {
-    int runIndex = buckets.findRunIndex(rows, row, nextRunIndex, filter.getLanes());
-    if (runIndex >= prefetchedRunCount && Buckets.isLarge(rows, row)) {
-      prefetchedRunCount = buckets.prefetchRuns(rows, row, runIndex, filter.getLanes());
-    }
+  private void scanNextRuns() {
     matchOffset = 0;
-    endMatchOffset = collectMatches(buckets.getRun(rows, row, runIndex));
-    if (isPurging && hasRemovedMatch()) {
-      buckets.purgeRun(rows, row, runIndex);
-      endMatchOffset = 0;
-      nextRunIndex = runIndex;
-    } else {
+    endMatchOffset = 0;
+    while (nextRunIndex != NO_RUN && endMatchOffset < MIN_BATCH_SIZE) {
+      int runIndex = buckets.findRunIndex(rows, row, nextRunIndex, filter.getLanes());
+      if (runIndex >= prefetchedRunCount && Buckets.isLarge(rows, row)) {
+        prefetchedRunCount = buckets.prefetchRuns(rows, row, runIndex, filter.getLanes());
+      }
+      int startOffset = endMatchOffset;
+      endMatchOffset = collectMatches(buckets.getRun(rows, row, runIndex));
+      if (isPurging) {
+        Arrays.fill(matchRunIndexes, startOffset / 2, endMatchOffset / 2, runIndex);
+      }
       nextRunIndex = runIndex == buckets.getOpenRunIndex(rows, row) ? NO_RUN : runIndex + 1;
     }
+    if (isPurging && hasRemovedMatch()) {
+      purgeMatches();
+    }
+  }
+
+  /** Drops the matches of removed plans, and purges their runs. */
+  private void purgeMatches() {
+    int keptOffset = 0;
+    int purgedRunIndex = NO_RUN;
+    int freedRunCount = 0;
+    for (int offset = 0; offset < endMatchOffset; offset += 2) {
+      if (!isRemoved.test(Entries.getHandle(matches[offset]))) {
+        matches[keptOffset++] = matches[offset];
+        matches[keptOffset++] = matches[offset + 1];
+      } else if (matchRunIndexes[offset / 2] != purgedRunIndex) {
+        purgedRunIndex = matchRunIndexes[offset / 2];
+        freedRunCount += buckets.purgeRun(rows, row, purgedRunIndex - freedRunCount) ? 1 : 0;
+      }
+    }
+    endMatchOffset = keptOffset;
+    nextRunIndex -= nextRunIndex == NO_RUN ? 0 : freedRunCount;
   }
 
   /** The hot loop of the engine. It returns the number of words in {@link #matches}. */
@@ -132,7 +161,7 @@ public final class EntryCursor {
     long lanes = filter.getLanes();
     long[] output = matches;
     long header = 0;
-    int count = 0;
+    int count = endMatchOffset;
     for (int offset = startOffset; offset < endOffset; offset++) {
       long word = words[offset];
       header ^= (header ^ word) & (word >> (Long.SIZE - 1));

@@ -30,6 +30,7 @@ final class LoadGuard {
   private final EngineState state;
   private final RuleCertificates certificates;
   private final boolean isCapacityOrdered;
+  private final boolean isCorridorOrdered;
 
   /** By the index of a lane in the last area. */
   private final long[] suspectMasks = new long[Lanes.LANE_COUNT];
@@ -44,6 +45,7 @@ final class LoadGuard {
     this.state = state;
     this.certificates = certificates;
     isCapacityOrdered = certificates.getPolicy(Rule.CAPACITY) == RuleCertificates.Policy.ORDER;
+    isCorridorOrdered = certificates.getPolicy(Rule.CORRIDOR) == RuleCertificates.Policy.ORDER;
   }
 
   static int getRuleBit(Rule rule) {
@@ -113,7 +115,9 @@ final class LoadGuard {
     }
     for (int rest = ruleMask & ~attempt.suspectRuleMask; rest != 0; rest &= rest - 1) {
       Rule rule = RULES[Integer.numberOfTrailingZeros(rest)];
-      if (footprint.getLoad(rule) > 0 && findSuspects(rule, area, constraints, 0)) {
+      if (footprint.getLoad(rule) > 0
+          && findSuspects(rule, area, constraints, 0)
+          && (rule != Rule.CORRIDOR || isCorridorOrdered || !CorridorGuard.hasWitness(state, area))) {
         attempt.suspectRuleMask |= getRuleBit(rule);
       }
     }

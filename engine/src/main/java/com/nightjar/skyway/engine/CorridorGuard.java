@@ -1,0 +1,64 @@
+package com.nightjar.skyway.engine;
+
+import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.SlicedCounters;
+import com.nightjar.skyway.engine.index.TileConstraint;
+import com.nightjar.skyway.model.CorridorClause;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Passes most flights under a corridor constraint without a {@link CorridorRuleCheck}. It tries one
+ * assignment for all slots of an area: a corridor is closed if a closure names it and nothing in the
+ * index reserves it.
+ */
+final class CorridorGuard {
+  private CorridorGuard() {}
+
+  /** Returns whether that assignment shows that the rule holds in an indexed area of corridors. */
+  static boolean hasWitness(EngineState state, Area area) {
+    List<TileConstraint> constraints =
+        state.tileTable.listConstraints(
+            area.getTile(), -1L, area.getStartSlot(), area.getEndSlot());
+    long constrainedMask = 0;
+    long closedMask = 0;
+    for (int index = 0; index < constraints.size(); index++) {
+      long mask = constraints.get(index).mask();
+      CorridorClause clause = constraints.get(index).clause();
+      if (clause == null || clause.corridors().cardinality() != Long.bitCount(mask)) {
+        // The clause links the tile to another.
+        return false;
+      }
+      constrainedMask |= mask;
+      closedMask |= clause.isClosure() ? mask : 0;
+    }
+    if (Long.bitCount(constrainedMask) > state.airspace.getConfig().maxLinkedCorridors()) {
+      return false;
+    }
+    return closedMask == 0
+        || isSatisfied(constraints, closedMask & ~findReserved(state, area, closedMask));
+  }
+
+  private static long findReserved(EngineState state, Area area, long mask) {
+    Area filter =
+        state.createArea(
+            area.getTile(), 0, area.getPeriod(), mask, 1, area.getStartSlot(), area.getEndSlot());
+    SlicedCounters counters = state.reservations.readCounters(filter);
+    long reservedMask = 0;
+    for (int index = 0; index < filter.getLaneCount(); index++) {
+      reservedMask |= counters.findAbove(filter.getLane(index), mask, 0);
+    }
+    return reservedMask;
+  }
+
+  private static boolean isSatisfied(List<TileConstraint> constraints, long closedMask) {
+    for (TileConstraint constraint : constraints) {
+      CorridorClause clause = Objects.requireNonNull(constraint.clause());
+      long trueMask = constraint.mask() & (clause.isClosure() ? closedMask : ~closedMask);
+      if (Long.bitCount(trueMask) < clause.atLeast()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
-import com.nightjar.skyway.engine.index.SlicedCounters;
+import com.nightjar.skyway.engine.index.LoadCounters;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.model.CorridorClause;
 import java.util.List;
@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /**
  * Passes most flights under a corridor constraint without a {@link CorridorRuleCheck}. It tries one
- * assignment for all slots of an area: a corridor is closed if a closure names it and nothing in the
+ * assignment in each slot: a corridor is closed if a closure names it and nothing in the
  * index reserves it.
  */
 final class CorridorGuard {
@@ -35,27 +35,27 @@ final class CorridorGuard {
     if (Long.bitCount(constrainedMask) > state.airspace.getConfig().maxLinkedCorridors()) {
       return false;
     }
-    return closedMask == 0
-        || isSatisfied(constraints, closedMask & ~findReserved(state, area, closedMask));
-  }
-
-  private static long findReserved(EngineState state, Area area, long mask) {
-    Area filter =
-        state.createArea(
-            area.getTile(), 0, area.getPeriod(), mask, 1, area.getStartSlot(), area.getEndSlot());
-    SlicedCounters counters = state.reservations.readCounters(filter);
-    long reservedMask = 0;
-    for (int index = 0; index < filter.getLaneCount(); index++) {
-      reservedMask |= counters.findAbove(filter.getLane(index), mask, 0);
+    if (closedMask == 0) {
+      return true;
     }
-    return reservedMask;
+    LoadCounters counters =
+        state.reservations.readCounters(
+            state.createArea(
+                area.getTile(), 0, area.getPeriod(), closedMask, 1, area.getStartSlot(), area.getEndSlot()));
+    for (int index = 0; index < area.getLaneCount(); index++) {
+      long reservedMask = counters.findUsedResources(closedMask, 1L << area.getLane(index));
+      if (!isSatisfied(constraints, area.getSlot(index), closedMask & ~reservedMask)) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  private static boolean isSatisfied(List<TileConstraint> constraints, long closedMask) {
+  private static boolean isSatisfied(List<TileConstraint> constraints, long slot, long closedMask) {
     for (TileConstraint constraint : constraints) {
       CorridorClause clause = Objects.requireNonNull(constraint.clause());
       long trueMask = constraint.mask() & (clause.isClosure() ? closedMask : ~closedMask);
-      if (Long.bitCount(trueMask) < clause.atLeast()) {
+      if (constraint.containsSlot(slot) && Long.bitCount(trueMask) < clause.atLeast()) {
         return false;
       }
     }

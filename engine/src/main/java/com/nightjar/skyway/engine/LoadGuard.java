@@ -1,10 +1,10 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CellLimits;
+import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.Lanes;
-import com.nightjar.skyway.engine.index.SlicedCounters;
+import com.nightjar.skyway.engine.index.LoadCounters;
 import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
@@ -26,7 +26,6 @@ final class LoadGuard {
   private static final int MAX_NARROWED_ENTRY_COUNT = 256;
 
   private final UnitCounter unitCounter = new UnitCounter();
-  private final CellLimits limits = new CellLimits();
   private final EngineState state;
   private final RuleCertificates certificates;
   private final boolean isCapacityOrdered;
@@ -74,7 +73,7 @@ final class LoadGuard {
 
   /** Checks an area without constraints, and reads its tile only above {@code safeUnits}. */
   private void checkCapacities(TrackedAttempt attempt, Area area, long maxUnits, long safeUnits) {
-    SlicedCounters counters = state.reservations.readCounters(area);
+    LoadCounters counters = state.reservations.readCounters(area);
     clearSuspects();
     peakUnits = state.reservations.isLastBoundExact() ? maxUnits : counters.findMaximum(area);
     if (peakUnits > safeUnits) {
@@ -157,7 +156,7 @@ final class LoadGuard {
     return state.areaBuilder.buildSubset(area, suspectMasks);
   }
 
-  /** Returns the highest load in units of the last area's resources that are not suspects. */
+  /** Returns an upper bound on the units of the last area's resources that are not suspects. */
   long getPeakUnits() {
     return peakUnits;
   }
@@ -196,7 +195,7 @@ final class LoadGuard {
   }
 
   private void findCapacitySuspects(
-      SlicedCounters counters,
+      LoadCounters counters,
       Area area,
       
       List<TileConstraint> constraints,
@@ -207,35 +206,36 @@ final class LoadGuard {
 
   /** Adds the suspects of an area whose highest load is {@link #peakUnits}. */
   private void addCapacitySuspects(
-      SlicedCounters counters,
+      LoadCounters counters,
       Area area,
       
       List<TileConstraint> constraints,
       long extraUnits) {
-    limits.setLimits(
-        state.tileTable.getCapacities().getCapacities(area.getTile()), extraUnits, counters);
-    for (int index = 0; index < area.getLaneCount(); index++) {
-      addSuspects(index, limits.findAbove(counters, area.getLane(index), area.getMask(index)));
+    CapacityTable capacities = state.tileTable.getCapacities();
+    int tileOffset = capacities.findOffset(area.getTile());
+    long maxCapacity = 0;
+    for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
+      long capacity = capacities.getCapacity(tileOffset, rest);
+      maxCapacity = Math.max(maxCapacity, capacity);
+      addOverloads(area, rest, counters.findLanesAbove(rest, capacity - extraUnits));
     }
-    for (int capIndex = 0; capIndex < constraints.size(); capIndex++) {
-      TileConstraint cap = constraints.get(capIndex);
+    for (int index = 0; index < constraints.size(); index++) {
+      TileConstraint cap = constraints.get(index);
       if (cap.rule() == Rule.CAPACITY && cap.limit() < peakUnits) {
-        for (int index = 0; index < area.getLaneCount(); index++) {
-          long mask = getOverlap(area, index, cap);
-          addSuspects(
-              index, counters.findAbove(area.getLane(index), mask, cap.limit() - extraUnits));
+        long lanes = cap.getLanes(area.getBand(), area.getPeriod());
+        for (long rest = area.getUnionMask() & cap.mask(); rest != 0; rest &= rest - 1) {
+          addOverloads(area, rest, lanes & counters.findLanesAbove(rest, cap.limit() - extraUnits));
         }
       }
     }
-    if (hasSuspect) {
-      peakUnits = 0;
-      for (int index = 0; index < area.getLaneCount(); index++) {
-        long mask = area.getMask(index) & ~suspectMasks[index];
-        if (mask != 0) {
-          peakUnits =
-              Math.max(peakUnits, counters.findMaximum(area.getLane(index), mask) + extraUnits);
-        }
-      }
+    peakUnits = Math.min(peakUnits, maxCapacity);
+  }
+
+  /** Adds the cell of the lowest bit of {@code mask} where the area has it in {@code lanes}. */
+  private void addOverloads(Area area, long mask, long lanes) {
+    for (long rest = lanes & area.getLanes(); rest != 0; rest &= rest - 1) {
+      int index = area.getLaneIndex(Long.numberOfTrailingZeros(rest));
+      addSuspects(index, area.getMask(index) & Long.lowestOneBit(mask));
     }
   }
 

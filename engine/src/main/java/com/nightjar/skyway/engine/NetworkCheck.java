@@ -187,13 +187,12 @@ final class NetworkCheck {
     }
     // A slot without reservations fails only if the first slot of the segment fails too.
     BitSet slotOffsets = new BitSet();
-    NetworkReservations.MaskVisitor addSlot =
-        (slot, _, _) -> slotOffsets.set((int) (slot - segmentStart));
+    LongConsumer addSlot = slot -> slotOffsets.set((int) (slot - segmentStart));
     if (!own.clauses().isEmpty()) {
       slotOffsets.set(0);
       reservations.visitReserved(constrained, segmentStart, segmentEnd, addSlot);
     }
-    visitOwnReservations(segmentStart, segmentEnd, addSlot);
+    visitOwnReservations(segmentStart, segmentEnd, (slot, _, _) -> addSlot.accept(slot));
     for (int offset = slotOffsets.nextSetBit(0);
         offset >= 0;
         offset = slotOffsets.nextSetBit(offset + 1)) {

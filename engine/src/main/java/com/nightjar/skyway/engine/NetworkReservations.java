@@ -1,8 +1,9 @@
 package com.nightjar.skyway.engine;
 
+import java.util.function.LongConsumer;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
-import com.nightjar.skyway.engine.index.SlicedCounters;
+import com.nightjar.skyway.engine.index.LoadCounters;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
 import java.util.ArrayList;
@@ -72,20 +73,24 @@ final class NetworkReservations {
   /** Returns those of {@code corridors} that any indexed plan reserves in any of the slots. */
   BitSet findReserved(BitSet corridors, long startSlot, long endSlot) {
     BitSet reserved = new BitSet();
-    visitReserved(
-        corridors, startSlot, endSlot, (_, tile, mask) -> Tiles.addCorridors(reserved, tile, mask));
+    for (Area area : listAreas(corridors, startSlot, endSlot)) {
+      long mask =
+          state.reservations.readCounters(area).findUsedResources(area.getUnionMask(), area.getLanes());
+      Tiles.addCorridors(reserved, area.getTile(), mask);
+    }
     return reserved;
   }
 
   /** Visits each slot in which an indexed plan reserves one of {@code corridors}. */
-  void visitReserved(BitSet corridors, long startSlot, long endSlot, MaskVisitor visitor) {
+  void visitReserved(BitSet corridors, long startSlot, long endSlot, LongConsumer visitor) {
     for (Area area : listAreas(corridors, startSlot, endSlot)) {
-      SlicedCounters counters = state.reservations.readCounters(area);
-      for (int index = 0; index < area.getLaneCount(); index++) {
-        long mask = counters.findAbove(area.getLane(index), area.getMask(index), 0);
-        if (mask != 0) {
-          visitor.visitMask(area.getSlot(index), area.getTile(), mask);
-        }
+      LoadCounters counters = state.reservations.readCounters(area);
+      long lanes = 0;
+      for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
+        lanes |= counters.findLanesAbove(rest, 0);
+      }
+      for (long rest = lanes & area.getLanes(); rest != 0; rest &= rest - 1) {
+        visitor.accept(Tiles.getStartSlot(area.getPeriod()) + Long.numberOfTrailingZeros(rest));
       }
     }
   }

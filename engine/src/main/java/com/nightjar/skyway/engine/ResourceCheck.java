@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.PlanTable;
@@ -59,9 +60,10 @@ final class ResourceCheck {
   void checkResource(Resource resource, long ownLoad, List<TileConstraint> constraints) {
     terms.clear();
     blocker = null;
+    CapacityTable capacities = state.tileTable.getCapacities();
     long airspaceLimit =
         rule == Rule.CAPACITY
-            ? state.tileTable.getCapacities().getCapacity(resource.tile(), resource.bit())
+            ? capacities.getCapacity(capacities.findOffset(resource.tile()), resource.bit())
             : NO_LIMIT;
     long ownLimit = NO_LIMIT;
     for (TileConstraint constraint : constraints) {

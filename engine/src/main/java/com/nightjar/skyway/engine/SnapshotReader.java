@@ -1,6 +1,6 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.SlicedCounters;
+import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.Lanes;
@@ -225,7 +225,8 @@ final class SnapshotReader {
   /** Adds the occupied resources of {@code area}. Returns false if one is not yet decided. */
   private boolean addEntries(Area area, PlanView view, List<OccupancyEntry> entries) {
     boolean isDecided = sumUnits(area, view);
-    SlicedCounters capacities = state.tileTable.getCapacities().getCapacities(area.getTile());
+    CapacityTable capacities = state.tileTable.getCapacities();
+    int tileOffset = capacities.findOffset(area.getTile());
     List<TileConstraint> caps =
         state.tileTable.listConstraints(
             area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
@@ -236,7 +237,7 @@ final class SnapshotReader {
       int layer = area.getLayer(index);
       for (long rest = occupiedMasks[lane]; rest != 0; rest &= rest - 1) {
         long cell = state.tiles.getCell(area.getTile(), rest);
-        long capacity = capacities.findMaximum(0, Long.lowestOneBit(rest));
+        long capacity = capacities.getCapacity(tileOffset, rest);
         for (TileConstraint cap : caps) {
           if ((cap.getMask(slot, layer) & Long.lowestOneBit(rest)) != 0) {
             PlanView.Presence presence = view.getPresence(cap.handle());

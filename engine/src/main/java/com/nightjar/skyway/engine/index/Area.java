@@ -72,7 +72,10 @@ public final class Area {
   }
 
   public long getMask(int index) {
-    return getLaneMasks()[index];
+    if (laneMasks == null) {
+      laneMasks = computeLaneMasks();
+    }
+    return laneMasks[index];
   }
 
   public long getSlot(int index) {
@@ -104,21 +107,13 @@ public final class Area {
   }
 
   /** Returns one bit for each lane with resources. */
-  long getLanes() {
+  public long getLanes() {
     return words[offset + LANES];
   }
 
   /** Inverts {@link #getLane}. */
-  int getLaneIndex(int lane) {
+  public int getLaneIndex(int lane) {
     return Long.bitCount(getLanes() & ((1L << lane) - 1));
-  }
-
-  /** Returns the masks by the index of a lane. Nobody modifies them. */
-  long[] getLaneMasks() {
-    if (laneMasks == null) {
-      laneMasks = computeLaneMasks();
-    }
-    return laneMasks;
   }
 
   int getBoxCount() {
@@ -144,20 +139,12 @@ public final class Area {
   }
 
   private long[] computeLaneMasks() {
-    int laneCount = getLaneCount();
-    long[] masks = new long[laneCount + 1];
+    long[] masks = new long[getLaneCount()];
     for (int index = 0; index < boxCount; index++) {
-      long mask = Boxes.getMask(getBox(index));
-      long rest = Long.compress(Boxes.getLanes(getBox(index)), getLanes());
-      // Three lanes in each iteration make the branch predictable. The extra word takes the excess.
-      do {
-        masks[Long.numberOfTrailingZeros(rest)] |= mask;
-        rest &= rest - 1;
-        masks[Math.min(Long.numberOfTrailingZeros(rest), laneCount)] |= mask;
-        rest &= rest - 1;
-        masks[Math.min(Long.numberOfTrailingZeros(rest), laneCount)] |= mask;
-        rest &= rest - 1;
-      } while (rest != 0);
+      long box = getBox(index);
+      for (long rest = Boxes.getLanes(box); rest != 0; rest &= rest - 1) {
+        masks[getLaneIndex(Long.numberOfTrailingZeros(rest))] |= Boxes.getMask(box);
+      }
     }
     return masks;
   }

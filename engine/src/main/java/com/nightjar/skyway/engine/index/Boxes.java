@@ -11,22 +11,11 @@ final class Boxes {
   private static final int SLOT_BITS = 4;
   private static final int LAYERS_SHIFT = FIRST_SLOT_SHIFT + 2 * SLOT_BITS;
   private static final long ALL_RESOURCES = (1L << FIRST_SLOT_SHIFT) - 1;
-  private static final int ALL_LAYERS = (1 << Lanes.BAND_LAYER_COUNT) - 1;
-  private static final int SLOT_RANGE_MASK = (1 << 2 * SLOT_BITS) - 1;
+  private static final int SHAPE_COUNT = 1 << (2 * SLOT_BITS + Lanes.BAND_LAYER_COUNT);
 
-  /** By the first and the last slot offset, their lanes in all layers. */
-  private static final long[] SLOT_LANES =
-      IntStream.rangeClosed(0, SLOT_RANGE_MASK)
-          .map(range -> (2 << (range >>> SLOT_BITS)) - 1 & -1 << Lanes.getSlotOffset(range))
-          .mapToLong(slotMask -> Lanes.createLaneSet(ALL_LAYERS, slotMask))
-          .toArray();
-
-  /** By the highest bits of a word, the lanes of its layers. A negative word has none. */
-  private static final long[] LAYER_LANES =
-      IntStream.range(0, 1 << (Long.SIZE - LAYERS_SHIFT))
-          .map(layers -> layers > ALL_LAYERS ? 0 : layers)
-          .mapToLong(layers -> Lanes.createLaneSet(layers, (1 << Tiles.PERIOD_SLOT_COUNT) - 1))
-          .toArray();
+  /** By the bits of a box above its mask, its lanes. */
+  private static final long[] LANES =
+      IntStream.range(0, SHAPE_COUNT).mapToLong(Boxes::computeLanes).toArray();
 
   private Boxes() {}
 
@@ -47,10 +36,9 @@ final class Boxes {
     return box & ALL_RESOURCES;
   }
 
-  /** Returns the lanes of a box, or 0 for a negative word. */
+  /** Returns the lanes of a box, or 0 for a header of {@link Entries}. */
   static long getLanes(long word) {
-    return SLOT_LANES[(int) (word >>> FIRST_SLOT_SHIFT) & SLOT_RANGE_MASK]
-        & LAYER_LANES[(int) (word >>> LAYERS_SHIFT)];
+    return LANES[(int) (word >>> FIRST_SLOT_SHIFT) & (SHAPE_COUNT - 1)];
   }
 
   /** Returns 1 if {@code word} is a box with one of {@code mask} in one of {@code lanes}, or 0. */
@@ -58,5 +46,11 @@ final class Boxes {
     long commonLanes = getLanes(word) & lanes;
     // Scans match unpredictably, so there is no branch.
     return (int) ((-(word & mask) & (commonLanes | -commonLanes)) >>> (Long.SIZE - 1));
+  }
+
+  private static long computeLanes(int shape) {
+    int lastOffset = Lanes.getSlotOffset(shape >>> SLOT_BITS);
+    int slotMask = ((2 << lastOffset) - 1) & (-1 << Lanes.getSlotOffset(shape));
+    return Lanes.createLaneSet(shape >>> (2 * SLOT_BITS), slotMask);
   }
 }

@@ -28,7 +28,7 @@ final class Buckets {
   private static final int LANE_SUMS = 1;
 
   // The other words of a large bucket.
-  /** A run whose size is the number of planes. */
+  /** A run whose size is the scale of the counters. */
   private static final int COUNTERS = 1;
 
   /** A superset of the lanes in the open run. */
@@ -72,14 +72,9 @@ final class Buckets {
 
   /** Returns an upper bound on the units of each resource, without a scan. */
   long getMaxUnits(long[] rows, int row) {
-    if (!isLarge(rows, row)) {
-      return LaneSums.findMaximum(rows, row + LANE_SUMS, -1L);
-    }
-    long maxUnits = 0;
-    for (int lane = 0; lane < Lanes.LANE_COUNT; lane++) {
-      maxUnits = Math.max(maxUnits, getCounters(rows, row).findMaximum(lane, -1L));
-    }
-    return maxUnits;
+    return isLarge(rows, row)
+        ? getCounters(rows, row).findMaximum()
+        : LaneSums.findMaximum(rows, row + LANE_SUMS, -1L);
   }
 
   /**
@@ -92,9 +87,9 @@ final class Buckets {
     boolean hasSpace = Runs.hasSpace(run, 1 + area.getBoxCount());
     if (isLarge(rows, row)) {
       int address = Runs.getAddress(rows[row + COUNTERS]);
-      int planeCount = Runs.getSize(rows[row + COUNTERS]);
-      for (long rest = area.getLanes(); rest != 0; rest &= rest - 1) {
-        arena.prefetchWord(address + Long.numberOfTrailingZeros(rest) * planeCount);
+      int scale = Runs.getSize(rows[row + COUNTERS]);
+      for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
+        arena.prefetchWord(address + (Long.numberOfTrailingZeros(rest) << scale));
       }
     } else if (!hasSpace
         || LaneSums.findMaximum(rows, row + LANE_SUMS, area.getLanes()) > maxUnits) {
@@ -216,11 +211,10 @@ final class Buckets {
   }
 
   /** Returns the counters of a large bucket. They move when an entry is added. */
-  SlicedCounters getCounters(long[] rows, int row) {
+  LoadCounters getCounters(long[] rows, int row) {
     int address = Runs.getAddress(rows[row + COUNTERS]);
-    int planeCount = Runs.getSize(rows[row + COUNTERS]);
-    return new SlicedCounters(
-        arena.getChunk(address), WordArena.getOffset(address), planeCount, planeCount);
+    int scale = Runs.getSize(rows[row + COUNTERS]);
+    return new LoadCounters(arena.getChunk(address), WordArena.getOffset(address), scale, scale);
   }
 
   /** Returns an upper bound on the sum of the noise energies of all entries. */
@@ -301,53 +295,36 @@ final class Buckets {
     Arrays.fill(rows, row + 1, row + CONSTRAINED_MASK, 0);
     rows[row] |= LARGE_FLAG;
     rows[row + DIRECTORY] = freeDirectories.popInt();
-    growCounters(rows, row, Planes.GROUP_SIZE);
+    allocateCounters(rows, row, LoadCounters.MIN_SCALE);
     long[] words = arena.getChunk(Runs.getAddress(run));
     int offset = WordArena.getOffset(Runs.getAddress(run));
     int units = 0;
     for (int endOffset = offset + Runs.getSize(run); offset < endOffset; offset++) {
       long word = words[offset];
       if (Entries.isHeader(word)) {
-        units = Entries.getUnits(word);
-        startCounting(rows, row, word);
-      }
-      rows[row + OPEN_LANES] |= Boxes.getLanes(word);
-      for (long rest = Boxes.getLanes(word); rest != 0; rest &= rest - 1) {
-        countUnits(rows, row, Long.numberOfTrailingZeros(rest), Boxes.getMask(word), units);
+        units = startCounting(rows, row, word);
+      } else {
+        rows[row + OPEN_LANES] |= Boxes.getLanes(word);
+        LoadCounters counters = getCounters(rows, row);
+        long maxima = counters.addValue(Boxes.getMask(word), Boxes.getLanes(word), units);
+        widenCounters(rows, row, counters.reduceMaxima(maxima) + units);
       }
     }
   }
 
   /** Adds an entry to the counters of a large bucket, and returns the highest of its area. */
   private long countArea(long[] rows, int row, long header, Area area) {
-    startCounting(rows, row, header);
-    long[] masks = area.getLaneMasks();
-    int index = 0;
-    for (long rest = area.getLanes(); rest != 0; rest &= rest - 1) {
-      countUnits(
-          rows, row, Long.numberOfTrailingZeros(rest), masks[index++], Entries.getUnits(header));
-    }
-    // No rule limits the load of a corridor.
-    return Tiles.isCorridorTile(area.getTile())
-        ? LaneSums.UNBOUNDED
-        : getCounters(rows, row).findMaximum(area);
+    int units = startCounting(rows, row, header);
+    long peakUnits = getCounters(rows, row).addArea(area, units) + units;
+    widenCounters(rows, row, peakUnits);
+    return peakUnits;
   }
 
-  /** Counts the energy of an entry, and makes its units fit in a counter. */
-  private void startCounting(long[] rows, int row, long header) {
+  /** Counts the energy of an entry, and returns its units, which then fit in a counter. */
+  private int startCounting(long[] rows, int row, long header) {
     rows[row + ENERGY] = Math.min(rows[row + ENERGY] + Entries.getEnergy(header), SATURATED_ENERGY);
-    if (Entries.getUnits(header) >= 1L << Runs.getSize(rows[row + COUNTERS])) {
-      growCounters(rows, row, SlicedCounters.getPlaneCount(Entries.getUnits(header)));
-    }
-  }
-
-  private void countUnits(long[] rows, int row, int lane, long mask, int units) {
-    long overflows = getCounters(rows, row).addValue(lane, mask, units);
-    if (overflows != 0) {
-      int planeCount = Runs.getSize(rows[row + COUNTERS]);
-      growCounters(rows, row, planeCount + Planes.GROUP_SIZE);
-      getCounters(rows, row).addValue(lane, overflows, 1L << planeCount);
-    }
+    widenCounters(rows, row, Entries.getUnits(header));
+    return Entries.getUnits(header);
   }
 
   /** Removes the entry at {@code offset} from the counters and from a run, and returns the run. */
@@ -368,27 +345,28 @@ final class Buckets {
     }
     for (int offset = startOffset + 1; offset < endOffset; offset++) {
       getCounters(rows, row)
-          .addToLanes(Boxes.getLanes(words[offset]), Boxes.getMask(words[offset]), -units);
+          .addValue(Boxes.getMask(words[offset]), Boxes.getLanes(words[offset]), -units);
     }
     if (rows[row + ENERGY] < SATURATED_ENERGY) {
       rows[row + ENERGY] -= Entries.getEnergy(words[startOffset]);
     }
   }
 
-  private void growCounters(long[] rows, int row, int planeCount) {
-    long oldRun = rows[row + COUNTERS];
-    int oldPlaneCount = Runs.getSize(oldRun);
-    long[] oldWords = arena.getChunk(Runs.getAddress(oldRun));
-    int oldOffset = WordArena.getOffset(Runs.getAddress(oldRun));
-    int address = arena.allocateRun(Lanes.LANE_COUNT * planeCount);
-    long[] words = arena.getChunk(address);
-    int offset = WordArena.getOffset(address);
-    Arrays.fill(words, offset, offset + Lanes.LANE_COUNT * planeCount, 0);
-    for (int lane = 0; oldPlaneCount > 0 && lane < Lanes.LANE_COUNT; lane++) {
-      System.arraycopy(
-          oldWords, oldOffset + lane * oldPlaneCount, words, offset + lane * planeCount, oldPlaneCount);
+  private void widenCounters(long[] rows, int row, long maxUnits) {
+    while (maxUnits > LoadCounters.getMaxValue(Runs.getSize(rows[row + COUNTERS]))) {
+      long oldRun = rows[row + COUNTERS];
+      LoadCounters oldCounters = getCounters(rows, row);
+      allocateCounters(rows, row, Runs.getSize(oldRun) + 1);
+      oldCounters.copyWidened(Boxes.getMask(-1L), getCounters(rows, row));
+      arena.freeRun(oldRun);
     }
-    arena.freeRun(oldRun);
-    rows[row + COUNTERS] = Runs.createRun(address, planeCount, Lanes.LANE_COUNT * planeCount);
+  }
+
+  private void allocateCounters(long[] rows, int row, int scale) {
+    int size = Math.ceilDiv(Tiles.TILE_CELL_COUNT << scale, WordArena.SIZE_STEP) * WordArena.SIZE_STEP;
+    int address = arena.allocateRun(size);
+    int offset = WordArena.getOffset(address);
+    Arrays.fill(arena.getChunk(address), offset, offset + size, 0);
+    rows[row + COUNTERS] = Runs.createRun(address, scale, size);
   }
 }

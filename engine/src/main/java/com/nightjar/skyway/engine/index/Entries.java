@@ -4,7 +4,8 @@ import com.nightjar.skyway.model.Noise;
 
 /**
  * The layout of a bucket's entries. An entry is one plan's {@link Area}: a header word, which is
- * negative and holds the plan's handle, noise and units, followed by its {@link Boxes}.
+ * negative and holds the plan's handle, noise and units, followed by its {@link Boxes}. The bits
+ * that hold the layers of a box are 0 in a header.
  */
 final class Entries {
   private static final int UNITS_MASK = 0x3ff;

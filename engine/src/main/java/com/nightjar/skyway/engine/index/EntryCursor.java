@@ -77,7 +77,7 @@ public final class EntryCursor {
   /** Adds all entries to a counter that has started the filter's area. */
   void countEntries(UnitCounter counter) {
     while (advanceMatch()) {
-      counter.addUnits(remainingLanes, Boxes.getMask(matches[matchOffset + 1]), getUnits());
+      counter.addUnits(matches[matchOffset + 1], remainingLanes, getUnits());
     }
   }
 

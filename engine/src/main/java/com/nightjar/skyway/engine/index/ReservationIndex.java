@@ -175,7 +175,7 @@ public final class ReservationIndex {
   }
 
   /** Returns the units of all entries, for the resources of {@code area}. */
-  public SlicedCounters readCounters(Area area) {
+  public LoadCounters readCounters(Area area) {
     RowTable table = getPeriod(area.getPeriod());
     int row = table.findRow(area.getBucketKey());
     if (row != RowTable.MISSING && Buckets.isLarge(table.getWords(), row)) {

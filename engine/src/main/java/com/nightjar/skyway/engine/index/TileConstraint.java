@@ -33,6 +33,12 @@ public record TileConstraint(
     return startSlot <= slot && slot < endSlot;
   }
 
+  /** Returns the lanes of a bucket to which the constraint applies. */
+  public long getLanes(int band, long period) {
+    return Lanes.createLaneSet(
+        Lanes.getBandLayers(band, layerMask), Tiles.getSlotMask(period, startSlot, endSlot));
+  }
+
   /** Returns the resources to which the constraint applies in one slot and layer. */
   public long getMask(long slot, int layer) {
     return containsSlot(slot) && (layerMask >>> layer & 1) != 0 ? mask : 0;

@@ -154,4 +154,11 @@ public final class Tiles {
   public static long getStartSlot(long period) {
     return period * PERIOD_SLOT_COUNT;
   }
+
+  /** Returns one bit for each slot of {@code period} in [startSlot, endSlot). */
+  static int getSlotMask(long period, long startSlot, long endSlot) {
+    int startOffset = Math.clamp(startSlot - getStartSlot(period), 0, PERIOD_SLOT_COUNT);
+    int endOffset = Math.clamp(endSlot - getStartSlot(period), 0, PERIOD_SLOT_COUNT);
+    return ((1 << endOffset) - 1) & (-1 << startOffset);
+  }
 }

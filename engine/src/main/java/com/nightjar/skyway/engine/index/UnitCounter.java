@@ -1,51 +1,44 @@
 package com.nightjar.skyway.engine.index;
 
-import com.nightjar.skyway.model.PlanValidator;
-
-/**
- * Sums the units of some entries over one area after another, in a reused buffer. An area takes as
- * many as a small bucket can hold.
- */
+import java.util.Arrays;
+/** Sums the units of some entries over one area after another, in a reused buffer. */
 public final class UnitCounter {
-  private static final int MAX_PLANE_COUNT =
-      SlicedCounters.getPlaneCount((long) Buckets.MAX_RUN_SIZE * Lanes.LANE_COUNT * PlanValidator.MAX_UNITS);
+  /** Usual sums fit in a byte. */
+  private static final int MIN_SCALE = 3;
 
-  private final long[] words = new long[Lanes.LANE_COUNT * MAX_PLANE_COUNT];
-  private long lanes;
-  private int planeCount;
+  private final LoadCounters[] countersByScale = new LoadCounters[LoadCounters.MAX_SCALE + 1];
+  private long unionMask;
+  private int scale;
   private long totalUnits;
+
+  public UnitCounter() {
+    long[] words = new long[Tiles.TILE_CELL_COUNT << LoadCounters.MAX_SCALE];
+    Arrays.setAll(countersByScale, index -> new LoadCounters(words, 0, index, LoadCounters.MAX_SCALE));
+  }
 
   /** Sets the counters of {@code area} to 0. */
   public void startArea(Area area) {
-    lanes = area.getLanes();
-    planeCount = 0;
+    unionMask = area.getUnionMask();
+    scale = MIN_SCALE;
     totalUnits = 0;
-    addPlanes(Planes.GROUP_SIZE);
+    getCounters().clearResources(unionMask);
   }
 
   /** Adds the current entry of a cursor that is open on the area. */
   public void addEntry(EntryCursor entry) {
-    addUnits(1L << entry.getLane(), entry.getMask(), entry.getUnits());
+    addUnits(entry.getMask(), 1L << entry.getLane(), entry.getUnits());
   }
 
-  /** {@code addedLanes} are lanes of the area. */
-  void addUnits(long addedLanes, long mask, int units) {
+  void addUnits(long mask, long lanes, int units) {
     totalUnits += units;
-    if (totalUnits >>> planeCount != 0) {
-      addPlanes(SlicedCounters.getPlaneCount(totalUnits));
+    while (totalUnits > LoadCounters.getMaxValue(scale)) {
+      getCounters().copyWidened(unionMask, countersByScale[scale + 1]);
+      scale++;
     }
-    getCounters().addToLanes(addedLanes, mask, units);
+    getCounters().addValue(mask & unionMask, lanes, units);
   }
 
-  public SlicedCounters getCounters() {
-    return new SlicedCounters(words, 0, MAX_PLANE_COUNT, planeCount);
-  }
-
-  private void addPlanes(int newPlaneCount) {
-    for (; planeCount < newPlaneCount; planeCount += Planes.GROUP_SIZE) {
-      for (long rest = lanes; rest != 0; rest &= rest - 1) {
-        Planes.clearGroup(words, Long.numberOfTrailingZeros(rest) * MAX_PLANE_COUNT + planeCount);
-      }
-    }
+  public LoadCounters getCounters() {
+    return countersByScale[scale];
   }
 }

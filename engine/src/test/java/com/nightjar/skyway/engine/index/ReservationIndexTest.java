@@ -84,7 +84,7 @@ class ReservationIndexTest {
 
     assertThat(handles).isEqualTo(expectedHandles);
 
-    SlicedCounters counters = index.readCounters(resource);
+    LoadCounters counters = index.readCounters(resource);
     long bit = resource.getMask(0);
     assertThat(counters.findMaximum(resource)).isEqualTo(expectedUnits);
     assertThat(counters.findAbove(resource.getLane(0), bit, expectedUnits - 1)).isEqualTo(bit);

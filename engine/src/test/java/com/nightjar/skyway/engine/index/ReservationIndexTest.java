@@ -87,8 +87,9 @@ class ReservationIndexTest {
     LoadCounters counters = index.readCounters(resource);
     long bit = resource.getMask(0);
     assertThat(counters.findMaximum(resource)).isEqualTo(expectedUnits);
-    assertThat(counters.findAbove(resource.getLane(0), bit, expectedUnits - 1)).isEqualTo(bit);
-    assertThat(counters.findAbove(resource.getLane(0), bit, expectedUnits)).isZero();
+    assertThat(counters.findLanesAbove(bit, expectedUnits - 1) & resource.getLanes())
+        .isEqualTo(resource.getLanes());
+    assertThat(counters.findLanesAbove(bit, expectedUnits) & resource.getLanes()).isZero();
   }
 
   private static boolean isOverlapping(Area area, Area resource) {

@@ -9,8 +9,8 @@ import java.util.Objects;
 
 /**
  * Passes most flights under a corridor constraint without a {@link CorridorRuleCheck}. It tries one
- * assignment in each slot: a corridor is closed if a closure names it and nothing in the
- * index reserves it.
+ * assignment in each slot: a corridor is closed if a closure names it and nothing in the index
+ * reserves it.
  */
 final class CorridorGuard {
   private CorridorGuard() {}
@@ -41,7 +41,13 @@ final class CorridorGuard {
     LoadCounters counters =
         state.reservations.readCounters(
             state.createArea(
-                area.getTile(), 0, area.getPeriod(), closedMask, 1, area.getStartSlot(), area.getEndSlot()));
+                area.getTile(),
+                0,
+                area.getPeriod(),
+                closedMask,
+                1,
+                area.getStartSlot(),
+                area.getEndSlot()));
     for (int index = 0; index < area.getLaneCount(); index++) {
       long reservedMask = counters.findUsedResources(closedMask, 1L << area.getLane(index));
       if (!isSatisfied(constraints, area.getSlot(index), closedMask & ~reservedMask)) {

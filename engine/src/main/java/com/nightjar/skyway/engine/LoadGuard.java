@@ -1,11 +1,10 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.Lanes;
 import com.nightjar.skyway.engine.index.LoadCounters;
-import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.TileTable;
@@ -116,7 +115,9 @@ final class LoadGuard {
       Rule rule = RULES[Integer.numberOfTrailingZeros(rest)];
       if (footprint.getLoad(rule) > 0
           && findSuspects(rule, area, constraints, 0)
-          && (rule != Rule.CORRIDOR || isCorridorOrdered || !CorridorGuard.hasWitness(state, area))) {
+          && (rule != Rule.CORRIDOR
+              || isCorridorOrdered
+              || !CorridorGuard.hasWitness(state, area))) {
         attempt.suspectRuleMask |= getRuleBit(rule);
       }
     }
@@ -128,8 +129,7 @@ final class LoadGuard {
    * @param extraLoad a load on the whole area that the index does not hold
    * @return whether there is a suspect
    */
-  boolean findSuspects(
-      Rule rule, Area area,  List<TileConstraint> constraints, long extraLoad) {
+  boolean findSuspects(Rule rule, Area area, List<TileConstraint> constraints, long extraLoad) {
     clearSuspects();
     peakUnits = 0;
     boolean isOrdered = certificates.getPolicy(rule) == RuleCertificates.Policy.ORDER;
@@ -138,8 +138,7 @@ final class LoadGuard {
         addSuspects(index, area.getMask(index));
       }
     } else if (rule == Rule.CAPACITY) {
-      findCapacitySuspects(
-          state.reservations.readCounters(area), area, constraints, extraLoad);
+      findCapacitySuspects(state.reservations.readCounters(area), area, constraints, extraLoad);
     } else {
       // Counters say nothing about a freeze or a corridor clause, so every overlap is a suspect.
       addOverlaps(rule, area, constraints);
@@ -195,22 +194,16 @@ final class LoadGuard {
   }
 
   private void findCapacitySuspects(
-      LoadCounters counters,
-      Area area,
-      
-      List<TileConstraint> constraints,
-      long extraUnits) {
+      LoadCounters counters, Area area, List<TileConstraint> constraints, long extraUnits) {
+
     peakUnits = counters.findMaximum(area) + extraUnits;
     addCapacitySuspects(counters, area, constraints, extraUnits);
   }
 
   /** Adds the suspects of an area whose highest load is {@link #peakUnits}. */
   private void addCapacitySuspects(
-      LoadCounters counters,
-      Area area,
-      
-      List<TileConstraint> constraints,
-      long extraUnits) {
+      LoadCounters counters, Area area, List<TileConstraint> constraints, long extraUnits) {
+
     CapacityTable capacities = state.tileTable.getCapacities();
     int tileOffset = capacities.findOffset(area.getTile());
     long maxCapacity = 0;

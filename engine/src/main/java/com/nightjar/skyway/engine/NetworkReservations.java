@@ -1,6 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import java.util.function.LongConsumer;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.LoadCounters;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,10 @@ final class NetworkReservations {
     BitSet reserved = new BitSet();
     for (Area area : listAreas(corridors, startSlot, endSlot)) {
       long mask =
-          state.reservations.readCounters(area).findUsedResources(area.getUnionMask(), area.getLanes());
+          state
+              .reservations
+              .readCounters(area)
+              .findUsedResources(area.getUnionMask(), area.getLanes());
       Tiles.addCorridors(reserved, area.getTile(), mask);
     }
     return reserved;

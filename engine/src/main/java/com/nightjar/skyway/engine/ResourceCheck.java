@@ -1,7 +1,7 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;

@@ -1,11 +1,10 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.Lanes;
 import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.engine.index.Tile;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of resources in one bucket, as disjoint {@link Boxes}. It is a view of words that an {@link

@@ -158,8 +158,8 @@ final class Buckets {
   }
 
   /**
-   * Loads some runs of a large bucket that may have one of {@code lanes}, so that their cache misses
-   * overlap. Returns the index after the last.
+   * Loads some runs of a large bucket that may have one of {@code lanes}, so that their cache
+   * misses overlap. Returns the index after the last.
    */
   int prefetchRuns(long[] rows, int row, int startIndex, long lanes) {
     int openIndex = getOpenRunIndex(rows, row);
@@ -363,7 +363,8 @@ final class Buckets {
   }
 
   private void allocateCounters(long[] rows, int row, int scale) {
-    int size = Math.ceilDiv(Tiles.TILE_CELL_COUNT << scale, WordArena.SIZE_STEP) * WordArena.SIZE_STEP;
+    int size =
+        Math.ceilDiv(Tiles.TILE_CELL_COUNT << scale, WordArena.SIZE_STEP) * WordArena.SIZE_STEP;
     int address = arena.allocateRun(size);
     int offset = WordArena.getOffset(address);
     Arrays.fill(arena.getChunk(address), offset, offset + size, 0);

@@ -39,8 +39,8 @@ final class Entries {
   }
 
   /**
-   * Writes the offsets of the entries in [startOffset, endOffset) to {@code output}, and then {@code
-   * endOffset}. Returns the number of entries.
+   * Writes the offsets of the entries in [startOffset, endOffset) to {@code output}, and then
+   * {@code endOffset}. Returns the number of entries.
    */
   static int listHeaders(long[] words, int startOffset, int endOffset, int[] output) {
     int count = 0;

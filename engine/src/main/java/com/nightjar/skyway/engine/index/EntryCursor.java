@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * Iterates, in position order, over the lanes of one bucket's boxes that overlap a filter. It collects
- * the matches of several runs at a time, so that their cache misses overlap.
+ * Iterates, in position order, over the lanes of one bucket's boxes that overlap a filter. It
+ * collects the matches of several runs at a time, so that their cache misses overlap.
  */
 public final class EntryCursor {
   private static final int NO_RUN = -1;

@@ -5,7 +5,8 @@ import java.util.Arrays;
 /**
  * A view of one counter for each resource and lane of a bucket. The counters of a resource are
  * consecutive <em>fields</em> of 4 to 64 bits, by lane, so that one addition updates all slots of a
- * usual box. A field's highest bit is normally 0, which lets arithmetic compare all fields of a word.
+ * usual box. A field's highest bit is normally 0, which lets arithmetic compare all fields of a
+ * word.
  */
 public final class LoadCounters {
   /** A <em>scale</em> is the binary logarithm of the bits in a field. */
@@ -99,9 +100,9 @@ public final class LoadCounters {
   }
 
   /**
-   * Adds {@code value}, which may be negative, to the counters of {@code mask} in {@code lanes}. The
-   * value is at most {@link #getMaxValue}, and the counters must be widened once a sum exceeds that.
-   * Returns a word whose highest field is the highest of those counters before the addition.
+   * Adds {@code value}, which may be negative, to the counters of {@code mask} in {@code lanes}.
+   * The value is at most {@link #getMaxValue}, and the counters must be widened once a sum exceeds
+   * that. Returns a word whose highest field is the highest of those counters before the addition.
    */
   long addValue(long mask, long lanes, long value) {
     int fieldBits = MAX_SCALE - scale;

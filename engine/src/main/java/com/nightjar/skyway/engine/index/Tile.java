@@ -1,10 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The indexed constraints of one tile. */

@@ -8,9 +8,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * The capacities and constraints of the tiles. A tile with a capacity below the default or
- * with a long or wide constraint also has a row of words, which lets the guard pass most areas
- * without reading the tile's objects.
+ * The capacities and constraints of the tiles. A tile with a capacity below the default or with a
+ * long or wide constraint also has a row of words, which lets the guard pass most areas without
+ * reading the tile's objects.
  */
 public final class TileTable {
   /** The result of {@link #getSafeUnits} where a constraint may apply. */

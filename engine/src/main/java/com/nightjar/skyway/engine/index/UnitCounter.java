@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
 import java.util.Arrays;
+
 /** Sums the units of some entries over one area after another, in a reused buffer. */
 public final class UnitCounter {
   /** Usual sums fit in a byte. */
@@ -13,7 +14,8 @@ public final class UnitCounter {
 
   public UnitCounter() {
     long[] words = new long[Tiles.TILE_CELL_COUNT << LoadCounters.MAX_SCALE];
-    Arrays.setAll(countersByScale, index -> new LoadCounters(words, 0, index, LoadCounters.MAX_SCALE));
+    Arrays.setAll(
+        countersByScale, index -> new LoadCounters(words, 0, index, LoadCounters.MAX_SCALE));
   }
 
   /** Sets the counters of {@code area} to 0. */

@@ -7,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,27 +23,37 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
   /** Waiting a round trip for each verdict, this many connections use half of a core. */
   private static final int CONNECTIONS_PER_LOOP = 1024;
 
-  /** The first connections are spread, because a few multiplexed ones can carry all traffic. */
+  /** An HTTP/2 or gRPC connection counts as this many. */
+  private static final int MULTIPLEXED_WEIGHT = CONNECTIONS_PER_LOOP / 4;
+
+  /**
+   * The first connections alternate between two loops, because a few multiplexed ones can carry all
+   * traffic. Four loops cost 38% more CPU than two at a usual node's rate. See journal/http-api.md.
+   */
+  private static final int SPREAD_LOOP_COUNT = 2;
+
   private static final int SPREAD_CONNECTIONS_PER_LOOP = 4;
 
-  private record LoopUsage(EventLoop eventLoop, AtomicInteger connectionCount) {
+  private record LoopUsage(
+      int index, EventLoop eventLoop, AtomicInteger connectionCount, AtomicInteger weight) {
     /** The first loop with the lowest rank gets the next connection. */
     int getRank() {
       int count = connectionCount.get();
-      return count < SPREAD_CONNECTIONS_PER_LOOP
+      return index < SPREAD_LOOP_COUNT && count < SPREAD_CONNECTIONS_PER_LOOP
           ? count - SPREAD_CONNECTIONS_PER_LOOP
-          : count / CONNECTIONS_PER_LOOP;
+          : weight.get() / CONNECTIONS_PER_LOOP;
     }
   }
 
   private static final AttributeKey<LoopUsage> USAGE_KEY = AttributeKey.valueOf("loopUsage");
 
+  private final int grpcPort;
   private final List<LoopUsage> usages = new ArrayList<>();
 
   private final List<BatchingSelectStrategy> strategies;
 
   /** {@code onPollEnd} runs on each loop before it sleeps. */
-  ApiEventLoops(int eventLoopCount, Runnable onPollEnd) {
+  ApiEventLoops(int eventLoopCount, int grpcPort, Runnable onPollEnd) {
     List<BatchingSelectStrategy> newStrategies =
         Stream.generate(() -> new BatchingSelectStrategy(onPollEnd)).limit(eventLoopCount).toList();
     super(
@@ -50,7 +61,11 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
         createThreadFactory(),
         EpollIoHandler.newFactory(0, newStrategies.iterator()::next));
     strategies = newStrategies;
-    forEach(executor -> usages.add(new LoopUsage((EventLoop) executor, new AtomicInteger())));
+    this.grpcPort = grpcPort;
+    forEach(executor ->
+        usages.add(
+            new LoopUsage(
+                usages.size(), (EventLoop) executor, new AtomicInteger(), new AtomicInteger())));
   }
 
   /** Makes the loops that sleep between two polls run their tasks and poll now. */
@@ -73,18 +88,22 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
     LoopUsage usage =
         usages.stream().min(Comparator.comparingInt(LoopUsage::getRank)).orElseThrow();
     channel.attr(USAGE_KEY).set(usage);
-    addUsage(channel, 1);
+    addWhileOpen(channel, usage.connectionCount(), 1);
+    addWhileOpen(channel, usage.weight(), 1);
+    if (channel.parent() != null
+        && channel.localAddress() instanceof InetSocketAddress address
+        && address.getPort() == grpcPort) {
+      markMultiplexed(channel);
+    }
     return usage.eventLoop().register(channel);
   }
 
-  /** Counts an HTTP/2 connection, which can keep a thread busy by itself, as a full loop. */
   static void markMultiplexed(Channel channel) {
-    addUsage(channel, CONNECTIONS_PER_LOOP);
+    addWhileOpen(channel, channel.attr(USAGE_KEY).get().weight(), MULTIPLEXED_WEIGHT - 1);
   }
 
-  private static void addUsage(Channel channel, int count) {
-    AtomicInteger connectionCount = channel.attr(USAGE_KEY).get().connectionCount();
-    connectionCount.addAndGet(count);
-    channel.closeFuture().addListener(_ -> connectionCount.addAndGet(-count));
+  private static void addWhileOpen(Channel channel, AtomicInteger sum, int amount) {
+    sum.addAndGet(amount);
+    channel.closeFuture().addListener(_ -> sum.addAndGet(-amount));
   }
 }

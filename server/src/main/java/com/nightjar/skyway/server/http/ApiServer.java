@@ -49,7 +49,9 @@ public final class ApiServer implements AutoCloseable {
 
   private ApiServer(ApiConfig config, ReplicaService replica, PrometheusMeterRegistry registry) {
     services = ApiServices.create(config, replica, registry);
-    eventLoops = new ApiEventLoops(config.eventLoopCount(), replica::flushRequests);
+    eventLoops =
+        new ApiEventLoops(
+            config.eventLoopCount(), config.getNode().grpcPort(), replica::flushRequests);
   }
 
   /** Returns once the ports are bound. */

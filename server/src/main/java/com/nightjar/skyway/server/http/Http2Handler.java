@@ -8,7 +8,9 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
@@ -20,6 +22,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
@@ -64,7 +67,17 @@ final class Http2Handler extends Http2ConnectionHandler {
                 .maxConcurrentStreams(MAX_STREAM_COUNT)
                 .maxHeaderListSize(maxHeaderBytes)
                 .initialWindowSize(STREAM_WINDOW_BYTES);
-        return server(true).initialSettings(settings).gracefulShutdownTimeoutMillis(0).build();
+        // The default distributor keeps a priority tree, which RFC 9113 has deprecated.
+        Http2Connection connection = new DefaultHttp2Connection(true);
+        connection
+            .remote()
+            .flowController(
+                new DefaultHttp2RemoteFlowController(
+                    connection, new UniformStreamByteDistributor(connection)));
+        return connection(connection)
+            .initialSettings(settings)
+            .gracefulShutdownTimeoutMillis(0)
+            .build();
       }
 
       @Override

@@ -116,7 +116,8 @@ final class NodeCommand implements Callable<Integer> {
     ExtractedLibraries.deleteH3Library();
     ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
     Topology topology = cluster.getTopology();
-    Duration warmUpLimit = selectWarmUpLimit(topology);
+    boolean isRejoining = PeerProbe.isMajorityListening(topology, nodeName);
+    Duration warmUpLimit = selectWarmUpLimit(isRejoining);
     NodeSettings settings =
         new NodeSettings(
             cluster,
@@ -127,7 +128,8 @@ final class NodeCommand implements Callable<Integer> {
             isRecoveryForced,
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));
-    NodeRuntime node = NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit));
+    NodeRuntime node =
+        NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit), isRejoining);
     ThreadPlacement.startPlacement(topology.findNodeIndex(nodeName), topology.nodes().size());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
     if (stopsOnEndOfInput) {
@@ -146,10 +148,9 @@ final class NodeCommand implements Callable<Integer> {
     return flushIntervalMicros;
   }
 
-  private Duration selectWarmUpLimit(Topology topology) {
+  private Duration selectWarmUpLimit(boolean isRejoining) {
     if (warmUpSeconds == null) {
-      if (DataDirectory.isInitialized(dataDirectory)
-          || PeerProbe.isMajorityListening(topology, nodeName)) {
+      if (DataDirectory.isInitialized(dataDirectory) || isRejoining) {
         return RESTART_WARM_UP_LIMIT;
       }
       return IS_SINGLE_CORE ? SINGLE_CORE_WARM_UP_LIMIT : FIRST_WARM_UP_LIMIT;

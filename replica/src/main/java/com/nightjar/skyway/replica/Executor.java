@@ -221,6 +221,8 @@ public final class Executor {
 
   void receiveReport(SequencerReport report) {
     condition.updateReport(report);
+    boolean isServing = condition.isServing();
+    context.environment().postToSequencer(sequencer -> sequencer.setServing(isServing));
     long eventCount = unacknowledgedEventCount;
     unacknowledgedEventCount = 0;
     boolean isBacklogFull = condition.getBacklog().isFull();

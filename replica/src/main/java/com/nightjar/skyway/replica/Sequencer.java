@@ -47,6 +47,7 @@ public final class Sequencer {
                 config.isRecoveryForced()),
             new GroupEnvironment(),
             new EventCollector());
+    replicator.setHandBackAllowed(false);
     proposer = new Proposer(config, environment, replicator, counters);
   }
 
@@ -138,6 +139,11 @@ public final class Sequencer {
     if (!proposer.proposePlan(proposal, /* isForwarded= */ false)) {
       environment.postToExecutor(_ -> onRefused.run());
     }
+  }
+
+  /** A node that is still catching up has no clients, and would often lose its stream again. */
+  void setServing(boolean isServing) {
+    replicator.setHandBackAllowed(isServing);
   }
 
   void releaseThrough(long storedPosition) {

@@ -195,6 +195,11 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public void setHandBackAllowed(boolean isAllowed) {
+    policy.setHandBackAllowed(isAllowed);
+  }
+
+  @Override
   public void startHandover() {
     member.isLeaving = true;
     member.changeCount++;

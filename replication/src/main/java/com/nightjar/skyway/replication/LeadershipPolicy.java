@@ -11,6 +11,7 @@ final class LeadershipPolicy {
   private final PeerGroup peers;
   private final FailureDetector detector;
   private final CatchUp catchUp;
+  private boolean isHandBackAllowed = true;
   private long unfitAtMicros;
   private long evaluatedAtMicros;
 
@@ -25,6 +26,10 @@ final class LeadershipPolicy {
     this.peers = peers;
     this.detector = detector;
     this.catchUp = catchUp;
+  }
+
+  void setHandBackAllowed(boolean isAllowed) {
+    isHandBackAllowed = isAllowed;
   }
 
   void startElections(List<StreamLeader> leaders) {
@@ -55,9 +60,9 @@ final class LeadershipPolicy {
       return isFit;
     }
     // Interrupting a surrogate's election would restart the wait for a watermark.
-    boolean isSettled =
-        stream.getCommittedBallot() == stream.getPromisedBallot() || detector.isSuspected(stream);
-    return isSettled && now - unfitAtMicros >= Timing.HAND_BACK_DELAY_MICROS;
+    boolean isSettled = stream.getCommittedBallot() == stream.getPromisedBallot();
+    return ((isSettled && isHandBackAllowed) || detector.isSuspected(stream))
+        && now - unfitAtMicros >= Timing.HAND_BACK_DELAY_MICROS;
   }
 
   /** Every member that sees the suspicion stands, and the one nearest to a majority wins. */

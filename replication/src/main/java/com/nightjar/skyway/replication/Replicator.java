@@ -59,6 +59,11 @@ public interface Replicator {
    */
   void releaseThrough(long storedPosition);
 
+  /**
+   * Sets whether this member may take its stream back from a working surrogate. It may by default.
+   */
+  void setHandBackAllowed(boolean isAllowed);
+
   /** Asks a peer to take over this member's stream, before a shutdown. */
   void startHandover();
 

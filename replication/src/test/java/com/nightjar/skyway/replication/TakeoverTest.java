@@ -15,6 +15,20 @@ class TakeoverTest {
 
   private final SimulatedGroup group = SimulatedGroup.startGroup(12);
 
+  @Test
+  void leavesStreamWithSurrogateUntilHandBackIsAllowed() {
+    SimulatedMember owner = group.getMember(0);
+    owner.crashProcess();
+    group.runFor(SECOND_MICROS);
+    owner.startProcess();
+    owner.replicator.setHandBackAllowed(false);
+    group.runFor(3 * SECOND_MICROS);
+    assertThat(owner.replicator.isVoting()).isTrue();
+    assertThat(owner.canAppend()).isFalse();
+    owner.replicator.setHandBackAllowed(true);
+    group.waitUntil("the owner can append", SECOND_MICROS, owner::canAppend);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 5})
   void boundsWatermarkLagWhenMembersCrashAndRejoinWithEmptyDisks(int failedCount) {

@@ -155,7 +155,9 @@ public final class WarmUp {
               ShardMap.createHashed(topology.getShardCount(), airspace),
               settings.cluster().isSecure());
       for (Topology.Node node : topology.nodes()) {
-        nodes.add(NodeRuntime.start(createSettings(cluster, node.name()), () -> {}));
+        nodes.add(
+            NodeRuntime.start(
+                createSettings(cluster, node.name()), () -> {}, /* isRejoining= */ false));
       }
       while (!nodes.stream().allMatch(node -> node.getStatus().isServing())
           && deadlineNanos - System.nanoTime() > 0) {

@@ -36,7 +36,7 @@ final class ExecutorLoop {
   private final BulkInbox snapshotInbox = new BulkInbox();
   private final CoreThread thread;
   private volatile NodeStatus status;
-  private Runnable apiWakeup = () -> {};
+  private volatile Runnable apiWakeup = () -> {};
   private long statusNanos = System.nanoTime();
 
   ExecutorLoop(LoadedReplica replica, FailureLatch failure) {
@@ -50,7 +50,7 @@ final class ExecutorLoop {
     return thread;
   }
 
-  /** Sets what runs after a batch of verdicts, before the thread starts. */
+  /** Sets what runs after a batch of verdicts. */
   void setApiWakeup(Runnable wakeup) {
     apiWakeup = wakeup;
   }

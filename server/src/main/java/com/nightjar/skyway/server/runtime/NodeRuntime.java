@@ -16,6 +16,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,11 @@ public final class NodeRuntime {
   /** Longer than the age of a published status. */
   private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(60);
 
+  private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The longest time for which a node that is catching up keeps its API ports closed. */
+  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(20);
+
   private final FailureLatch failure = new FailureLatch();
   private final Logger logger;
   private final ReplicaConfig config;
@@ -45,7 +51,8 @@ public final class NodeRuntime {
   private final QueuedReplicaService service;
   private final ApiServer apiServer;
 
-  private NodeRuntime(NodeSettings settings, Runnable preparation) throws IOException {
+  private NodeRuntime(NodeSettings settings, Runnable preparation, boolean isRejoining)
+      throws IOException {
     logger = settings.logger();
     NodeConfigs configs = new NodeConfigs(settings);
     config = configs.createReplicaConfig();
@@ -54,7 +61,6 @@ public final class NodeRuntime {
     CompletableFuture<Void> prepared =
         CompletableFuture.runAsync(preparation, NodeRuntime::startLowPriorityThread);
     replica = LoadedReplica.load(config, dataDirectory, transport, failure);
-    prepared.join();
     executorLoop = new ExecutorLoop(replica, failure);
     protocolLoop =
         new ProtocolLoop(
@@ -64,17 +70,30 @@ public final class NodeRuntime {
                 1, new DefaultThreadFactory("bulk", true), EpollIoHandler.newFactory())
             .next();
     service = new QueuedReplicaService(executorLoop);
-    apiServer = ApiServer.start(configs.createApiConfig(), service, startMonitoring());
+    PrometheusMeterRegistry registry = startMonitoring();
+    if (isRejoining) {
+      startReplica();
+      waitForRejoin();
+    }
+    prepared.join();
+    apiServer = ApiServer.start(configs.createApiConfig(), service, registry);
     executorLoop.setApiWakeup(apiServer::flushAnswers);
+    if (!isRejoining) {
+      startReplica();
+    }
   }
 
   /**
    * Loads the data directory, binds the ports and starts recovery.
    *
-   * @param preparation runs beside the loading, once the data directory is locked and before any
-   *     port is bound
+   * @param preparation runs beside the loading, once the data directory is locked and before the
+   *     API's ports are bound
+   * @param isRejoining whether a majority of the group runs without this node. It then recovers
+   *     beside the preparation, and its clients find its ports closed meanwhile, which sends them
+   *     to another region sooner than a 503 from cold code. See journal/failure-latency.md.
    */
-  public static NodeRuntime start(NodeSettings settings, Runnable preparation) throws IOException {
+  public static NodeRuntime start(NodeSettings settings, Runnable preparation, boolean isRejoining)
+      throws IOException {
     Logger logger = settings.logger();
     logger
         .atInfo()
@@ -89,9 +108,7 @@ public final class NodeRuntime {
               + " that only the other disks hold are lost with their verdicts, and the airspace"
               + " that they held may be given to other plans. Remove the option before the next start");
     }
-    NodeRuntime node = new NodeRuntime(settings, preparation);
-    node.startReplica();
-    return node;
+    return new NodeRuntime(settings, preparation, isRejoining);
   }
 
   public NodeStatus getStatus() {
@@ -161,6 +178,25 @@ public final class NodeRuntime {
     protocolLoop.getThread().startThread();
   }
 
+  /** Waits while the node is catching up with a majority that serves. */
+  private void waitForRejoin() throws InterruptedIOException {
+    try {
+      if (waitUntil(this::hasVotingMajority, CONTACT_TIMEOUT)) {
+        waitUntil(() -> service.getStatus().isServing() || failure.hasFailed(), REJOIN_TIMEOUT);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while catching up");
+    }
+  }
+
+  private boolean hasVotingMajority() {
+    return service.getStatus().replication().streams().stream()
+            .filter(ReplicationStatus.StreamStatus::isOwnerTimely)
+            .count()
+        > config.getRegionCount() / 2;
+  }
+
   private void handleBulkMessage(int sourceNode, Lane lane, ByteBuffer payload) {
     BulkInbox inbox =
         lane.isForSequencer() ? protocolLoop.getCatchUpInbox() : executorLoop.getSnapshotInbox();
@@ -191,11 +227,16 @@ public final class NodeRuntime {
         && status.streams().get(config.getRegion()).leader() == config.getRegion();
   }
 
-  private static void waitUntil(BooleanSupplier condition, Duration timeout)
+  /** Returns whether the condition became true within {@code timeout}. */
+  private static boolean waitUntil(BooleanSupplier condition, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     do {
       Thread.sleep(STATUS_POLL_INTERVAL);
-    } while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0);
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+    } while (System.nanoTime() - deadlineNanos < 0);
+    return false;
   }
 }

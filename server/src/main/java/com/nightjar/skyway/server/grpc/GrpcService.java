@@ -181,8 +181,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
             : PlanService.DEFAULT_WAIT_MILLIS;
     return services
         .plans()
-        .submitPlan(context, decoder.decodePlan(request.getPlan()), waitMillis)
-        .thenApply(AnswerEncoder::encodeSubmission);
+        .submitPlan(
+            context,
+            decoder.decodePlan(request.getPlan()),
+            waitMillis,
+            AnswerEncoder::encodeSubmission);
   }
 
   private ResponseSource<SkywayProto.OccupancyResponse> createOccupancySource(

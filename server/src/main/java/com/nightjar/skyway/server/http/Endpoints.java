@@ -136,10 +136,13 @@ final class Endpoints {
     long waitMillis = request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS);
     return services
         .plans()
-        .submitPlan(context, request.body().parseJson(planReader::readPlan), waitMillis)
-        .thenApply(answer ->
-            Response.createFormattedJson(
-                getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer)));
+        .submitPlan(
+            context,
+            request.body().parseJson(planReader::readPlan),
+            waitMillis,
+            answer ->
+                Response.createFormattedJson(
+                    getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer)));
   }
 
   private CompletableFuture<Response> getGrid(Request request) {

@@ -6,9 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +96,11 @@ abstract class Exchange {
       RequestHead requestHead = Objects.requireNonNull(head);
       head = null;
       state = State.RESPONDING;
-      awaitResult(
-          router.handleRequest(requestHead, body.takeBytes(), eventLoop), this::sendResponse);
+      suspendTimer();
+      var _ =
+          router
+              .handleRequest(requestHead, body.takeBytes(), eventLoop)
+              .whenComplete(this::sendResponse);
     }
   }
 
@@ -119,6 +120,11 @@ abstract class Exchange {
   }
 
   private void sendResponse(@Nullable Response result, @Nullable Throwable failure) {
+    if (!eventLoop.inEventLoop()) {
+      eventLoop.execute(() -> sendResponse(result, failure));
+      return;
+    }
+    resumeTimer();
     Response response = router.completeResponse(result, failure);
     body.releaseBody();
     openStream = response.stream();
@@ -130,6 +136,7 @@ abstract class Exchange {
   }
 
   private void sendChunk(BodyStream.@Nullable Chunk chunk, @Nullable Throwable failure) {
+    resumeTimer();
     if (chunk == null) {
       // The status is sent, so only an incomplete body can report the failure. A defect is logged.
       var _ = Failures.getRequestException(Objects.requireNonNull(failure));
@@ -160,28 +167,8 @@ abstract class Exchange {
     } else if (openStream == null) {
       finishExchange();
     } else {
-      // Through the task queue, so that chunks that are ready at once do not deepen the stack.
-      awaitResult(
-          openStream.readChunk().whenCompleteAsync((_, _) -> {}, eventLoop), this::sendChunk);
-    }
-  }
-
-  /** Runs {@code handler} on the event loop. The client is not idle while it waits. */
-  private <T> void awaitResult(
-      CompletableFuture<T> result, BiConsumer<@Nullable T, @Nullable Throwable> handler) {
-    suspendTimer();
-    var _ = result.whenComplete((value, failure) -> deliverResult(handler, value, failure));
-  }
-
-  private <T> void deliverResult(
-      BiConsumer<@Nullable T, @Nullable Throwable> handler,
-      @Nullable T value,
-      @Nullable Throwable failure) {
-    if (eventLoop.inEventLoop()) {
-      resumeTimer();
-      handler.accept(value, failure);
-    } else {
-      eventLoop.execute(() -> deliverResult(handler, value, failure));
+      suspendTimer();
+      var _ = openStream.readChunk().whenCompleteAsync(this::sendChunk, eventLoop);
     }
   }
 

@@ -27,6 +27,7 @@ import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -58,8 +59,9 @@ public final class PlanService {
             .register(registry);
   }
 
-  public CompletableFuture<SubmitAnswer> submitPlan(
-      RequestContext context, Plan plan, long waitMillis) {
+  /** Returns the answer as {@code formatter} converts it, on the context's executor. */
+  public <R> CompletableFuture<R> submitPlan(
+      RequestContext context, Plan plan, long waitMillis, Function<SubmitAnswer, R> formatter) {
     long startNanos = System.nanoTime();
     Submission submission =
         Submission.create(
@@ -69,9 +71,10 @@ public final class PlanService {
             context.session(),
             Math.min(waitMillis, MAX_WAIT_MILLIS),
             context.caller().isAuthority());
-    return replica
-        .submitPlan(submission, context.executor())
-        .thenApply(acknowledgement -> createAnswer(acknowledgement, startNanos));
+    return replica.submitPlan(
+        submission,
+        context.executor(),
+        acknowledgement -> formatter.apply(createAnswer(acknowledgement, startNanos)));
   }
 
   /** Returns the verdict that {@code plan} would get now, and saves nothing. */

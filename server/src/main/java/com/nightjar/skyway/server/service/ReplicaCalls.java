@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** {@link ReplicaService} with futures, which complete on the given executor. */
 final class ReplicaCalls {
@@ -25,16 +26,21 @@ final class ReplicaCalls {
     this.replica = replica;
   }
 
-  CompletableFuture<Acknowledgement> submitPlan(Submission submission, Executor executor) {
-    Call<Acknowledgement> call = new Call<>(executor);
+  /**
+   * {@code converter} runs on {@code executor}, as a dependent step would, but needs no future of
+   * its own.
+   */
+  <R> CompletableFuture<R> submitPlan(
+      Submission submission, Executor executor, Function<Acknowledgement, R> converter) {
+    Call<Acknowledgement, R> call = new Call<>(executor, converter);
     replica.submitPlan(submission, call);
-    return call.future;
+    return call;
   }
 
   <T> CompletableFuture<ReadResult<T>> runQuery(Query<T> query, long session, Executor executor) {
-    Call<ReadResult<T>> call = new Call<>(executor);
+    Call<ReadResult<T>, ReadResult<T>> call = new Call<>(executor, Function.identity());
     replica.runQuery(query, session, call);
-    return call.future;
+    return call;
   }
 
   /** Reads each of {@code ids}, a bounded number at a time. */
@@ -58,22 +64,29 @@ final class ReplicaCalls {
   }
 
   /** Leaves the replica's thread before any dependent step runs. */
-  private static final class Call<T> implements ResponseHandler<T> {
-    private final CompletableFuture<T> future = new CompletableFuture<>();
+  private static final class Call<T, R> extends CompletableFuture<R> implements ResponseHandler<T> {
     private final Executor executor;
+    private final Function<T, R> converter;
 
-    Call(Executor executor) {
+    Call(Executor executor, Function<T, R> converter) {
       this.executor = executor;
+      this.converter = converter;
     }
 
     @Override
     public void onResult(T result) {
-      runCompletion(() -> future.complete(result));
+      runCompletion(() -> {
+        try {
+          complete(converter.apply(result));
+        } catch (RuntimeException exception) {
+          completeExceptionally(exception);
+        }
+      });
     }
 
     @Override
     public void onError(RequestException error) {
-      runCompletion(() -> future.completeExceptionally(error));
+      runCompletion(() -> completeExceptionally(error));
     }
 
     private void runCompletion(Runnable completion) {
@@ -81,7 +94,7 @@ final class ReplicaCalls {
         executor.execute(completion);
       } catch (RuntimeException rejection) {
         // The API is closing, or a worker queue is full. The replica's thread must not fail.
-        future.completeExceptionally(rejection);
+        completeExceptionally(rejection);
       }
     }
   }

@@ -71,7 +71,7 @@ public final class Executor {
                 config.airspace(), config.shardMap(), config.getShard(), config.getRegionCount()),
             store,
             new OutcomeDispatcher());
-    NodeCondition nodeCondition = new NodeCondition(config, environment);
+    NodeCondition nodeCondition = new NodeCondition(config.getRegionCount(), environment);
     condition = nodeCondition;
     MessageBatcher batcher =
         new MessageBatcher(
@@ -186,7 +186,7 @@ public final class Executor {
     reader.retryReads(nowMicros);
     calls.runTimers(nowMicros);
     snapshots.runTimers(nowMicros);
-    if (admissionTimer.pollExpiry(nowMicros) && condition.isServing()) {
+    if (admissionTimer.pollExpiry(nowMicros) && isActive()) {
       updateAdmission();
     }
     digests.advanceThrough(engine.getThrough());
@@ -221,8 +221,8 @@ public final class Executor {
 
   void receiveReport(SequencerReport report) {
     condition.updateReport(report);
-    boolean isServing = condition.isServing();
-    context.environment().postToSequencer(sequencer -> sequencer.setServing(isServing));
+    boolean isActive = isActive();
+    context.environment().postToSequencer(sequencer -> sequencer.setHandBackAllowed(isActive));
     long eventCount = unacknowledgedEventCount;
     unacknowledgedEventCount = 0;
     boolean isBacklogFull = condition.getBacklog().isFull();
@@ -263,6 +263,11 @@ public final class Executor {
   private long getDeferredMicros() {
     long spanMicros = Positions.getMicros(condition.getLowestWatermark() - engine.getThrough());
     return hasDeferredWork ? Math.max(0, spanMicros - COMMIT_LAG_MICROS) : 0;
+  }
+
+  /** A node that is catching up neither limits its peers' intake nor takes its stream back. */
+  private boolean isActive() {
+    return condition.isServing() && !condition.isRejoining();
   }
 
   private void updateAdmission() {

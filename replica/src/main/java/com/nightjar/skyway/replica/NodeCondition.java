@@ -12,7 +12,7 @@ final class NodeCondition {
   private static final long MAX_LAG_MICROS = 1_500_000;
 
   /**
-   * A starting node serves only after its executor's queue delay has stayed below
+   * A starting or rejoining node takes plans only after its executor's queue delay has stayed below
    * MAX_START_DELAY_MICROS for this long. Until then its clients are faster at another region.
    */
   private static final long MIN_PROMPT_DURATION_MICROS = 300_000;
@@ -25,12 +25,14 @@ final class NodeCondition {
   private SequencerReport report;
   private long promptAtMicros = Long.MIN_VALUE;
   private long queueDelayMicros;
+  private long minoritySinceMicros;
   private boolean hasCaughtUp;
+  private boolean isRejoining = true;
   private String failure = "";
 
-  NodeCondition(ReplicaConfig config, NodeEnvironment environment) {
+  NodeCondition(int regionCount, NodeEnvironment environment) {
     this.environment = environment;
-    watermarks = new long[config.getRegionCount()];
+    watermarks = new long[regionCount];
     report =
         new SequencerReport(
             new ReplicationStatus(false, false, 0, "loading the stored plans", List.of()),
@@ -56,9 +58,16 @@ final class NodeCondition {
   }
 
   void updateReport(SequencerReport newReport) {
+    if (hasMajority()) {
+      minoritySinceMicros = getMonotonicMicros();
+    }
     report = newReport;
-    hasCaughtUp |=
-        report.replication().isVoting() && isCurrent() && getMonotonicMicros() >= promptAtMicros;
+    if (report.replication().isVoting() && isCurrent() && getMonotonicMicros() >= promptAtMicros) {
+      hasCaughtUp = true;
+      isRejoining = false;
+    } else if (!hasMajority() && !isCurrent()) {
+      isRejoining = true;
+    }
   }
 
   /** Records how long a batch of events waited for the executor. */
@@ -92,6 +101,11 @@ final class NodeCondition {
     return hasCaughtUp && failure.isEmpty();
   }
 
+  /** Returns whether the node has started, or been cut off or paused, and has yet to catch up. */
+  boolean isRejoining() {
+    return isRejoining;
+  }
+
   boolean hasFailed() {
     return !failure.isEmpty();
   }
@@ -100,9 +114,14 @@ final class NodeCondition {
     return report.replication().hasMajority();
   }
 
+  /** Returns the time since the first of the latest reports without a majority, or 0. */
+  long getMinorityDurationMicros() {
+    return hasMajority() ? 0 : getMonotonicMicros() - minoritySinceMicros;
+  }
+
   /** Returns whether the node can decide plans promptly, so that other shards should use it. */
   boolean isHealthy() {
-    return isServing() && hasMajority() && isCurrent() && !backlog.isFull();
+    return isServing() && !isRejoining && hasMajority() && isCurrent() && !backlog.isFull();
   }
 
   /** Returns why the node does not serve, or an empty string. */

@@ -141,9 +141,8 @@ public final class Sequencer {
     }
   }
 
-  /** A node that is still catching up has no clients, and would often lose its stream again. */
-  void setServing(boolean isServing) {
-    replicator.setHandBackAllowed(isServing);
+  void setHandBackAllowed(boolean isAllowed) {
+    replicator.setHandBackAllowed(isAllowed);
   }
 
   void releaseThrough(long storedPosition) {

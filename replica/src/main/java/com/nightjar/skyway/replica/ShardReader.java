@@ -89,8 +89,12 @@ final class ShardReader {
   }
 
   private void requireWaitAllowed(WaitingRead<?> waiting, long nowMicros) {
-    long timeoutMicros = condition.hasMajority() ? TIMEOUT_MICROS : MINORITY_TIMEOUT_MICROS;
+    long timeoutMicros =
+        condition.hasMajority() && !condition.isRejoining()
+            ? TIMEOUT_MICROS
+            : MINORITY_TIMEOUT_MICROS;
     if (nowMicros - waiting.startMicros() > timeoutMicros
+        || condition.getMinorityDurationMicros() > MINORITY_TIMEOUT_MICROS
         || waitingReads.size() >= MAX_WAITING_COUNT) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE,

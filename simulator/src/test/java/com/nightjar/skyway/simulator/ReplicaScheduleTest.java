@@ -85,6 +85,22 @@ final class ReplicaScheduleTest {
   }
 
   @Test
+  void refusesSessionReadAtOnceOnLongCutOffNode() {
+    script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 4 || receiver == 4);
+    script.loop.runFor(2 * SECOND_MICROS);
+    Acknowledgement answer = script.filePlan(script.getNode(0, 0), script.createFlight(1, cell));
+    History.Exchange<?, ?> read =
+        script
+            .simulator
+            .getHistory()
+            .runQuery(script.getNode(0, 4), new Query.State(), answer.session());
+    script.loop.runFor(20_000);
+
+    assertThat(read.error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    script.checkPromises();
+  }
+
+  @Test
   void decidesPlanInOwnAirspaceWithoutWaitingForFailedRegions() {
     script.filePlan(script.getNode(0, 0), script.createFlight(1, cell));
     script.loop.runFor(SECOND_MICROS);

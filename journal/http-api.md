@@ -83,7 +83,7 @@ the figure is the ratio of their threads' CPU time over 3 to 6 windows of 25,000
 
 ### Results
 
-Before is `1108673`, and after is `80ad25e`, which also has the longer poll interval of the [commit path](commit-path.md).
+Before is `1108673`, and after is `80ad25e`, which also has the poll interval of 1.2 ms from `7019a11`.
 
 | load | µs before | µs after | ratio | bytes allocated |
 |---|---|---|---|---|

@@ -42,8 +42,8 @@ final class NodeCommand implements Callable<Integer> {
   /** One processor runs only the fast compiler, which has finished by then. */
   private static final Duration SINGLE_CORE_WARM_UP_LIMIT = Duration.ofSeconds(20);
 
-  /** Shorter, because the cluster tolerates one failure less until the node returns. */
-  private static final Duration RESTART_WARM_UP_LIMIT = Duration.ofSeconds(5);
+  /** Shorter, because clients are waiting for the node. */
+  private static final Duration RESTART_WARM_UP_LIMIT = Duration.ofSeconds(7);
 
   @Option(
       names = "--cluster",
@@ -87,7 +87,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "${env:SKYWAY_WARM_UP_SECONDS}",
       description =
-          "The limit on the synthetic traffic that gets the code compiled before the node serves, from 0 to 600. Default: $$SKYWAY_WARM_UP_SECONDS, or 90 at the first start of a cluster and 5 otherwise.")
+          "The limit on the synthetic traffic that gets the code compiled before the node serves, from 0 to 600. Default: $$SKYWAY_WARM_UP_SECONDS, or 90 at the first start of a cluster and 7 otherwise.")
   private @Nullable Integer warmUpSeconds;
 
   // Off by default because it only adds latency. It emulates distant regions on one machine without

@@ -68,6 +68,7 @@ public final class SkywayCommand {
     commandLine.addSubcommand(DevCommand.class);
     commandLine.addSubcommand(InitCommand.class);
     commandLine.addSubcommand(NodeCommand.class);
+    commandLine.addSubcommand(TrainCommand.class);
     commandLine.addSubcommand(BenchCommand.class);
     commandLine.addSubcommand(VerifyCommand.class);
     return commandLine

@@ -51,7 +51,11 @@ public final class GeneratedWorkload implements Workload {
    * in, for a run whose base time is {@code baseSeconds}. Reads are omitted.
    */
   public Stream<Plan> streamPlans(long baseSeconds) {
-    Airspace airspace = new Airspace(getAirspace());
+    return streamPlans(baseSeconds, new Airspace(getAirspace()));
+  }
+
+  /** The same, for a caller that has already built this workload's {@code airspace}. */
+  public Stream<Plan> streamPlans(long baseSeconds, Airspace airspace) {
     Map<String, PlanId> idByReference = new HashMap<>();
     Predicate<String> isTarget = createTargetFilter();
     return Stream.generate(this::readOperation)

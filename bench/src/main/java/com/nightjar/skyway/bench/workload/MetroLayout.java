@@ -3,7 +3,6 @@ package com.nightjar.skyway.bench.workload;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Topology;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -20,6 +19,8 @@ final class MetroLayout {
   private static final double ZIPF_EXPONENT = 0.8;
   private static final double RADIUS_CELLS_PER_ROOT_HUB = 5.5;
   private static final int CAPACITY_RADIUS_CELLS = 14;
+  private static final List<HexPoint> CAPACITY_DISK =
+      HexPoint.ORIGIN.listDisk(CAPACITY_RADIUS_CELLS);
 
   /** Standard deviations of headroom above the mean load, tuned for a few percent of exclusions. */
   private static final double CAPACITY_HEADROOM = 1.5;
@@ -84,20 +85,37 @@ final class MetroLayout {
    * r around a hub has 6r cells.
    */
   void addCapacities(double flightsPerSlot, Map<Long, Long> capacityByCell) {
-    Map<HexPoint, Double> loadByPoint = new HashMap<>();
+    // A dense square, because every starting node runs this before its code is compiled.
+    int radius =
+        CAPACITY_RADIUS_CELLS
+            + hubs.stream()
+                .mapToInt(hub -> hub.point().getDistance(HexPoint.ORIGIN))
+                .max()
+                .orElse(0);
+    double[][] loads = new double[2 * radius + 1][2 * radius + 1];
     for (Hub hub : hubs) {
-      double departures = hub.share() * flightsPerSlot;
-      for (HexPoint point : hub.point().listDisk(CAPACITY_RADIUS_CELLS)) {
-        int ring = point.getDistance(hub.point());
-        loadByPoint.merge(point, departures * (ring == 0 ? 3 : 1 / (3.0 * ring)), Double::sum);
+      addHubLoads(
+          hub.point().i() + radius, hub.point().j() + radius, hub.share() * flightsPerSlot, loads);
+    }
+    for (int row = 0; row < loads.length; row++) {
+      for (int column = 0; column < loads.length; column++) {
+        double load = loads[row][column];
+        long capacity =
+            load == 0 ? 0 : (long) Math.ceil(load + CAPACITY_HEADROOM * Math.sqrt(load));
+        if (capacity > AirspaceConfig.DEFAULT.defaultCapacity()) {
+          HexPoint point = new HexPoint(row - radius, column - radius);
+          capacityByCell.merge(grid.getCell(point), capacity, Math::max);
+        }
       }
     }
-    loadByPoint.forEach((point, load) -> {
-      long capacity = (long) Math.ceil(load + CAPACITY_HEADROOM * Math.sqrt(load));
-      if (capacity > AirspaceConfig.DEFAULT.defaultCapacity()) {
-        capacityByCell.merge(grid.getCell(point), capacity, Math::max);
-      }
-    });
+  }
+
+  private static void addHubLoads(int row, int column, double departures, double[][] loads) {
+    for (HexPoint offset : CAPACITY_DISK) {
+      int ring = offset.getDistance(HexPoint.ORIGIN);
+      loads[row + offset.i()][column + offset.j()] +=
+          departures * (ring == 0 ? 3 : 1 / (3.0 * ring));
+    }
   }
 
   private static HexPoint drawPoint(double radius, SplittableRandom random) {

@@ -3,81 +3,115 @@ package com.nightjar.skyway.cli.warmup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.Closeable;
-import java.io.EOFException;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.Socket;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Just enough HTTP/1.1 for this program's own server. A full client would take a share of the
+ * Just enough HTTP for this program's own server. A full client would take a share of the
  * compiler's time, and one built on Netty would distort the server's type profiles.
  */
-final class WarmUpConnection implements Closeable {
-  private static final Pattern CONTENT_LENGTH = Pattern.compile("content-length: (\\d+)");
-  private static final Pattern SESSION = Pattern.compile("\"session\":\"(\\w+)\"");
-  private static final int STATUS_OFFSET = "HTTP/1.1 ".length();
-  private static final int END_OF_HEADERS = 0x0d0a0d0a;
+abstract class WarmUpConnection {
+  record Header(String name, String value) {}
 
+  record Answer(boolean isOk, byte[] body) {}
+
+  private static final String SESSION_PREFIX = "\"session\":\"";
+  private static final Header CLOSE_HEADER = new Header("Connection", "close");
+  private static final int TIMEOUT_MILLIS = 10_000;
+
+  /** One request in this many has the optional headers of common clients, and two packets. */
+  private static final int REQUESTS_PER_VARIANT = 7;
+
+  final DataInputStream input;
+  final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private final Socket socket;
-  private final InputStream input;
-  private final OutputStream output;
+  private final int batchSize;
+  private final LongAdder okCount;
+  private int unansweredCount;
   private String session = "";
+  private int requestCount;
 
-  WarmUpConnection(Socket socket) throws IOException {
+  /** {@code batchSize} requests are sent together, unless {@link #flushRequests} comes first. */
+  WarmUpConnection(Socket socket, int batchSize, LongAdder okCount) throws IOException {
     this.socket = socket;
+    this.batchSize = batchSize;
+    this.okCount = okCount;
     socket.setTcpNoDelay(true);
-    input = new BufferedInputStream(socket.getInputStream());
-    output = new BufferedOutputStream(socket.getOutputStream());
+    socket.setSoTimeout(TIMEOUT_MILLIS);
+    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
   }
 
-  /**
-   * Sends a request with the latest session, and returns the status. {@code token} may be empty.
-   */
-  int sendRequest(String methodAndTarget, String token, byte[] body) throws IOException {
-    String headers =
-        methodAndTarget
-            + " HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: "
-            + body.length
-            + (session.isEmpty() ? "" : "\r\nSkyway-Session: " + session)
-            + (token.isEmpty() ? "" : "\r\nAuthorization: Bearer " + token)
-            + "\r\n\r\n";
-    output.write(headers.getBytes(ISO_8859_1));
-    output.write(body);
-    output.flush();
-    String responseHeaders = readHeaders();
-    Matcher length = CONTENT_LENGTH.matcher(responseHeaders);
-    if (!length.find()) {
-      throw new IOException("the answer has no content-length: " + responseHeaders);
+  /** Appends a request to {@link #output}. */
+  abstract void writeRequest(String method, String target, List<Header> headers, byte[] body);
+
+  /** Returns the next complete answer. */
+  abstract Answer readAnswer() throws IOException;
+
+  /** Sends a request with the latest session. {@code token} may be empty. */
+  final void sendRequest(String method, String target, String token, byte[] body)
+      throws IOException {
+    requestCount++;
+    writeRequest(method, target, listHeaders(token, body), body);
+    if (++unansweredCount == batchSize) {
+      flushRequests();
     }
-    Matcher newSession =
-        SESSION.matcher(
-            new String(input.readNBytes(Integer.parseInt(length.group(1))), ISO_8859_1));
-    if (newSession.find()) {
-      session = newSession.group(1);
+  }
+
+  /** Sends the last request of the connection, as a health probe does. */
+  final void sendLastRequest(String target) throws IOException {
+    writeRequest("GET", target, batchSize == 1 ? List.of(CLOSE_HEADER) : List.of(), new byte[0]);
+    unansweredCount++;
+    flushRequests();
+  }
+
+  /** Sends the buffered requests, and reads their answers. */
+  final void flushRequests() throws IOException {
+    if (unansweredCount == 0) {
+      return;
     }
-    return Integer.parseInt(responseHeaders, STATUS_OFFSET, STATUS_OFFSET + 3, 10);
-  }
-
-  @Override
-  public void close() throws IOException {
-    socket.close();
-  }
-
-  private String readHeaders() throws IOException {
-    StringBuilder headers = new StringBuilder();
-    for (int lastBytes = 0; lastBytes != END_OF_HEADERS; ) {
-      int next = input.read();
-      if (next < 0) {
-        throw new EOFException("the server closed the connection");
+    byte[] bytes = output.toByteArray();
+    output.reset();
+    int splitOffset = isVariant() ? Math.floorMod(Arrays.hashCode(bytes), bytes.length) : 0;
+    socket.getOutputStream().write(bytes, 0, splitOffset);
+    socket.getOutputStream().write(bytes, splitOffset, bytes.length - splitOffset);
+    for (; unansweredCount > 0; unansweredCount--) {
+      Answer answer = readAnswer();
+      okCount.add(answer.isOk() ? 1 : 0);
+      String text = new String(answer.body(), ISO_8859_1);
+      int sessionOffset = text.indexOf(SESSION_PREFIX) + SESSION_PREFIX.length();
+      if (sessionOffset >= SESSION_PREFIX.length()) {
+        session = text.substring(sessionOffset, text.indexOf('"', sessionOffset));
       }
-      lastBytes = lastBytes << 8 | next;
-      headers.append((char) next);
     }
-    return headers.toString();
+  }
+
+  private boolean isVariant() {
+    return requestCount % REQUESTS_PER_VARIANT == 0;
+  }
+
+  private List<Header> listHeaders(String token, byte[] body) {
+    List<Header> headers = new ArrayList<>();
+    if (isVariant()) {
+      headers.add(new Header("User-Agent", "skyway-warm-up/1.0"));
+      headers.add(new Header("accept", "*/*"));
+      headers.add(new Header("Accept-Encoding", "gzip, deflate"));
+    }
+    if (body.length > 0 || isVariant()) {
+      headers.add(new Header("Content-Type", "application/json"));
+      headers.add(new Header("Content-Length", Integer.toString(body.length)));
+    }
+    if (!session.isEmpty()) {
+      headers.add(new Header("Skyway-Session", session));
+    }
+    if (!token.isEmpty()) {
+      headers.add(new Header("Authorization", "Bearer " + token));
+    }
+    return headers;
   }
 }

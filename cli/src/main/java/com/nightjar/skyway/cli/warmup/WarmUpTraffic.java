@@ -2,7 +2,6 @@ package com.nightjar.skyway.cli.warmup;
 
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanWriter;
-import com.nightjar.skyway.bench.workload.GeneratedWorkload;
 import com.nightjar.skyway.cli.ClusterTls;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
@@ -16,6 +15,7 @@ import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,29 +36,32 @@ import org.slf4j.LoggerFactory;
 
 /** Sends generated plans and reads in a closed loop, so a slow machine builds no backlog. */
 final class WarmUpTraffic {
-  private static final int CONNECTION_COUNT = 96;
+  record Pace(int connectionCount, int maxPlansPerSecond) {}
 
-  /** 4,000 plans a second keep the compiler busy. More would only take its CPU. */
-  private static final long MIN_PLAN_INTERVAL_NANOS = 250_000;
-
-  private static final int PLANS_PER_CONNECTION = 100;
+  private static final int CONNECTIONS_PER_HTTP2 = 13;
+  private static final Duration STOP_TIMEOUT = Duration.ofMillis(200);
+  private static final long RECONNECT_DELAY_MILLIS = 100;
+  private static final int PLANS_PER_CONNECTION = 25;
+  private static final int PLANS_PER_BURST = 8;
   private static final int PLANS_PER_DUPLICATE = 50;
   private static final int PLANS_PER_READ = 12;
   private static final long LONG_READ_SECONDS = 1_800;
   private static final int MAX_READ_CELL_COUNT = 4;
 
   private final List<Topology.Node> nodes;
-  private final GeneratedWorkload workload;
+  private final Pace pace;
   private final Airspace airspace;
   private final SocketFactory socketFactory;
   private final @Nullable TokenSigner signer;
   private final Map<String, String> tokenByOperator = new ConcurrentHashMap<>();
-  private final BlockingQueue<Plan> plans = new ArrayBlockingQueue<>(CONNECTION_COUNT);
+  private final BlockingQueue<Plan> plans;
+  private final List<Thread> senders = new ArrayList<>();
   private final LongAdder answerCount = new LongAdder();
 
-  WarmUpTraffic(ClusterDirectory cluster, GeneratedWorkload workload) throws IOException {
+  WarmUpTraffic(ClusterDirectory cluster, Pace pace) throws IOException {
     this.nodes = cluster.getTopology().nodes();
-    this.workload = workload;
+    this.pace = pace;
+    plans = new ArrayBlockingQueue<>(pace.connectionCount());
     airspace = cluster.getAirspace();
     if (cluster.isSecure()) {
       socketFactory = ClusterTls.createClientContext(cluster).getSocketFactory();
@@ -67,69 +70,93 @@ final class WarmUpTraffic {
       socketFactory = SocketFactory.getDefault();
       signer = null;
     }
+    for (int index = 0; index < pace.connectionCount(); index++) {
+      Topology.Node node = nodes.get(index % nodes.size());
+      boolean usesHttp2 = (index + 1) % CONNECTIONS_PER_HTTP2 == 0;
+      senders.add(
+          Thread.ofPlatform().name("warm-up").daemon().start(() -> runSender(node, usesHttp2)));
+    }
   }
 
-  /**
-   * Sends until {@code maxPlanCount} or the deadline, and returns the number of answers with status
-   * 200.
-   */
-  long sendRequests(int maxPlanCount, long deadlineNanos) throws InterruptedException {
-    List<Thread> senders = new ArrayList<>();
-    for (int index = 0; index < CONNECTION_COUNT; index++) {
-      Topology.Node node = nodes.get(index % nodes.size());
-      senders.add(Thread.ofPlatform().name("warm-up").daemon().start(() -> runSender(node)));
-    }
-    try {
-      Iterator<Plan> source = workload.streamPlans(Instant.now().getEpochSecond()).iterator();
-      long startNanos = System.nanoTime();
-      for (long planCount = 0;
-          planCount < maxPlanCount && deadlineNanos - System.nanoTime() > 0;
-          planCount++) {
-        LockSupport.parkNanos(startNanos + planCount * MIN_PLAN_INTERVAL_NANOS - System.nanoTime());
-        Plan plan = source.next();
-        for (int copy = planCount % PLANS_PER_DUPLICATE == 0 ? 2 : 1; copy > 0; copy--) {
-          plans.offer(plan, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        }
+  /** Ends early at the deadline. */
+  void sendPlans(Iterator<Plan> source, long deadlineNanos) throws InterruptedException {
+    long intervalNanos = TimeUnit.SECONDS.toNanos(1) / pace.maxPlansPerSecond();
+    long startNanos = System.nanoTime();
+    for (int index = 0; source.hasNext() && deadlineNanos - System.nanoTime() > 0; index++) {
+      if (index % PLANS_PER_BURST == 0) {
+        LockSupport.parkNanos(startNanos + index * intervalNanos - System.nanoTime());
       }
-    } finally {
-      senders.forEach(Thread::interrupt);
+      Plan plan = source.next();
+      for (int copy = index % PLANS_PER_DUPLICATE == 0 ? 2 : 1; copy > 0; copy--) {
+        plans.offer(plan, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      }
     }
+  }
+
+  /** Returns the number of answers with status 200. */
+  long getAnswerCount() {
     return answerCount.sum();
   }
 
-  private void runSender(Topology.Node node) {
+  /** Waits briefly for the requests in progress, so that none meets a stopping server. */
+  void stopSenders() throws InterruptedException {
+    plans.clear();
+    senders.forEach(Thread::interrupt);
+    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    for (Thread sender : senders) {
+      sender.join(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+    }
+  }
+
+  private void runSender(Topology.Node node, boolean usesHttp2) {
     try {
       while (true) {
-        try (WarmUpConnection connection =
-            new WarmUpConnection(socketFactory.createSocket(node.host(), node.apiPort()))) {
+        Plan firstPlan = plans.take();
+        try (Socket socket = socketFactory.createSocket(node.host(), node.apiPort())) {
+          WarmUpConnection connection =
+              usesHttp2
+                  ? new Http2Connection(socket, answerCount)
+                  : new Http1Connection(socket, answerCount);
           for (int planIndex = 0; planIndex < PLANS_PER_CONNECTION; planIndex++) {
-            sendPlan(connection, plans.take(), planIndex);
+            sendPlan(connection, planIndex == 0 ? firstPlan : takePlan(connection), planIndex);
           }
+          connection.sendLastRequest("/v1/health");
+        } catch (IOException error) {
+          LoggerFactory.getLogger(WarmUpTraffic.class).debug("a warm-up connection failed", error);
+          Thread.sleep(RECONNECT_DELAY_MILLIS);
         }
       }
-    } catch (IOException | InterruptedException error) {
-      LoggerFactory.getLogger(WarmUpTraffic.class).debug("a warm-up connection ended", error);
+    } catch (InterruptedException _) {
+      // The round has ended.
     }
+  }
+
+  private Plan takePlan(WarmUpConnection connection) throws IOException, InterruptedException {
+    Plan plan = plans.poll();
+    if (plan != null) {
+      return plan;
+    }
+    connection.flushRequests();
+    return plans.take();
   }
 
   private void sendPlan(WarmUpConnection connection, Plan plan, int planIndex) throws IOException {
     String token = tokenByOperator.computeIfAbsent(plan.operator(), this::createToken);
-    countAnswer(
-        connection.sendRequest(
-            "POST /v1/plans?wait_ms=1000", token, PlanWriter.DEFAULT.formatPlan(plan)));
-    if (planIndex % PLANS_PER_READ == 0 && !plan.reservations().isEmpty()) {
+    connection.sendRequest(
+        "POST", "/v1/plans?wait_ms=1000", token, PlanWriter.DEFAULT.formatPlan(plan));
+    if (planIndex % PLANS_PER_READ == 1 && !plan.reservations().isEmpty()) {
       Reservation area = plan.reservations().getFirst();
       // A long window makes some answers exceed the serializer's buffer, but not need chunks.
       long startSeconds = area.window().getStartSeconds();
       Window window =
-          planIndex % (2 * PLANS_PER_READ) == 0
+          planIndex % (2 * PLANS_PER_READ) == 1
               ? area.window()
               : Window.ofSeconds(startSeconds, startSeconds + LONG_READ_SECONDS);
       CellSet cells = CellSet.of(area.cells().stream().limit(MAX_READ_CELL_COUNT).toArray());
       byte[] body = new AreaRequest(cells, window).formatArea();
-      countAnswer(connection.sendRequest("POST /v1/occupancy", token, body));
+      connection.sendRequest("POST", "/v1/occupancy", token, body);
     }
-    if (planIndex == 0) {
+    if (planIndex == PLANS_PER_CONNECTION - 1) {
       sendRareRequests(connection, plan, token);
     }
   }
@@ -139,21 +166,17 @@ final class WarmUpTraffic {
       throws IOException {
     byte[] noBody = new byte[0];
     PlanId id = PlanCodec.encodePlan(plan, airspace).id();
-    for (String target : List.of("/v1/state", "/v1/health", "/v1/plans/" + id, "/v1/plans/0")) {
-      countAnswer(connection.sendRequest("GET " + target, token, noBody));
+    for (String target : List.of("/v1/state", "/v1/plans/" + id, "/v1/plans/0")) {
+      connection.sendRequest("GET", target, token, noBody);
     }
     String respelledPlan =
         new String(PlanWriter.DEFAULT.formatPlan(plan), StandardCharsets.UTF_8)
-            .replace("Z\"", "+00:00\"")
+            .replaceFirst("Z\"", "+00:00\"")
+            .replace("Z\"", "-00:00\"")
             .replace("\":", "\" : ")
             .replace(",", ",\n ");
-    countAnswer(
-        connection.sendRequest(
-            "POST /v1/plans", token, respelledPlan.getBytes(StandardCharsets.UTF_8)));
-  }
-
-  private void countAnswer(int status) {
-    answerCount.add(status == 200 ? 1 : 0);
+    connection.sendRequest(
+        "POST", "/v1/plans", token, respelledPlan.getBytes(StandardCharsets.UTF_8));
   }
 
   private String createToken(String operator) {

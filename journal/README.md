@@ -6,6 +6,7 @@ time; the [manual](../README.md#documentation) describes today's product.
 | area | entry | question |
 |---|---|---|
 | Latency and load | [rush-tuning](rush-tuning.md) | What limited twelve nodes at peak traffic? |
+| | [commit-path](commit-path.md) | Where do the milliseconds above the floor go? |
 | | [zone-priority](zone-priority.md) | How does a backlog stay out of local verdicts? |
 | | [thread-placement](thread-placement.md) | Why did threads wait while cores were idle, and why did runs collapse? |
 | | [failure-latency](failure-latency.md) | What do clients see while nodes fail and rejoin? |

@@ -118,3 +118,18 @@ test milder: a client that keeps asking a recovering node was not tried again.
 - Clients of a cut-off region wait up to 4.8 s, because they try the other cut-off regions with a growing backoff.
 - `random` ran on one seed.
 - A node once exited at 8,000 operations/s in a cluster of three regions. It was not reproduced; no node exited in these 20 runs.
+
+## Rejoining at 40,000/s on one machine
+
+Five regions are killed at 18 s of the 60 s rush, and restarted at 36 s. While they were down, the other regions' p99 was 127 to 135 ms. The harm
+came with the restart, in three ways. Each figure is one run.
+
+| cause | change | evidence |
+|---|---|---|
+| A rejoining node asks its nearest peer for all twelve streams at once. With seven regions left, that peer's stall delays every commit. | Fetches above 256 KiB are answered one at a time, at 100 MB/s. | In the simulator at most 5 MB are encoded in a flush. Not measured alone on real nodes. |
+| The restarted regions' clients sent 70,000 attempts a second. A closed port had refused them at once. The cold API answered 2,500 a second with 503, so they used up the generator's connections, and took the CPU from the catch-up. | A node whose group is running recovers beside its warm-up, and opens its API only when it serves. | With the next row and a faster engine: serving 12.5 s after the restart instead of 31 s. Until then the others' worst second had a p99.9 of 404 ms instead of 927. |
+| The busiest node took its stream back while it was still applying missed plans, and lost it again. | The owner leaves its stream with a working surrogate until it serves. | No second takeover in that run. |
+
+A node that had been cut off or paused had a milder form of the problem. It took plans again while up to 1.5 s behind, and its backlog could
+start its peers' admission control. It now waits as a starting node does. That is not applied to a node that merely falls behind, because in an
+overload all nodes would then refuse everything at once.

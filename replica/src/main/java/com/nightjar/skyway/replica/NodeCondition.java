@@ -25,7 +25,7 @@ final class NodeCondition {
   private SequencerReport report;
   private long promptAtMicros = Long.MIN_VALUE;
   private long queueDelayMicros;
-  private long minoritySinceMicros;
+  private long outageStartMicros;
   private boolean hasCaughtUp;
   private boolean isRejoining = true;
   private String failure = "";
@@ -58,8 +58,8 @@ final class NodeCondition {
   }
 
   void updateReport(SequencerReport newReport) {
-    if (hasMajority()) {
-      minoritySinceMicros = getMonotonicMicros();
+    if (!hasOutage()) {
+      outageStartMicros = getMonotonicMicros();
     }
     report = newReport;
     if (report.replication().isVoting() && isCurrent() && getMonotonicMicros() >= promptAtMicros) {
@@ -114,14 +114,14 @@ final class NodeCondition {
     return report.replication().hasMajority();
   }
 
-  /** Returns the time since the first of the latest reports without a majority, or 0. */
-  long getMinorityDurationMicros() {
-    return hasMajority() ? 0 : getMonotonicMicros() - minoritySinceMicros;
+  /** Returns for how long the node has lacked a majority or been rejoining, or 0. */
+  long getOutageMicros() {
+    return hasOutage() ? getMonotonicMicros() - outageStartMicros : 0;
   }
 
   /** Returns whether the node can decide plans promptly, so that other shards should use it. */
   boolean isHealthy() {
-    return isServing() && !isRejoining && hasMajority() && isCurrent() && !backlog.isFull();
+    return isServing() && !hasOutage() && isCurrent() && !backlog.isFull();
   }
 
   /** Returns why the node does not serve, or an empty string. */
@@ -146,6 +146,10 @@ final class NodeCondition {
       lowestWatermark = Math.min(lowestWatermark, watermark);
     }
     return lowestWatermark;
+  }
+
+  private boolean hasOutage() {
+    return isRejoining || !hasMajority();
   }
 
   private boolean isCurrent() {

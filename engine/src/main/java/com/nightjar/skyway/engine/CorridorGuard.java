@@ -23,14 +23,12 @@ final class CorridorGuard {
     long constrainedMask = 0;
     long closedMask = 0;
     for (int index = 0; index < constraints.size(); index++) {
-      long mask = constraints.get(index).mask();
-      CorridorClause clause = constraints.get(index).clause();
-      if (clause == null || clause.corridors().cardinality() != Long.bitCount(mask)) {
-        // The clause links the tile to another.
+      TileConstraint constraint = constraints.get(index);
+      if (!constraint.hasWholeClause()) {
         return false;
       }
-      constrainedMask |= mask;
-      closedMask |= clause.isClosure() ? mask : 0;
+      constrainedMask |= constraint.mask();
+      closedMask |= Objects.requireNonNull(constraint.clause()).isClosure() ? constraint.mask() : 0;
     }
     if (Long.bitCount(constrainedMask) > state.airspace.getConfig().maxLinkedCorridors()) {
       return false;

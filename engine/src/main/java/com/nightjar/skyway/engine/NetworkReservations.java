@@ -62,10 +62,7 @@ final class NetworkReservations {
         state.airspace.getConfig().corridorNetworks().get(networkIndex).corridors().size();
     List<TileConstraint> constraints = new ArrayList<>();
     for (int index = 0; index < corridorCount; index += Tiles.TILE_CORRIDOR_COUNT) {
-      state
-          .tileTable
-          .getTile(Tiles.getCorridorTile(networkIndex, index))
-          .collectConstraints(startSlot, endSlot, -1L, constraints);
+      constraints.addAll(state.tileTable.listConstraints(Tiles.getCorridorTile(networkIndex, index), -1L, startSlot, endSlot));
     }
     return constraints;
   }

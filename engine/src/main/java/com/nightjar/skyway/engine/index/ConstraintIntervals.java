@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The constraints of one tile by time. They are grouped by the magnitude of their length and sorted
  * by start, so that a search in a group begins one maximum length before the query. A search reads
- * one primitive array, and a constraint's object only if it matches.
+ * a constraint's record only if it matches.
  */
 final class ConstraintIntervals {
   /** Each group takes lengths up to 8 times those of the previous group. */
@@ -22,22 +22,23 @@ final class ConstraintIntervals {
   private static final int KEY = 0;
   private static final int END_SLOT = 1;
   private static final int MASK = 2;
-  private static final int ROW_SIZE = 3;
+  private static final int ADDRESS = 3;
+  private static final int ROW_SIZE = 4;
 
   /** Consecutive rows, of which there is at least one. */
   private static final class Page {
-    final List<TileConstraint> constraints = new ArrayList<>(1);
+    int rowCount;
     long[] words = new long[ROW_SIZE];
 
-    void addRow(int row, TileConstraint constraint) {
-      if ((constraints.size() + 1) * ROW_SIZE > words.length) {
+    void addRow(int row, TileConstraint constraint, int address) {
+      if ((rowCount + 1) * ROW_SIZE > words.length) {
         words = Arrays.copyOf(words, 2 * words.length);
       }
       moveRows(row, row + 1);
       words[row * ROW_SIZE + KEY] = createKey(constraint);
       words[row * ROW_SIZE + END_SLOT] = constraint.endSlot();
       words[row * ROW_SIZE + MASK] = constraint.mask();
-      constraints.add(row, constraint);
+      words[row * ROW_SIZE + ADDRESS] = address;
     }
 
     /** Moves the rows from {@code sourceRow} on, so that they start at {@code targetRow}. */
@@ -47,11 +48,12 @@ final class ConstraintIntervals {
           sourceRow * ROW_SIZE,
           words,
           targetRow * ROW_SIZE,
-          (constraints.size() - sourceRow) * ROW_SIZE);
+          (rowCount - sourceRow) * ROW_SIZE);
+      rowCount += targetRow - sourceRow;
     }
 
     int findFirstRow(long key) {
-      return findFirstIndex(words, constraints.size(), ROW_SIZE, key);
+      return findFirstIndex(words, rowCount, ROW_SIZE, key);
     }
   }
 
@@ -63,49 +65,51 @@ final class ConstraintIntervals {
   /** One bit for each group that has ever had a constraint. */
   private int groupMask;
 
+  /** A superset of the resources under a constraint. */
+  private long constrainedMask;
+
   boolean isEmpty() {
     return pages.isEmpty();
   }
 
-  void addConstraint(TileConstraint constraint) {
+  void addConstraint(TileConstraint constraint, int address) {
     if (pages.isEmpty()) {
       insertPage(0, new Page(), Long.MAX_VALUE);
     }
     long key = createKey(constraint);
     int pageIndex = findFirstPage(key + 1);
     Page page = pages.get(pageIndex);
-    page.addRow(page.findFirstRow(key + 1), constraint);
+    page.addRow(page.findFirstRow(key + 1), constraint, address);
+    constrainedMask |= constraint.mask();
     groupMask |= 1 << getGroup(constraint);
-    if (page.constraints.size() == MAX_PAGE_ROW_COUNT) {
+    if (page.rowCount == MAX_PAGE_ROW_COUNT) {
       Page lowerPage = new Page();
-      List<TileConstraint> lowerHalf = page.constraints.subList(0, MAX_PAGE_ROW_COUNT / 2);
-      lowerHalf.forEach(moved -> lowerPage.addRow(lowerPage.constraints.size(), moved));
-      page.moveRows(lowerHalf.size(), 0);
-      lowerHalf.clear();
-      insertPage(pageIndex, lowerPage, createKey(lowerPage.constraints.getLast()));
+      lowerPage.rowCount = MAX_PAGE_ROW_COUNT / 2;
+      lowerPage.words = page.words.clone();
+      page.moveRows(lowerPage.rowCount, 0);
+      insertPage(pageIndex, lowerPage, lowerPage.words[(lowerPage.rowCount - 1) * ROW_SIZE + KEY]);
     }
   }
 
-  void removeConstraint(TileConstraint constraint) {
+  void removeConstraint(TileConstraint constraint, int address) {
     int pageIndex = findFirstPage(createKey(constraint));
     Page page = pages.get(pageIndex);
     int row = page.findFirstRow(createKey(constraint));
-    while (row == page.constraints.size() || !page.constraints.get(row).equals(constraint)) {
-      if (++row >= page.constraints.size()) {
+    while (row == page.rowCount || page.words[row * ROW_SIZE + ADDRESS] != address) {
+      if (++row >= page.rowCount) {
         page = pages.get(++pageIndex);
         row = 0;
       }
     }
     page.moveRows(row + 1, row);
-    page.constraints.remove(row);
-    if (page.constraints.isEmpty()) {
+    if (page.rowCount == 0) {
       pages.remove(pageIndex);
       System.arraycopy(pageKeys, pageIndex + 1, pageKeys, pageIndex, pages.size() - pageIndex);
     }
   }
 
-  void collectOverlapping(long startSlot, long endSlot, long mask, List<TileConstraint> output) {
-    for (int groups = groupMask; groups != 0; groups &= groups - 1) {
+  void collectOverlapping(long startSlot, long endSlot, long mask, ConstraintRecords records, List<TileConstraint> output) {
+    for (int groups = (constrainedMask & mask) == 0 ? 0 : groupMask; groups != 0; groups &= groups - 1) {
       int group = Integer.numberOfTrailingZeros(groups);
       long startKey = createKey(group, startSlot - (1L << (GROUP_LENGTH_BITS * (group + 1))));
       long endKey = createKey(group, endSlot);
@@ -114,11 +118,11 @@ final class ConstraintIntervals {
         Page page = pages.get(pageIndex);
         long[] words = page.words;
         for (int row = page.findFirstRow(startKey);
-            row < page.constraints.size() && words[row * ROW_SIZE + KEY] < endKey;
+            row < page.rowCount && words[row * ROW_SIZE + KEY] < endKey;
             row++) {
           if (words[row * ROW_SIZE + END_SLOT] > startSlot
               && (words[row * ROW_SIZE + MASK] & mask) != 0) {
-            output.add(page.constraints.get(row));
+            output.add(records.readRecord((int) words[row * ROW_SIZE + ADDRESS]));
           }
         }
       } while (++pageIndex < pages.size() && pageKeys[pageIndex - 1] < endKey);

@@ -29,6 +29,11 @@ public record TileConstraint(
         newHandle, rule, tile, coarseZone, mask, layerMask, startSlot, endSlot, limit, clause);
   }
 
+  /** Returns whether this is a corridor constraint with no part in another tile. */
+  public boolean hasWholeClause() {
+    return clause != null && clause.corridors().cardinality() == Long.bitCount(mask);
+  }
+
   public boolean containsSlot(long slot) {
     return startSlot <= slot && slot < endSlot;
   }

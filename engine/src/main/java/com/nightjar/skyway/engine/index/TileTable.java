@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.Objects;
 import com.nightjar.skyway.model.AirspaceConfig;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,7 +27,7 @@ public final class TileTable {
 
   // Estimates of the heap that a tile and a constraint take, with their rows and map entries.
   private static final long TILE_BYTES = 384;
-  private static final long CONSTRAINT_BYTES = 192;
+  private static final long CONSTRAINT_BYTES = 144;
 
   private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
   private long constraintCount;
@@ -39,10 +40,8 @@ public final class TileTable {
 
   private final long defaultCapacity;
   private final CapacityTable capacities;
-  private final Tile emptyTile = new Tile();
-  private final Long2ObjectHashMap<Tile> tileByKey = new Long2ObjectHashMap<>();
-  private final Int2ObjectHashMap<List<TileConstraint>> constraintsByHandle =
-      new Int2ObjectHashMap<>();
+  private final Long2ObjectHashMap<ConstraintIntervals> intervalsByTile = new Long2ObjectHashMap<>();
+  private final ConstraintRecords records = new ConstraintRecords();
 
   public TileTable(AirspaceConfig config, Tiles tiles) {
     defaultCapacity = config.defaultCapacity();
@@ -80,26 +79,22 @@ public final class TileTable {
     return row == RowTable.MISSING ? defaultCapacity : rows.getWord(row + MIN_CAPACITY);
   }
 
-  public Tile getTile(long tile) {
-    Tile entry = tileByKey.get(tile);
-    return entry == null ? emptyTile : entry;
-  }
-
   /** Returns a new list of the constraints on {@code mask} in the slots [startSlot, endSlot). */
   public List<TileConstraint> listConstraints(long tile, long mask, long startSlot, long endSlot) {
     List<TileConstraint> constraints = new ArrayList<>();
-    getTile(tile).collectConstraints(startSlot, endSlot, mask, constraints);
+    ConstraintIntervals intervals = intervalsByTile.get(tile);
+    if (intervals != null) {
+      intervals.collectOverlapping(startSlot, endSlot, mask, records, constraints);
+    }
     return constraints;
   }
 
   /** Adds a constraint. Unless it is marked in its buckets, {@link #getSafeUnits} considers it. */
   public void addConstraint(TileConstraint constraint, boolean isMarked) {
-    Tile tile = getOrCreateTile(constraint.tile());
-    tile.addConstraint(constraint);
+    intervalsByTile
+        .computeIfAbsent(constraint.tile(), (long _) -> new ConstraintIntervals())
+        .addConstraint(constraint, records.addRecord(constraint));
     constraintCount++;
-    constraintsByHandle
-        .computeIfAbsent(constraint.handle(), (int _) -> new ArrayList<>(1))
-        .add(constraint);
     if (isMarked) {
       return;
     }
@@ -113,15 +108,13 @@ public final class TileTable {
 
   /** Removes the constraints of a plan, if it has any. */
   public void removeConstraints(int handle) {
-    List<TileConstraint> constraints = constraintsByHandle.remove(handle);
-    if (constraints == null) {
-      return;
-    }
-    constraintCount -= constraints.size();
-    for (TileConstraint constraint : constraints) {
-      Tile tile = getTile(constraint.tile());
-      tile.removeConstraint(constraint);
-      if (!tile.hasConstraints()) {
+    for (int address = records.findAddress(handle); address != WordArena.NULL; address = records.findAddress(handle)) {
+      TileConstraint constraint = records.readRecord(address);
+      ConstraintIntervals intervals = Objects.requireNonNull(intervalsByTile.get(constraint.tile()));
+      intervals.removeConstraint(constraint, address);
+      records.removeFirstRecord(handle);
+      constraintCount--;
+      if (intervals.isEmpty()) {
         removeTile(constraint.tile());
       }
     }
@@ -129,11 +122,11 @@ public final class TileTable {
 
   /** Returns an estimate of the memory of the tiles and their constraints. */
   public long getByteCount() {
-    return TILE_BYTES * tileByKey.size() + CONSTRAINT_BYTES * constraintCount;
+    return TILE_BYTES * intervalsByTile.size() + CONSTRAINT_BYTES * constraintCount;
   }
 
   private void removeTile(long tile) {
-    tileByKey.remove(tile);
+    intervalsByTile.remove(tile);
     if (rows.findRow(tile) != RowTable.MISSING) {
       rows.removeRow(tile);
     }
@@ -148,10 +141,6 @@ public final class TileTable {
     return periodCount >= Long.SIZE
         ? -1L
         : Long.rotateLeft((1L << periodCount) - 1, (int) firstPeriod);
-  }
-
-  private Tile getOrCreateTile(long tile) {
-    return tileByKey.computeIfAbsent(tile, (long _) -> new Tile());
   }
 
   private boolean mayHaveRow(long key) {

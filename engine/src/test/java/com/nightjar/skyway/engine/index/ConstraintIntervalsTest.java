@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.Rule;
@@ -14,6 +15,7 @@ class ConstraintIntervalsTest {
   void findsSameConstraintsAsPlainListUnderGrowthAndRemoval() {
     Random random = new Random(1);
     ConstraintIntervals intervals = new ConstraintIntervals();
+    ConstraintRecords records = new ConstraintRecords();
     List<TileConstraint> constraints = new ArrayList<>();
     for (int handle = 0; handle < 3000; handle++) {
       long start = random.nextBoolean() ? 100 : random.nextInt(500);
@@ -21,21 +23,22 @@ class ConstraintIntervalsTest {
       constraints.add(
           new TileConstraint(
               handle, Rule.NOISE, 0, 0, 1 + random.nextInt(7), -1, start, end, 0, null));
-      intervals.addConstraint(constraints.getLast());
+      intervals.addConstraint(constraints.getLast(), records.addRecord(constraints.getLast()));
       while (constraints.size() > 1 && random.nextInt(10) < (handle / 1000 == 1 ? 7 : 2)) {
-        intervals.removeConstraint(constraints.remove(random.nextInt(constraints.size())));
+        TileConstraint removed = constraints.remove(random.nextInt(constraints.size()));
+        intervals.removeConstraint(removed, records.findAddress(removed.handle()));
+        records.removeFirstRecord(removed.handle());
       }
       long slot = random.nextInt(500);
       List<TileConstraint> found = new ArrayList<>();
-      intervals.collectOverlapping(slot, slot + 3, 1, found);
-      assertThat(found.stream().map(TileConstraint::handle).sorted().toList())
+      intervals.collectOverlapping(slot, slot + 3, 1, records, found);
+      assertThat(found.stream().sorted(Comparator.comparingInt(TileConstraint::handle)).toList())
           .isEqualTo(
               constraints.stream()
                   .filter(other ->
                       other.startSlot() < slot + 3
                           && other.endSlot() > slot
                           && (other.mask() & 1) != 0)
-                  .map(TileConstraint::handle)
                   .toList());
     }
   }

@@ -73,7 +73,8 @@ final class AttemptIndexer implements ZoneSweep.Visitor {
       sum += state.tileTable.prefetchArea(batchAreas.get(index));
     }
     prefetchSum = sum;
-    state.reservations.prefetchAreas(batchAreas, state.airspace.getConfig().defaultCapacity() - 1L);
+    long maxUnits = state.airspace.getConfig().defaultCapacity() - 1L;
+    state.tileTable.getCapacities().prefetchAreas(state.reservations.prefetchAreas(batchAreas, maxUnits));
   }
 
   /** Adds the attempt's part of one closed zone to the index, and evaluates it after the last. */

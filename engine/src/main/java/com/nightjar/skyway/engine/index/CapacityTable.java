@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.List;
 import com.nightjar.skyway.model.AirspaceConfig;
 import org.agrona.collections.IntArrayList;
 
@@ -14,6 +15,9 @@ public final class CapacityTable {
   private final RowTable rows = new RowTable(new WordArena(), 1);
 
   private final int[] values;
+
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private long prefetchSum;
 
   CapacityTable(AirspaceConfig config, Tiles tiles) {
     IntArrayList list = new IntArrayList();
@@ -33,6 +37,20 @@ public final class CapacityTable {
       }
     }
     values = list.toIntArray();
+  }
+
+  /** Loads the capacities of {@code areas}, so that their cache misses overlap. */
+  public void prefetchAreas(List<Area> areas) {
+    long sum = 0;
+    for (int index = 0; index < areas.size(); index++) {
+      sum += rows.prefetchRow(areas.get(index).getTile());
+    }
+    for (int index = 0; index < areas.size(); index++) {
+      long mask = areas.get(index).getUnionMask();
+      int offset = findOffset(areas.get(index).getTile());
+      sum += getCapacity(offset, mask) + getCapacity(offset, Long.highestOneBit(mask));
+    }
+    prefetchSum = sum;
   }
 
   /** Returns the argument of {@link #getCapacity} for the cells of a tile. */

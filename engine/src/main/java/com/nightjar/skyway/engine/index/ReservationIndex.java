@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.ArrayList;
 import com.nightjar.skyway.model.Noise;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -88,8 +89,10 @@ public final class ReservationIndex {
    * away. Each loop makes one of them for all areas, so that the processor overlaps their misses.
    *
    * @param maxUnits the highest load so far at which the caller will append without a scan
+   * @return the areas of large buckets
    */
-  public void prefetchAreas(List<Area> areas, long maxUnits) {
+  public List<Area> prefetchAreas(List<Area> areas, long maxUnits) {
+    List<Area> busyAreas = new ArrayList<>(areas.size());
     RowTable[] tables = new RowTable[Math.min(areas.size(), PREFETCH_BATCH_SIZE)];
     for (int index = 0; index < tables.length; index++) {
       Area area = areas.get(index);
@@ -106,9 +109,13 @@ public final class ReservationIndex {
       int row = tables[index].findRow(area.getBucketKey());
       if (row != RowTable.MISSING) {
         buckets.prefetchAppend(tables[index].getWords(), row, area, maxUnits);
+        if (Buckets.isLarge(tables[index].getWords(), row)) {
+ busyAreas.add(area);
+}
       }
     }
     arena.flushPrefetches();
+    return busyAreas;
   }
 
   /**

@@ -19,7 +19,7 @@ final class AttemptPrefetcher {
     this.plans = plans;
   }
 
-  /** Loads each attempt, its row, its id and the start of its content. */
+  /** Loads each attempt, its row, its id, its target's row and the start of its content. */
   void prefetchAttempts(List<TrackedAttempt> attempts) {
     long sum = 0;
     for (int index = 0; index < attempts.size(); index++) {
@@ -31,6 +31,9 @@ final class AttemptPrefetcher {
       byte[] content = attempt.plan.content();
       sum += plans.getPosition(attempt.handle) + attempt.coarseZones.length;
       sum += attempt.plan.id().hashHigh() + content[Math.min(CACHE_LINE_BYTES, content.length - 1)];
+    }
+    for (int index = 0; index < attempts.size(); index++) {
+      sum += plans.prefetchRow(attempts.get(index).targetHandle);
     }
     prefetchSum = sum;
   }

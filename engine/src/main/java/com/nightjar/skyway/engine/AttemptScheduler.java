@@ -80,6 +80,7 @@ final class AttemptScheduler {
         boolean isDecided = false;
         for (int targetHandle : state.plans.listHandles(target)) {
           state.plans.setFlag(targetHandle, PlanTable.Flag.TARGETED);
+          attempt.targetHandle = targetHandle;
           isDecided |= state.plans.hasFlag(targetHandle, PlanTable.Flag.DECIDED);
         }
         state.replacements.addUndecided(attempt, target, isDecided);

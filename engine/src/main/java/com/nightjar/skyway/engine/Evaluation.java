@@ -44,6 +44,9 @@ final class Evaluation {
   /** The plan's own row, whose constraints in the index are not another plan's. */
   final int handle;
 
+  /** See {@link TrackedAttempt#targetHandle}. */
+  final int targetHandle;
+
   /** Whether the counters of the index include the plan's own reservations. */
   final boolean isCounted;
 
@@ -91,6 +94,7 @@ final class Evaluation {
     isOverLimit = progress.isOverLimit();
     this.footprint = footprint;
     handle = attempt == null ? PlanTable.NO_HANDLE : attempt.handle;
+    targetHandle = attempt == null ? PlanTable.NO_HANDLE : attempt.targetHandle;
     isDoomed = attempt != null && attempt.isDoomed;
     isCounted = attempt != null && !isDoomed;
     isExhaustive = attempt != null && attempt.isShared;

@@ -77,8 +77,8 @@ final class PlanView {
   }
 
   /** Returns whether the plan is active, also if it has left memory. Its home zone is closed. */
-  Presence getTargetPresence(PlanId id) {
-    int handle = plans.findDecidedHandle(id);
+  Presence getTargetPresence(PlanId id, int hint) {
+    int handle = plans.findDecidedHandle(id, hint);
     if (handle != PlanTable.NO_HANDLE) {
       boolean isActive =
           plans.hasFlag(handle, PlanTable.Flag.ADMITTED)

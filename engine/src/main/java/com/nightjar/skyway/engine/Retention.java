@@ -70,8 +70,8 @@ final class Retention {
   }
 
   /** Records that the plan at {@code position}, which is being applied, replaces {@code target}. */
-  void addRelease(PlanId target, long position) {
-    int handle = state.plans.findDecidedHandle(target);
+  void addRelease(PlanId target, int hint, long position) {
+    int handle = state.plans.findDecidedHandle(target, hint);
     if (handle != PlanTable.NO_HANDLE) {
       state.plans.setReplacementPosition(handle, position);
       releases.addLong(position);

@@ -373,7 +373,7 @@ final class ShardEngine implements Engine {
     state.attempts.setAttempt(attempt.handle, null);
     if (!attempt.targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : attempt.targets) {
-        retention.addRelease(target, attempt.position);
+        retention.addRelease(target, attempt.targetHandle, attempt.position);
       }
       state.replacements.removeAttempt(attempt);
     }

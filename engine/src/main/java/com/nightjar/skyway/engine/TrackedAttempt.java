@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -40,6 +41,9 @@ final class TrackedAttempt implements Attempt {
   final int[] coarseZones;
 
   int openZoneCount;
+
+  /** A row of one of the targets when the attempt arrived. It saves lookups of the id. */
+  int targetHandle = PlanTable.NO_HANDLE;
 
   /** One bit for each rule whose guard failed or was not evaluated during indexing. */
   int suspectRuleMask;

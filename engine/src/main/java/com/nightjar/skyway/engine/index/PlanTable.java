@@ -106,6 +106,21 @@ public final class PlanTable {
     return foundHandles.isEmpty() ? NO_HANDLES : foundHandles.toIntArray();
   }
 
+  /** Reads the first and the last word of a row, or of row 0 for {@link #NO_HANDLE}. */
+  public long prefetchRow(int handle) {
+    return getWord(Math.max(handle, 0), POSITION) + getWord(Math.max(handle, 0), ROW_SIZE - 1);
+  }
+
+  /** Like {@link #findDecidedHandle(PlanId)}, but tries the row {@code hint} first. */
+  public int findDecidedHandle(PlanId id, int hint) {
+    return hint != NO_HANDLE
+            && hasId(hint, id)
+            && hasFlag(hint, Flag.DECIDED)
+            && !hasFlag(hint, Flag.DROPPED)
+        ? hint
+        : findDecidedHandle(id);
+  }
+
   /** Returns the decided row of {@code id}, or {@link #NO_HANDLE}. */
   public int findDecidedHandle(PlanId id) {
     foundHandles.clear();

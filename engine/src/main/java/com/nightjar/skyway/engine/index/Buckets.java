@@ -24,6 +24,8 @@ final class Buckets {
   static final int ROW_SIZE = CONSTRAINED_MASK + 1;
   static final int MAX_RUN_SIZE = 128;
 
+  private static final int MAX_SMALL_SIZE = 96;
+
   private static final long LARGE_FLAG = Long.MIN_VALUE;
   private static final int LANE_SUMS = 1;
 
@@ -43,11 +45,10 @@ final class Buckets {
   /** Each doubling of a small run's capacity takes 2^this steps. */
   private static final int GROWTH_BITS = 1;
 
-  private static final int MIN_GROWTH_STEP = 2 * WordArena.SIZE_STEP;
   private static final int PREFETCHED_RUN_COUNT = 16;
 
   /** A large bucket's next run is the first of these that small ones have freed, or the last. */
-  private static final int[] RUN_CAPACITIES = {96, 128};
+  private static final int[] RUN_CAPACITIES = {MAX_SMALL_SIZE, MAX_RUN_SIZE};
 
   private final WordArena arena;
   private final IntPredicate isRemoved;
@@ -257,8 +258,8 @@ final class Buckets {
   private void makeSpace(long[] rows, int row, int entrySize) {
     long run = rows[row];
     int minCapacity = Runs.getSize(run) + entrySize;
-    if (!isLarge(rows, row) && minCapacity <= MAX_RUN_SIZE) {
-      int step = Math.max(MIN_GROWTH_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
+    if (!isLarge(rows, row) && minCapacity <= MAX_SMALL_SIZE) {
+      int step = Math.max(WordArena.SIZE_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
       int capacity = (minCapacity + step - 1) & -step;
       int address = arena.allocateRun(capacity);
       arena.copyWords(Runs.getAddress(run), address, Runs.getSize(run));

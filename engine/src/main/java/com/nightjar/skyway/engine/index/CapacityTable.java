@@ -41,6 +41,7 @@ public final class CapacityTable {
 
   /** Loads the capacities of {@code areas}, so that their cache misses overlap. */
   public void prefetchAreas(List<Area> areas) {
+    int[] offsets = new int[2 * areas.size()];
     long sum = 0;
     for (int index = 0; index < areas.size(); index++) {
       sum += rows.prefetchRow(areas.get(index).getTile());
@@ -48,7 +49,11 @@ public final class CapacityTable {
     for (int index = 0; index < areas.size(); index++) {
       long mask = areas.get(index).getUnionMask();
       int offset = findOffset(areas.get(index).getTile());
-      sum += getCapacity(offset, mask) + getCapacity(offset, Long.highestOneBit(mask));
+      offsets[2 * index] = offset + Long.numberOfTrailingZeros(mask);
+      offsets[2 * index + 1] = offset + Long.numberOfTrailingZeros(Long.highestOneBit(mask));
+    }
+    for (int offset : offsets) {
+      sum += values[offset];
     }
     prefetchSum = sum;
   }

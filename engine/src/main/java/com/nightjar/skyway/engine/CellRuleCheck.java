@@ -165,6 +165,9 @@ final class CellRuleCheck {
 
   /** Returns the other plans' constraints of the rule that overlap the slots, and the own caps. */
   private List<TileConstraint> listConstraints(long tile, long mask, long startSlot, long endSlot) {
+    if (hasKnownSuspects && evaluation.isUncapped) {
+      return List.of();
+    }
     List<TileConstraint> constraints =
         state.tileTable.listConstraints(tile, mask, startSlot, endSlot);
     if (!constraints.isEmpty()) {

@@ -58,6 +58,9 @@ final class Evaluation {
   /** The capacity suspects as of the plan's indexing, or null if the guard must find them. */
   final @Nullable List<Area> capacitySuspects;
 
+  /** Whether no capacity cap can apply to {@link #capacitySuspects}. */
+  final boolean isUncapped;
+
   /**
    * Whether to go on after a blocker, to learn if the plan is doomed. Only other shards gain from
    * that: in one shard a chain of waiters is settled as soon as its first blocker is.
@@ -103,6 +106,7 @@ final class Evaluation {
         attempt == null || hasConstraints || attempt.suspectRuleMask == Evaluator.ALL_RULES
             ? null
             : attempt.capacitySuspects;
+    isUncapped = capacitySuspects != null && attempt != null && !attempt.hasMetCap;
     mayJoinGroup =
         !isExhaustive
             && progress.equals(Progress.START)

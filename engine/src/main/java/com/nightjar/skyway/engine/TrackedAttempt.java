@@ -76,6 +76,9 @@ final class TrackedAttempt implements Attempt {
   /** The resources where the capacity guard failed when the attempt was indexed. */
   List<Area> capacitySuspects = List.of();
 
+  /** Whether the guard met a capacity cap. Those that are indexed later are above the attempt. */
+  boolean hasMetCap;
+
   Evaluation.Progress progress = Evaluation.Progress.START;
 
   @Nullable Verdict vote;

@@ -65,10 +65,10 @@ final class AttemptScheduler {
   TrackedAttempt registerAttempt(
       long position, EncodedPlan plan, int[] coarseZones, boolean isShared) {
     int[] siblings = state.plans.listHandles(plan.id());
-    long latestEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.content());
-    int handle = retention.addRow(plan.id(), position, latestEndSeconds);
+    PlanCodec.Preamble preamble = PlanCodec.decodePreamble(plan.content());
+    int handle = retention.addRow(plan.id(), position, preamble.latestEndSeconds());
 
-    TrackedAttempt attempt = new TrackedAttempt(position, plan, handle, coarseZones, isShared);
+    TrackedAttempt attempt = new TrackedAttempt(position, plan, preamble.replaces(), handle, coarseZones, isShared);
     state.attempts.setAttempt(handle, attempt);
     statistics.recordAdded();
     if (state.replacements.isUndecidedTarget(plan.id())) {
@@ -87,7 +87,7 @@ final class AttemptScheduler {
       }
     }
     if (linkSiblings(attempt, siblings)
-        || (!retention.isRowRetained(attempt.targets, latestEndSeconds)
+        || (!retention.isRowRetained(preamble)
             && state.history.findPlanById(plan.id()) != null)) {
       // The caller has no handle yet, so the listener hears of the drop later.
       stopCounting(attempt);

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
-import java.util.List;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -49,13 +49,13 @@ final class Retention {
   }
 
   /** Returns whether an applied attempt of the plan would still have its row. */
-  boolean isRowRetained(List<PlanId> targets, long latestEndSeconds) {
+  boolean isRowRetained(PlanCodec.Preamble plan) {
     long evictedSeconds = getSeconds(state.through) - RETENTION_SECONDS;
-    if (latestEndSeconds != 0) {
-      return latestEndSeconds > getSeconds(state.through) - PlanValidator.MAX_PAST_SECONDS;
+    if (plan.latestEndSeconds() != 0) {
+      return plan.latestEndSeconds() > getSeconds(state.through) - PlanValidator.MAX_PAST_SECONDS;
     }
     // Every attempt of a bare cancellation is above its targets.
-    int target = state.plans.findDecidedHandle(targets.getFirst());
+    int target = state.plans.findDecidedHandle(plan.replaces().getFirst());
     return target != PlanTable.NO_HANDLE
         && state.plans.getPosition(target) > loadedPosition
         && getSeconds(state.plans.getPosition(target)) > evictedSeconds;

@@ -56,9 +56,7 @@ final class SnapshotReader {
   }
 
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
-    List<PlanId> targets = PlanCodec.decodeReplaces(plan.content());
-    long latestEndSeconds = PlanCodec.decodeLatestEndSeconds(plan.content());
-    return findDecidedPlan(plan.id(), !retention.isRowRetained(targets, latestEndSeconds));
+    return findDecidedPlan(plan.id(), !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
   }
 
   private @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {

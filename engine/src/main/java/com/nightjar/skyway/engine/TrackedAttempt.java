@@ -6,7 +6,6 @@ import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Zones;
@@ -90,12 +89,11 @@ final class TrackedAttempt implements Attempt {
   /** The next member of the attempt's own {@link WaitGroup}. */
   @Nullable TrackedAttempt nextWaiter;
 
-  TrackedAttempt(long position, EncodedPlan plan, int handle, int[] coarseZones, boolean isShared) {
+  TrackedAttempt(long position, EncodedPlan plan, List<PlanId> targets, int handle, int[] coarseZones, boolean isShared) {
     this.position = position;
     this.plan = plan;
     this.handle = handle;
-    targets = PlanCodec.decodeReplaces(plan.content());
-
+    this.targets = targets;
     hasNetworkZone =
         coarseZones.length > 0 && Zones.isNetworkZone(coarseZones[coarseZones.length - 1]);
     this.coarseZones = coarseZones;

@@ -24,6 +24,9 @@ public final class PlanCodec {
   public record Header(
       long latestEndSeconds, List<PlanId> replaces, String operator, String reference) {}
 
+  /** The fields that precede the labels. See {@link Header}. */
+  public record Preamble(long latestEndSeconds, List<PlanId> replaces) {}
+
   /** The fields that decide a verdict, apart from the reservations. */
   public record Effects(
       int units,
@@ -116,19 +119,8 @@ public final class PlanCodec {
     return readLatestEndSeconds(new BinaryReader(content));
   }
 
-  /** Decodes only {@link Header#replaces}. */
-  public static List<PlanId> decodeReplaces(byte[] content) {
-    // Most plans have none: a version, five bytes of seconds, and a count of 0.
-    if (content.length > 6
-        && content[0] == VERSION
-        && (content[1] & content[2] & content[3] & content[4]) < 0
-        && content[5] >= 0
-        && content[6] == 0) {
-      return List.of();
-    }
-    BinaryReader reader = new BinaryReader(content);
-    readLatestEndSeconds(reader);
-    return reader.readList(PlanId::readFrom);
+  public static Preamble decodePreamble(byte[] content) {
+    return readPreamble(new BinaryReader(content));
   }
 
   public static Plan decodePlan(byte[] content) {
@@ -154,15 +146,14 @@ public final class PlanCodec {
   /** Decodes a plan without its labels, and passes its reservations to {@code visitor}. */
   public static Effects decodeEffects(byte[] content, ReservationVisitor visitor) {
     BinaryReader reader = new BinaryReader(content);
-    long latestEndSeconds = readLatestEndSeconds(reader);
-    List<PlanId> replaces = reader.readList(PlanId::readFrom);
+    Preamble preamble = readPreamble(reader);
     reader.skipBytes();
     reader.skipBytes();
     int units = reader.readInt();
     int noiseDb = (int) reader.readSignedVarint();
     boolean isEmergency = reader.readBoolean();
     PlanCodec codec =
-        new PlanCodec(latestEndSeconds, reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
+        new PlanCodec(preamble.latestEndSeconds(), reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
     codec.visitReservations(reader, visitor);
     int constraintCount = reader.readCount();
     List<Constraint> constraints =
@@ -170,7 +161,7 @@ public final class PlanCodec {
     while (constraints.size() < constraintCount) {
       constraints.add(codec.readConstraint(reader));
     }
-    return new Effects(units, noiseDb, isEmergency, constraints, replaces);
+    return new Effects(units, noiseDb, isEmergency, constraints, preamble.replaces());
   }
 
   private static long readLatestEndSeconds(BinaryReader reader) {
@@ -182,10 +173,15 @@ public final class PlanCodec {
     return reader.readVarint();
   }
 
+  private static Preamble readPreamble(BinaryReader reader) {
+    return new Preamble(readLatestEndSeconds(reader), reader.readList(PlanId::readFrom));
+  }
+
   private static Header readHeader(BinaryReader reader) {
+    Preamble preamble = readPreamble(reader);
     return new Header(
-        readLatestEndSeconds(reader),
-        reader.readList(PlanId::readFrom),
+        preamble.latestEndSeconds(),
+        preamble.replaces(),
         reader.readString(),
         reader.readString());
   }

@@ -74,10 +74,9 @@ final class PlanBatch {
       summary.writeTo(openBlock);
     }
     openBlock.writeSized(plan, DecidedPlan::writeTo);
-    byte[] content = plan.plan().content();
-    openLatestEndSeconds =
-        Math.max(openLatestEndSeconds, PlanCodec.decodeLatestEndSeconds(content));
-    List<PlanId> targets = PlanCodec.decodeReplaces(content);
+    PlanCodec.Preamble preamble = PlanCodec.decodePreamble(plan.plan().content());
+    openLatestEndSeconds = Math.max(openLatestEndSeconds, preamble.latestEndSeconds());
+    List<PlanId> targets = preamble.replaces();
     if (isHomePlan.test(plan.getId())) {
       summary = summary.addPlan(plan, targets);
     }

@@ -56,7 +56,7 @@ final class PlanBlock {
     StateSummary summary = StateSummary.readFrom(new BinaryReader(bytes, blockOffset, endOffset));
     for (DecidedPlan plan : listPlans(Long.MIN_VALUE, position)) {
       if (isHomePlan.test(plan.getId())) {
-        summary = summary.addPlan(plan, PlanCodec.decodeReplaces(plan.plan().content()));
+        summary = summary.addPlan(plan, PlanCodec.decodePreamble(plan.plan().content()).replaces());
       }
     }
     return summary;

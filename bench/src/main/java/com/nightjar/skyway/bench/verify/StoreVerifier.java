@@ -57,7 +57,7 @@ public final class StoreVerifier {
   private boolean addPlan(DecidedPlan plan) {
     planCount++;
     long endSeconds = PlanCodec.decodeLatestEndSeconds(plan.plan().content());
-    List<PlanId> targets = PlanCodec.decodeReplaces(plan.plan().content());
+    List<PlanId> targets = PlanCodec.decodePreamble(plan.plan().content()).replaces();
     for (long index = TimeSlice.getIndex(endSeconds - TimeSlice.MARGIN_SECONDS);
         endSeconds != 0 && index <= TimeSlice.getIndex(endSeconds + TimeSlice.MARGIN_SECONDS);
         index++) {

@@ -74,7 +74,10 @@ final class AttemptIndexer implements ZoneSweep.Visitor {
     }
     prefetchSum = sum;
     long maxUnits = state.airspace.getConfig().defaultCapacity() - 1L;
-    state.tileTable.getCapacities().prefetchAreas(state.reservations.prefetchAreas(batchAreas, maxUnits));
+    state
+        .tileTable
+        .getCapacities()
+        .prefetchAreas(state.reservations.prefetchAreas(batchAreas, maxUnits));
   }
 
   /** Adds the attempt's part of one closed zone to the index, and evaluates it after the last. */

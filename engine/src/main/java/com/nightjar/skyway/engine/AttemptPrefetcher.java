@@ -31,8 +31,6 @@ final class AttemptPrefetcher {
       byte[] content = attempt.plan.content();
       sum += plans.getPosition(attempt.handle) + attempt.coarseZones.length;
       sum += attempt.plan.id().hashHigh() + content[Math.min(CACHE_LINE_BYTES, content.length - 1)];
-      sum += content[Math.min(2 * CACHE_LINE_BYTES, content.length - 1)];
-      sum += content[Math.min(3 * CACHE_LINE_BYTES, content.length - 1)];
     }
     for (int index = 0; index < attempts.size(); index++) {
       sum += plans.prefetchRow(attempts.get(index).targetHandle);

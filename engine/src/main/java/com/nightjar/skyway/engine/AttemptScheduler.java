@@ -68,7 +68,8 @@ final class AttemptScheduler {
     PlanCodec.Preamble preamble = PlanCodec.decodePreamble(plan.content());
     int handle = retention.addRow(plan.id(), position, preamble.latestEndSeconds());
 
-    TrackedAttempt attempt = new TrackedAttempt(position, plan, preamble.replaces(), handle, coarseZones, isShared);
+    TrackedAttempt attempt =
+        new TrackedAttempt(position, plan, preamble.replaces(), handle, coarseZones, isShared);
     state.attempts.setAttempt(handle, attempt);
     statistics.recordAdded();
     if (state.replacements.isUndecidedTarget(plan.id())) {
@@ -87,8 +88,7 @@ final class AttemptScheduler {
       }
     }
     if (linkSiblings(attempt, siblings)
-        || (!retention.isRowRetained(preamble)
-            && state.history.findPlanById(plan.id()) != null)) {
+        || (!retention.isRowRetained(preamble) && state.history.findPlanById(plan.id()) != null)) {
       // The caller has no handle yet, so the listener hears of the drop later.
       stopCounting(attempt);
       attempt.isDuplicate = true;

@@ -81,6 +81,12 @@ public interface Engine {
   /** Does a short part of {@link #evaluateAttempts}, and returns whether more remains. */
   boolean evaluateNextAttempts();
 
+  /**
+   * Returns by how much the lowest attempt that the last {@link #evaluateNextAttempts} deferred
+   * trails the position at which every zone is closed, or 0.
+   */
+  long getDeferredMicros();
+
   /** Returns the position at or below which every plan is decided and applied. */
   long getThrough();
 

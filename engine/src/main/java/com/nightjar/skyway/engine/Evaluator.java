@@ -43,7 +43,8 @@ final class Evaluator {
       if (!state.isOwnZone(target.getHomeZone()) || evaluation.isComplete()) {
         continue;
       }
-      PlanView.Presence presence = evaluation.view.getTargetPresence(target, evaluation.targetHandle);
+      PlanView.Presence presence =
+          evaluation.view.getTargetPresence(target, evaluation.targetHandle);
       if (presence == PlanView.Presence.ABSENT) {
         evaluation.reportFailure(() -> Conflict.createTargetInactive(target));
       } else if (presence == PlanView.Presence.POSSIBLE

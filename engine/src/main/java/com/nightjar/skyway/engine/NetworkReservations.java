@@ -62,7 +62,9 @@ final class NetworkReservations {
         state.airspace.getConfig().corridorNetworks().get(networkIndex).corridors().size();
     List<TileConstraint> constraints = new ArrayList<>();
     for (int index = 0; index < corridorCount; index += Tiles.TILE_CORRIDOR_COUNT) {
-      constraints.addAll(state.tileTable.listConstraints(Tiles.getCorridorTile(networkIndex, index), -1L, startSlot, endSlot));
+      constraints.addAll(
+          state.tileTable.listConstraints(
+              Tiles.getCorridorTile(networkIndex, index), -1L, startSlot, endSlot));
     }
     return constraints;
   }
@@ -126,13 +128,17 @@ final class NetworkReservations {
   private List<Area> listAreas(BitSet corridors, long startSlot, long endSlot) {
 
     List<Area> areas = new ArrayList<>();
-    for (long period : state.reservations.listPeriods(startSlot, endSlot)) {
-      Tiles.visitCorridorTiles(
-          networkIndex,
-          corridors,
-          (tile, mask) ->
-              areas.add(state.createArea(tile, 0, period, mask, 1, startSlot, endSlot)));
-    }
+    long[] periods = state.reservations.listPeriods(startSlot, endSlot);
+    Tiles.visitCorridorTiles(
+        networkIndex,
+        corridors,
+        (tile, mask) -> {
+          for (long period : periods) {
+            if (state.reservations.hasBucket(tile, 0, period)) {
+              areas.add(state.createArea(tile, 0, period, mask, 1, startSlot, endSlot));
+            }
+          }
+        });
     return areas;
   }
 

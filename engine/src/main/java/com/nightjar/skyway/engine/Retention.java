@@ -1,8 +1,8 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;

@@ -55,6 +55,9 @@ final class ShardEngine implements Engine {
 
   private @Nullable PlanLoader loader;
 
+  /** The lowest position that is closed in its zone but not indexed, as of the last sweep. */
+  private long deferredPosition = Long.MAX_VALUE;
+
   ShardEngine(
       EngineConfig config,
       ClassCertificates classCertificates,
@@ -184,7 +187,7 @@ final class ShardEngine implements Engine {
   private boolean evaluateThrough(long minPosition) {
     scheduler.resumeEvaluation();
     scheduler.runPendingSteps();
-    long deferredPosition = sweep.sweepZones(minPosition, STEP_SPAN);
+    deferredPosition = sweep.sweepZones(minPosition, STEP_SPAN);
     scheduler.runPendingSteps();
     long closedPosition = Math.min(watermarks.getClosedPosition(), deferredPosition - 1);
     List<TrackedAttempt> applicableAttempts = removeDecidedAttempts(closedPosition);
@@ -198,6 +201,12 @@ final class ShardEngine implements Engine {
     state.through = Math.max(state.through, decidedPosition);
     retention.reclaimMemory(appliedCount);
     return deferredPosition != Long.MAX_VALUE || scheduler.hasSuspendedEvaluation();
+  }
+
+  @Override
+  public long getDeferredMicros() {
+    long startPosition = Math.max(deferredPosition, state.through);
+    return Positions.getMicros(Math.max(0, watermarks.getClosedPosition() - startPosition));
   }
 
   @Override

@@ -42,11 +42,13 @@ final class SnapshotReader {
   private final Retention retention;
   private final Evaluator evaluator;
 
-  /** The units of one bucket by lane and cell. All are 0 between buckets. */
+  /**
+   * The units of one bucket by cell and bit of {@link #occupiedLanes}. All are 0 between buckets.
+   */
   private final long[] units = new long[Lanes.LANE_COUNT * Long.SIZE];
 
-  /** The cells with units, by lane. */
-  private final long[] occupiedMasks = new long[Lanes.LANE_COUNT];
+  /** By cell, its lanes with units. The bits are in the order of an answer: by slot, then layer. */
+  private final long[] occupiedLanes = new long[Long.SIZE];
 
   SnapshotReader(EngineState state, ZoneSweep sweep, Retention retention, Evaluator evaluator) {
     this.state = state;
@@ -56,7 +58,8 @@ final class SnapshotReader {
   }
 
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
-    return findDecidedPlan(plan.id(), !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
+    return findDecidedPlan(
+        plan.id(), !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
   }
 
   private @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {
@@ -228,12 +231,14 @@ final class SnapshotReader {
         state.tileTable.listConstraints(
             area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
     caps.removeIf(cap -> cap.rule() != Rule.CAPACITY);
-    for (int index = 0; index < area.getLaneCount(); index++) {
-      int lane = area.getLane(index);
-      long slot = area.getSlot(index);
-      int layer = area.getLayer(index);
-      for (long rest = occupiedMasks[lane]; rest != 0; rest &= rest - 1) {
-        long cell = state.tiles.getCell(area.getTile(), rest);
+    // Entries in the order of the answer leave little to sort.
+    for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
+      int cellIndex = Long.numberOfTrailingZeros(rest);
+      long cell = state.tiles.getCell(area.getTile(), rest);
+      for (long bits = occupiedLanes[cellIndex]; bits != 0; bits &= bits - 1) {
+        int bit = Long.numberOfTrailingZeros(bits);
+        long slot = Tiles.getStartSlot(area.getPeriod()) + bit / Lanes.BAND_LAYER_COUNT;
+        int layer = Lanes.getLayer(area.getBand(), 0) + bit % Lanes.BAND_LAYER_COUNT;
         long capacity = capacities.getCapacity(tileOffset, rest);
         for (TileConstraint cap : caps) {
           if ((cap.getMask(slot, layer) & Long.lowestOneBit(rest)) != 0) {
@@ -243,11 +248,11 @@ final class SnapshotReader {
                 presence == PlanView.Presence.CERTAIN ? Math.min(capacity, cap.limit()) : capacity;
           }
         }
-        int unitsIndex = lane * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        int unitsIndex = cellIndex * Long.SIZE + bit;
         entries.add(new OccupancyEntry(cell, layer, slot, units[unitsIndex], capacity));
         units[unitsIndex] = 0;
       }
-      occupiedMasks[lane] = 0;
+      occupiedLanes[cellIndex] = 0;
     }
     return isDecided;
   }
@@ -260,9 +265,12 @@ final class SnapshotReader {
         return false;
       }
       if (presence == PlanView.Presence.CERTAIN) {
-        occupiedMasks[entry.getLane()] |= entry.getMask();
+        int lane = entry.getLane();
+        int bit = Lanes.getSlotOffset(lane) * Lanes.BAND_LAYER_COUNT + Lanes.getLayer(0, lane);
         for (long rest = entry.getMask(); rest != 0; rest &= rest - 1) {
-          units[entry.getLane() * Long.SIZE + Long.numberOfTrailingZeros(rest)] += entry.getUnits();
+          int cellIndex = Long.numberOfTrailingZeros(rest);
+          occupiedLanes[cellIndex] |= 1L << bit;
+          units[cellIndex * Long.SIZE + bit] += entry.getUnits();
         }
       }
     }

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -89,7 +89,13 @@ final class TrackedAttempt implements Attempt {
   /** The next member of the attempt's own {@link WaitGroup}. */
   @Nullable TrackedAttempt nextWaiter;
 
-  TrackedAttempt(long position, EncodedPlan plan, List<PlanId> targets, int handle, int[] coarseZones, boolean isShared) {
+  TrackedAttempt(
+      long position,
+      EncodedPlan plan,
+      List<PlanId> targets,
+      int handle,
+      int[] coarseZones,
+      boolean isShared) {
     this.position = position;
     this.plan = plan;
     this.handle = handle;

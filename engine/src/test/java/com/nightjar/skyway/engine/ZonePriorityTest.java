@@ -38,10 +38,25 @@ class ZonePriorityTest {
     assertThat(shard.findStatus(first)).isEqualTo(Status.ADMITTED);
     assertThat(shard.findStatus(second)).isNull();
     assertThat(shard.engine.getThrough()).isLessThan(getPosition(50_000));
+    assertThat(shard.engine.getDeferredMicros()).isEqualTo(10_000);
 
     assertThat(shard.engine.evaluateNextAttempts()).isFalse();
     assertThat(shard.findStatus(second)).isEqualTo(Status.EXCLUDED);
     assertThat(shard.engine.getThrough()).isEqualTo(getPosition(60_000));
+    assertThat(shard.engine.getDeferredMicros()).isZero();
+  }
+
+  @Test
+  void omitsWaitForCommitFromDeferredSpan() {
+    shard.addPlan(1, createFlight("uncommitted", 1, CELL));
+    addCommittedFlight(190_000, DISTANT_CELL);
+    addCommittedFlight(195_000, DISTANT_CELL);
+    advanceWatermarks(200_000);
+
+    assertThat(shard.engine.evaluateNextAttempts()).isTrue();
+
+    assertThat(shard.engine.getThrough()).isLessThan(getPosition(1));
+    assertThat(shard.engine.getDeferredMicros()).isEqualTo(5_000);
   }
 
   @Test

@@ -153,7 +153,8 @@ public final class PlanCodec {
     int noiseDb = (int) reader.readSignedVarint();
     boolean isEmergency = reader.readBoolean();
     PlanCodec codec =
-        new PlanCodec(preamble.latestEndSeconds(), reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
+        new PlanCodec(
+            preamble.latestEndSeconds(), reader.readInt(Cells.MAX_RESOLUTION), reader.readVarint());
     codec.visitReservations(reader, visitor);
     int constraintCount = reader.readCount();
     List<Constraint> constraints =
@@ -180,10 +181,7 @@ public final class PlanCodec {
   private static Header readHeader(BinaryReader reader) {
     Preamble preamble = readPreamble(reader);
     return new Header(
-        preamble.latestEndSeconds(),
-        preamble.replaces(),
-        reader.readString(),
-        reader.readString());
+        preamble.latestEndSeconds(), preamble.replaces(), reader.readString(), reader.readString());
   }
 
   private void writeReservation(Reservation reservation, BinaryWriter writer) {

@@ -25,9 +25,6 @@ public final class Executor {
   /** The caller flushes at least this often, so that timers run. */
   public static final long MAX_FLUSH_INTERVAL_MICROS = 10_000;
 
-  /** The commit of a distant region's entry is known about this long after its position closes. */
-  private static final long COMMIT_LAG_MICROS = 50_000;
-
   private static final long CHECKPOINT_INTERVAL_MICROS = 5_000_000;
   private static final List<ExecutorMessageType> MESSAGE_TYPES =
       List.of(ExecutorMessageType.values());
@@ -232,7 +229,7 @@ public final class Executor {
   }
 
   void receiveEvents(List<StreamEvent> events, long postedMicros) {
-    long delayMicros = condition.getMonotonicMicros() - postedMicros + getDeferredMicros();
+    long delayMicros = condition.getMonotonicMicros() - postedMicros + engine.getDeferredMicros();
     admission.recordQueueDelay(delayMicros);
     condition.recordQueueDelay(delayMicros);
     unacknowledgedEventCount += events.size();
@@ -257,12 +254,6 @@ public final class Executor {
             snapshots.requireSnapshot(region, position);
       }
     }
-  }
-
-  /** Returns the span of the closed positions that the engine has had no time to evaluate. */
-  private long getDeferredMicros() {
-    long spanMicros = Positions.getMicros(condition.getLowestWatermark() - engine.getThrough());
-    return hasDeferredWork ? Math.max(0, spanMicros - COMMIT_LAG_MICROS) : 0;
   }
 
   /** A node that is catching up neither limits its peers' intake nor takes its stream back. */

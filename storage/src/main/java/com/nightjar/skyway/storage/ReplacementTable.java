@@ -24,7 +24,14 @@ final class ReplacementTable {
   private final IdTable rowByTarget = new IdTable();
   private final LongArrayList words = new LongArrayList();
 
+  /** The row of the last plan at which the search for its next hint starts. */
+  private int nextHintRow;
+
   void addReplacement(PlanId target, PlanId id, long position) {
+    if (words.isEmpty()
+        || words.getLong(words.size() - ROW_SIZE + REPLACEMENT_POSITION) != position) {
+      nextHintRow = words.size();
+    }
     rowByTarget.addId(target, words.size());
     addId(target);
     words.addLong(PlanIndex.NO_POSITION);
@@ -32,13 +39,17 @@ final class ReplacementTable {
     words.addLong(position);
   }
 
-  /** Records the position of a target of the last plan, which is at {@code lastPosition}. */
+  /**
+   * Records the position of a target of the last plan, which is at {@code lastPosition}. A hint
+   * that is not in the order of the targets is ignored.
+   */
   void setTargetPosition(PlanId target, long position, long lastPosition) {
-    for (int row = words.size() - ROW_SIZE;
-        row >= 0 && words.getLong(row + REPLACEMENT_POSITION) == lastPosition;
-        row -= ROW_SIZE) {
+    for (int row = nextHintRow;
+        row < words.size() && words.getLong(row + REPLACEMENT_POSITION) == lastPosition;
+        row += ROW_SIZE) {
       if (getId(row + TARGET).equals(target)) {
         words.setLong(row + TARGET_POSITION, position);
+        nextHintRow = row + ROW_SIZE;
         return;
       }
     }

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.List;
 import com.nightjar.skyway.model.AirspaceConfig;
+import java.util.List;
 import org.agrona.collections.IntArrayList;
 
 /** The capacities of the cells, by tile. */

@@ -108,8 +108,15 @@ final class ConstraintIntervals {
     }
   }
 
-  void collectOverlapping(long startSlot, long endSlot, long mask, ConstraintRecords records, List<TileConstraint> output) {
-    for (int groups = (constrainedMask & mask) == 0 ? 0 : groupMask; groups != 0; groups &= groups - 1) {
+  void collectOverlapping(
+      long startSlot,
+      long endSlot,
+      long mask,
+      ConstraintRecords records,
+      List<TileConstraint> output) {
+    for (int groups = (constrainedMask & mask) == 0 ? 0 : groupMask;
+        groups != 0;
+        groups &= groups - 1) {
       int group = Integer.numberOfTrailingZeros(groups);
       long startKey = createKey(group, startSlot - (1L << (GROUP_LENGTH_BITS * (group + 1))));
       long endKey = createKey(group, endSlot);

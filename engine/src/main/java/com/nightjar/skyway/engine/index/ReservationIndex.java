@@ -1,8 +1,8 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.ArrayList;
 import com.nightjar.skyway.model.Noise;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -110,8 +110,8 @@ public final class ReservationIndex {
       if (row != RowTable.MISSING) {
         buckets.prefetchAppend(tables[index].getWords(), row, area, maxUnits);
         if (Buckets.isLarge(tables[index].getWords(), row)) {
- busyAreas.add(area);
-}
+          busyAreas.add(area);
+        }
       }
     }
     arena.flushPrefetches();
@@ -227,6 +227,10 @@ public final class ReservationIndex {
   /** Returns a cursor that reads no plan's row, and so may return removed plans. */
   public EntryCursor openUnpurgedCursor(Area filter) {
     return openCursor(filter, false);
+  }
+
+  public boolean hasBucket(long tile, int band, long period) {
+    return getPeriod(period).findRow(Area.createBucketKey(tile, band)) != RowTable.MISSING;
   }
 
   public int getBandCount() {

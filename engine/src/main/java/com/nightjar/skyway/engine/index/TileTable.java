@@ -1,11 +1,10 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.Objects;
 import com.nightjar.skyway.model.AirspaceConfig;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
+import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -40,7 +39,8 @@ public final class TileTable {
 
   private final long defaultCapacity;
   private final CapacityTable capacities;
-  private final Long2ObjectHashMap<ConstraintIntervals> intervalsByTile = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<ConstraintIntervals> intervalsByTile =
+      new Long2ObjectHashMap<>();
   private final ConstraintRecords records = new ConstraintRecords();
 
   public TileTable(AirspaceConfig config, Tiles tiles) {
@@ -108,9 +108,12 @@ public final class TileTable {
 
   /** Removes the constraints of a plan, if it has any. */
   public void removeConstraints(int handle) {
-    for (int address = records.findAddress(handle); address != WordArena.NULL; address = records.findAddress(handle)) {
+    for (int address = records.findAddress(handle);
+        address != WordArena.NULL;
+        address = records.findAddress(handle)) {
       TileConstraint constraint = records.readRecord(address);
-      ConstraintIntervals intervals = Objects.requireNonNull(intervalsByTile.get(constraint.tile()));
+      ConstraintIntervals intervals =
+          Objects.requireNonNull(intervalsByTile.get(constraint.tile()));
       intervals.removeConstraint(constraint, address);
       records.removeFirstRecord(handle);
       constraintCount--;

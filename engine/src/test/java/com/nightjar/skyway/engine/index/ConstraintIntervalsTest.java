@@ -1,10 +1,10 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

@@ -52,6 +52,7 @@ final class Buckets {
 
   private final WordArena arena;
   private final IntPredicate isRemoved;
+  private final LoadCounters counters = new LoadCounters();
 
   /** For each large bucket, its sealed runs in order, each followed by a superset of its lanes. */
   private final List<LongArrayList> directories = new ArrayList<>();
@@ -211,11 +212,9 @@ final class Buckets {
     return false;
   }
 
-  /** Returns the counters of a large bucket. They move when an entry is added. */
+  /** Returns the counters of a large bucket. The view is valid until the next call. */
   LoadCounters getCounters(long[] rows, int row) {
-    int address = Runs.getAddress(rows[row + COUNTERS]);
-    int scale = Runs.getSize(rows[row + COUNTERS]);
-    return new LoadCounters(arena.getChunk(address), WordArena.getOffset(address), scale, scale);
+    return wrapRun(counters, rows[row + COUNTERS]);
   }
 
   /** Returns an upper bound on the sum of the noise energies of all entries. */
@@ -306,9 +305,10 @@ final class Buckets {
         units = startCounting(rows, row, word);
       } else {
         rows[row + OPEN_LANES] |= Boxes.getLanes(word);
-        LoadCounters counters = getCounters(rows, row);
-        long maxima = counters.addValue(Boxes.getMask(word), Boxes.getLanes(word), units);
-        widenCounters(rows, row, counters.reduceMaxima(maxima) + units);
+        long maxima = getCounters(rows, row).addValue(Boxes.getMask(word), Boxes.getLanes(word), units);
+        if (counters.isOverflowing(maxima, units)) {
+          widenCounters(rows, row);
+        }
       }
     }
   }
@@ -317,14 +317,14 @@ final class Buckets {
   private long countArea(long[] rows, int row, long header, Area area) {
     int units = startCounting(rows, row, header);
     long peakUnits = getCounters(rows, row).addArea(area, units) + units;
-    widenCounters(rows, row, peakUnits);
+    reserveUnits(rows, row, peakUnits);
     return peakUnits;
   }
 
   /** Counts the energy of an entry, and returns its units, which then fit in a counter. */
   private int startCounting(long[] rows, int row, long header) {
     rows[row + ENERGY] = Math.min(rows[row + ENERGY] + Entries.getEnergy(header), SATURATED_ENERGY);
-    widenCounters(rows, row, Entries.getUnits(header));
+    reserveUnits(rows, row, Entries.getUnits(header));
     return Entries.getUnits(header);
   }
 
@@ -353,14 +353,23 @@ final class Buckets {
     }
   }
 
-  private void widenCounters(long[] rows, int row, long maxUnits) {
+  private void reserveUnits(long[] rows, int row, long maxUnits) {
     while (maxUnits > LoadCounters.getMaxValue(Runs.getSize(rows[row + COUNTERS]))) {
-      long oldRun = rows[row + COUNTERS];
-      LoadCounters oldCounters = getCounters(rows, row);
-      allocateCounters(rows, row, Runs.getSize(oldRun) + 1);
-      oldCounters.copyWidened(Boxes.getMask(-1L), getCounters(rows, row));
-      arena.freeRun(oldRun);
+      widenCounters(rows, row);
     }
+  }
+
+  private void widenCounters(long[] rows, int row) {
+    long oldRun = rows[row + COUNTERS];
+    allocateCounters(rows, row, Runs.getSize(oldRun) + 1);
+    wrapRun(new LoadCounters(), oldRun).copyWidened(Boxes.getMask(-1L), getCounters(rows, row));
+    arena.freeRun(oldRun);
+  }
+
+  private LoadCounters wrapRun(LoadCounters view, long run) {
+    int address = Runs.getAddress(run);
+    int scale = Runs.getSize(run);
+    return view.wrapWords(arena.getChunk(address), WordArena.getOffset(address), scale, scale);
   }
 
   private void allocateCounters(long[] rows, int row, int scale) {

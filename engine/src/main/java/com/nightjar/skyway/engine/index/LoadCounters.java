@@ -25,23 +25,25 @@ public final class LoadCounters {
     1L
   };
 
-  private final long[] words;
-  private final int offset;
-  private final int scale;
+  private long[] words = {};
+  private int offset;
+  private int scale;
 
   /** The binary logarithm of the distance between two resources, at least the scale. */
-  private final int strideScale;
+  private int strideScale;
 
-  private final long lowestBits;
-  private final int highestBitIndex;
+  private long lowestBits;
+  private int highestBitIndex;
 
-  LoadCounters(long[] words, int offset, int scale, int strideScale) {
+  /** Makes this a view of other words, which saves an allocation for each bucket. */
+  LoadCounters wrapWords(long[] words, int offset, int scale, int strideScale) {
     this.words = words;
     this.offset = offset;
     this.scale = scale;
     this.strideScale = strideScale;
     lowestBits = LOWEST_BITS[scale];
     highestBitIndex = (1 << scale) - 1;
+    return this;
   }
 
   /** Returns the highest value that a field holds with its highest bit 0. */
@@ -122,8 +124,13 @@ public final class LoadCounters {
     return maxima;
   }
 
+  /** Returns whether adding {@code value} to a field of {@code maxima} exceeds the highest value. */
+  boolean isOverflowing(long maxima, long value) {
+    return ((maxima + value * lowestBits) & getHighestBits()) != 0;
+  }
+
   /** Returns the highest field of a word. */
-  long reduceMaxima(long maxima) {
+  private long reduceMaxima(long maxima) {
     long rest = maxima;
     for (int shift = Integer.SIZE; shift >>> scale != 0; shift >>>= 1) {
       rest = selectMaxima(rest, rest >>> shift);

@@ -22,9 +22,13 @@ final class Buckets {
   static final int CONSTRAINED_MASK = 1 + LaneSums.WORD_COUNT;
 
   static final int ROW_SIZE = CONSTRAINED_MASK + 1;
-  static final int MAX_RUN_SIZE = 128;
+  static final int MAX_RUN_SIZE = 256;
 
-  private static final int MAX_SMALL_SIZE = 96;
+  /**
+   * A small bucket's limit, about half the size of the narrowest counters. Entries with more units
+   * need wider ones, so they raise it.
+   */
+  private static final int BASE_SMALL_SIZE = 96;
 
   private static final long LARGE_FLAG = Long.MIN_VALUE;
   private static final int LANE_SUMS = 1;
@@ -48,7 +52,7 @@ final class Buckets {
   private static final int PREFETCHED_RUN_COUNT = 16;
 
   /** A large bucket's next run is the first of these that small ones have freed, or the last. */
-  private static final int[] RUN_CAPACITIES = {MAX_SMALL_SIZE, MAX_RUN_SIZE};
+  private static final int[] RUN_CAPACITIES = {BASE_SMALL_SIZE, 128};
 
   private final WordArena arena;
   private final IntPredicate isRemoved;
@@ -108,7 +112,7 @@ final class Buckets {
     long lanes = area.getLanes();
     int boxCount = area.getBoxCount();
     if (!Runs.hasSpace(rows[row], 1 + boxCount)) {
-      makeSpace(rows, row, 1 + boxCount);
+      makeSpace(rows, row, 1 + boxCount, Entries.getUnits(header));
     }
     long run = rows[row];
     long[] words = arena.getChunk(Runs.getAddress(run));
@@ -254,10 +258,10 @@ final class Buckets {
     return directories.get((int) rows[row + DIRECTORY]);
   }
 
-  private void makeSpace(long[] rows, int row, int entrySize) {
+  private void makeSpace(long[] rows, int row, int entrySize, int units) {
     long run = rows[row];
     int minCapacity = Runs.getSize(run) + entrySize;
-    if (!isLarge(rows, row) && minCapacity <= MAX_SMALL_SIZE) {
+    if (!isLarge(rows, row) && minCapacity <= Math.min(units * BASE_SMALL_SIZE, MAX_RUN_SIZE)) {
       int step = Math.max(WordArena.SIZE_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
       int capacity = (minCapacity + step - 1) & -step;
       int address = arena.allocateRun(capacity);
@@ -305,7 +309,8 @@ final class Buckets {
         units = startCounting(rows, row, word);
       } else {
         rows[row + OPEN_LANES] |= Boxes.getLanes(word);
-        long maxima = getCounters(rows, row).addValue(Boxes.getMask(word), Boxes.getLanes(word), units);
+        long maxima =
+            getCounters(rows, row).addValue(Boxes.getMask(word), Boxes.getLanes(word), units);
         if (counters.isOverflowing(maxima, units)) {
           widenCounters(rows, row);
         }

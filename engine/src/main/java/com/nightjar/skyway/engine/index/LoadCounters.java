@@ -124,7 +124,9 @@ public final class LoadCounters {
     return maxima;
   }
 
-  /** Returns whether adding {@code value} to a field of {@code maxima} exceeds the highest value. */
+  /**
+   * Returns whether adding {@code value} to a field of {@code maxima} exceeds the highest value.
+   */
   boolean isOverflowing(long maxima, long value) {
     return ((maxima + value * lowestBits) & getHighestBits()) != 0;
   }

@@ -15,7 +15,8 @@ public final class UnitCounter {
   public UnitCounter() {
     long[] words = new long[Tiles.TILE_CELL_COUNT << LoadCounters.MAX_SCALE];
     Arrays.setAll(
-        countersByScale, index -> new LoadCounters().wrapWords(words, 0, index, LoadCounters.MAX_SCALE));
+        countersByScale,
+        index -> new LoadCounters().wrapWords(words, 0, index, LoadCounters.MAX_SCALE));
   }
 
   /** Sets the counters of {@code area} to 0. */

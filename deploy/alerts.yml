@@ -86,6 +86,20 @@ groups:
           summary: "A log sync at {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
           description: "Move the data directory to a faster or less busy disk."
 
+      - alert: SkywayMemoryLow
+        expr: skyway_index_bytes / skyway_index_limit_bytes > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "The index of {{ $labels.instance }} is at {{ $value | humanizePercentage }} of its limit."
+          description: "Restart the node with a larger -Xmx, or add shards."
+
+      - alert: SkywayMemoryFull
+        expr: skyway_memory_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new reservations for lack of memory."
+          description: "Its log names the full node. Restart that one with a larger -Xmx, or add shards."
+
       - alert: SkywayNodeRestarting
         expr: changes(skyway_incarnation[30m]) > 3
         labels: {severity: warning}

@@ -11,6 +11,7 @@ time; the [manual](../README.md#documentation) describes today's product.
 | | [thread-placement](thread-placement.md) | Why did threads wait while cores were idle, and why did runs collapse? |
 | | [failure-latency](failure-latency.md) | What do clients see while nodes fail and rejoin? |
 | | [overload-control](overload-control.md) | When does a node refuse plans, and whose? |
+| | [memory-limit](memory-limit.md) | What happens when the live plans fill the heap? |
 | | [scaling](scaling.md) | What limits many shards on small machines? |
 | Engine | [conflict-index](conflict-index.md) | How are millions of live flights indexed? |
 | | [guard-and-residue](guard-and-residue.md) | When is a plan indexed, and how does the residue wait? |

@@ -36,3 +36,9 @@ Running two clusters at once was the same mistake again, but it exposed a [prior
 the fast compiler and no warm-up, because 48 optimizing compilers need minutes on this machine. They kept 21 to 25 cores busy, and test safety only.
 
 The rolling restart test failed once while those 48 nodes, at a higher priority, shared its CPUs: its three nodes lost their majority.
+
+## A planted bug that escaped
+
+After a change to when frames are sent, 200 seeds no longer found `EARLY_COMMIT` as a lost plan. The test had been lucky: that needs a crash within
+one flush of the early answer, and happened in 9 of 1,000 seeds before the change and 4 after. Instead of adding seeds, the simulator now checks the promise itself:
+at each acknowledgement, a majority of the regions must have synced a record with the plan's id.

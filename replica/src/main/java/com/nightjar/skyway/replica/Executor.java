@@ -202,6 +202,11 @@ public final class Executor {
     return hasDeferredWork;
   }
 
+  /** Returns whether the node refuses plans, and reads that must wait, because it is far behind. */
+  public boolean isCatchingUp() {
+    return condition.hasMajority() && condition.hasLongOutage();
+  }
+
   /** Builds an immutable report. */
   public NodeStatus getStatus() {
     SequencerReport report = condition.getReport();

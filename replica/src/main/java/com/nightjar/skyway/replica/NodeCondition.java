@@ -19,6 +19,9 @@ final class NodeCondition {
 
   private static final long MAX_START_DELAY_MICROS = 100_000;
 
+  /** After a longer outage, a request that must wait is faster at another region. */
+  private static final long MAX_SHORT_OUTAGE_MICROS = 500_000;
+
   private final NodeEnvironment environment;
   private final long[] watermarks;
   private final UnappliedBacklog backlog = new UnappliedBacklog();
@@ -114,9 +117,9 @@ final class NodeCondition {
     return report.replication().hasMajority();
   }
 
-  /** Returns for how long the node has lacked a majority or been rejoining, or 0. */
-  long getOutageMicros() {
-    return hasOutage() ? getMonotonicMicros() - outageStartMicros : 0;
+  /** Returns whether the node has lacked a majority, or been rejoining, for more than a moment. */
+  boolean hasLongOutage() {
+    return hasOutage() && getMonotonicMicros() - outageStartMicros > MAX_SHORT_OUTAGE_MICROS;
   }
 
   /** Returns whether the node can decide plans promptly, so that other shards should use it. */

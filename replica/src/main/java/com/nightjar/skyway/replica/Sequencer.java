@@ -113,7 +113,7 @@ public final class Sequencer {
   }
 
   /** Sends parts, and hands new commits and watermarks to the executor, before the next flush. */
-  private void publishEvents() {
+  public void publishEvents() {
     proposer.flushMessages();
     if (!hasUrgentEvent) {
       return;

@@ -20,9 +20,6 @@ final class ShardReader {
   private static final int MAX_WAITING_COUNT = 10_000;
   private static final long TIMEOUT_MICROS = 5_000_000;
 
-  /** After a longer outage of this node, a read that must wait is faster at another region. */
-  private static final long MAX_OUTAGE_MICROS = 500_000;
-
   /** A read that has waited this long is retried only once each interval. */
   private static final long SLOW_READ_MICROS = 150_000;
 
@@ -92,7 +89,7 @@ final class ShardReader {
 
   private void requireWaitAllowed(WaitingRead<?> waiting, long nowMicros) {
     if (nowMicros - waiting.startMicros() > TIMEOUT_MICROS
-        || condition.getOutageMicros() > MAX_OUTAGE_MICROS
+        || condition.hasLongOutage()
         || waitingReads.size() >= MAX_WAITING_COUNT) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE,

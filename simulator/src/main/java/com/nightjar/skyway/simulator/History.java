@@ -44,6 +44,9 @@ final class History {
     @Override
     public void onResult(T newResult) {
       result = recordAnswer() ? newResult : null;
+      if (newResult instanceof Acknowledgement acknowledgement) {
+        cluster.getDurability().checkAcknowledgement(acknowledgement.id());
+      }
     }
 
     @Override
@@ -90,6 +93,7 @@ final class History {
     Exchange<Submission, Acknowledgement> exchange =
         new Exchange<>(submission, session, cluster, onAnswer);
     submissions.add(exchange);
+    cluster.getDurability().addPlan(submission.encodedPlan().id());
     sendRequest(node, exchange, executor -> executor.submitPlan(submission, exchange));
     return exchange;
   }

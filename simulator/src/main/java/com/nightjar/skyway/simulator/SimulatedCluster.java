@@ -20,6 +20,7 @@ final class SimulatedCluster {
   private final Topology topology;
   private final SimulatedNetwork network;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final DurabilityChecker durability;
   private long skippedMicros;
 
   SimulatedCluster(SimulationConfig config) {
@@ -27,6 +28,7 @@ final class SimulatedCluster {
     random = new SplittableRandom(~config.seed());
     airspace = new SmallAirspace(config.shardCount());
     topology = createTopology(config);
+    durability = new DurabilityChecker(config.regionCount());
     network = new SimulatedNetwork(loop, random, topology, this::deliverMessage);
     for (int index = 0; index < topology.nodes().size(); index++) {
       nodes.add(new SimulatedNode(this, index));
@@ -65,6 +67,10 @@ final class SimulatedCluster {
 
   SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  DurabilityChecker getDurability() {
+    return durability;
   }
 
   List<SimulatedNode> getNodes() {

@@ -5,8 +5,10 @@ import com.nightjar.skyway.replica.Sequencer;
 import com.nightjar.skyway.storage.MemoryPlanStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /** One node's log and plan store. */
 final class SimulatedDisk {
@@ -36,6 +38,19 @@ final class SimulatedDisk {
 
   long getLastSequence() {
     return firstSequence + records.size() - 1;
+  }
+
+  /** Visits the records in (afterSequence, lastSequence], from the last. */
+  void visitRecords(long afterSequence, long lastSequence, Consumer<byte[]> visitor) {
+    Iterator<byte[]> iterator = records.descendingIterator();
+    for (long sequence = getLastSequence();
+        sequence > afterSequence && iterator.hasNext();
+        sequence--) {
+      byte[] record = iterator.next();
+      if (sequence <= lastSequence) {
+        visitor.accept(record);
+      }
+    }
   }
 
   void syncThrough(long sequence) {

@@ -47,7 +47,7 @@ final class SimulatedProcess implements SequencerEnvironment, ExecutorEnvironmen
                 (engineConfig, history, listener) ->
                     BuggyEngine.createEngine(bug, engineConfig, history, listener))
             : new Executor(config, this, disk.getStore());
-    protocolThread = new SimulatedThread(cluster.getLoop(), sequencer::flushUrgentOutput);
+    protocolThread = new SimulatedThread(cluster.getLoop(), sequencer::publishEvents);
     executorThread = new SimulatedThread(cluster.getLoop(), this::flushExecutor);
     diskThread = new SimulatedThread(cluster.getLoop(), () -> {});
   }
@@ -56,6 +56,7 @@ final class SimulatedProcess implements SequencerEnvironment, ExecutorEnvironmen
     MemoryPlanStore store = disk.getStore();
     executor.loadState();
     requestedSequence = disk.getLastSequence();
+    recordSync(requestedSequence);
     disk.replayRecords(sequencer);
     sequencer.startRecovery(store.getDurableThrough());
     protocolThread.repeatTask(cluster.getConfig().flushIntervalMicros(), this::flushSequencer);
@@ -136,6 +137,11 @@ final class SimulatedProcess implements SequencerEnvironment, ExecutorEnvironmen
 
   private void flushSequencer() {
     sequencer.flushOutput();
+    cluster
+        .getLoop()
+        .scheduleTask(
+            cluster.getConfig().flushIntervalMicros() / 2,
+            () -> protocolThread.postTask(sequencer::flushUrgentOutput));
     long sequence = disk.getLastSequence();
     if (sequence > requestedSequence) {
       requestedSequence = sequence;
@@ -146,11 +152,20 @@ final class SimulatedProcess implements SequencerEnvironment, ExecutorEnvironmen
     }
   }
 
+  private void recordSync(long sequence) {
+    int region = cluster.getTopology().getRegion(node.getIndex());
+    disk.visitRecords(
+        syncedSequence,
+        sequence,
+        record -> cluster.getDurability().addSyncedRecord(region, record));
+    syncedSequence = sequence;
+  }
+
   private void syncLog(long sequence) {
     if (sequence <= syncedSequence) {
       return;
     }
-    syncedSequence = sequence;
+    recordSync(sequence);
     if (cluster.getConfig().bug() != PlantedBug.MISSING_FSYNC) {
       disk.syncThrough(sequence);
     }

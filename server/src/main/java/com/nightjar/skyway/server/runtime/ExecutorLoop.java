@@ -36,6 +36,7 @@ final class ExecutorLoop {
   private final BulkInbox snapshotInbox = new BulkInbox();
   private final CoreThread thread;
   private volatile NodeStatus status;
+  private volatile boolean isCatchingUp;
   private volatile Runnable apiWakeup = () -> {};
   private long statusNanos = System.nanoTime();
 
@@ -61,6 +62,11 @@ final class ExecutorLoop {
 
   NodeStatus getStatus() {
     return status;
+  }
+
+  /** See {@link Executor#isCatchingUp}. */
+  boolean isCatchingUp() {
+    return isCatchingUp;
   }
 
   int getQueuedRequestCount() {
@@ -113,6 +119,7 @@ final class ExecutorLoop {
     executor.flushOutput();
     long nowNanos = System.nanoTime();
     if (nowNanos - statusNanos >= STATUS_INTERVAL_NANOS) {
+      isCatchingUp = executor.isCatchingUp();
       statusNanos = nowNanos;
       status = executor.getStatus();
     }

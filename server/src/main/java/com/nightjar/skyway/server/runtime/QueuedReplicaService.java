@@ -30,12 +30,12 @@ final class QueuedReplicaService implements ReplicaService {
 
   @Override
   public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
-    queueRequest(executor -> executor.submitPlan(submission, handler), handler);
+    queueRequest(executor -> executor.submitPlan(submission, handler), Long.MAX_VALUE, handler);
   }
 
   @Override
   public <T> void runQuery(Query<T> query, long session, ResponseHandler<ReadResult<T>> handler) {
-    queueRequest(executor -> executor.runQuery(query, session, handler), handler);
+    queueRequest(executor -> executor.runQuery(query, session, handler), session, handler);
   }
 
   @Override
@@ -60,13 +60,16 @@ final class QueuedReplicaService implements ReplicaService {
         status.counters());
   }
 
-  private void queueRequest(Consumer<Executor> request, ResponseHandler<?> handler) {
+  /** The request may have to wait until the node has applied {@code position}. */
+  private void queueRequest(Consumer<Executor> request, long position, ResponseHandler<?> handler) {
     NodeStatus status = executorLoop.getStatus();
     if (isShuttingDown) {
       handler.onError(new RequestException(ErrorCode.UNAVAILABLE, SHUTDOWN_DETAIL));
     } else if (!status.isServing()) {
       // An executor that is catching up would take up to seconds to give the same answer.
       handler.onError(NodeStatus.createNotServingError(status.detail()));
+    } else if (executorLoop.isCatchingUp() && position > status.through()) {
+      handler.onError(NodeStatus.createNotServingError("catching up after an outage"));
     } else if (!executorLoop.offerRequest(request)) {
       handler.onError(
           new RequestException(

@@ -121,16 +121,15 @@ public final class AreaBuilder {
   }
 
   private boolean isOverlapping(int draft, long box) {
-    if (Boxes.countOverlap(box, drafts[draft + Area.UNION_MASK], drafts[draft + Area.LANES]) == 0) {
-      return false;
+    if (Boxes.isOverlapping(box, drafts[draft + Area.UNION_MASK], drafts[draft + Area.LANES])) {
+      for (int index = 0; index < drafts[draft + BOX_COUNT]; index++) {
+        long other = drafts[draft + CONTENT + index];
+        if (Boxes.isOverlapping(other, Boxes.getMask(box), Boxes.getLanes(box))) {
+          return true;
+        }
+      }
     }
-    int overlapCount = 0;
-    for (int index = 0; index < drafts[draft + BOX_COUNT]; index++) {
-      overlapCount +=
-          Boxes.countOverlap(
-              drafts[draft + CONTENT + index], Boxes.getMask(box), Boxes.getLanes(box));
-    }
-    return overlapCount > 0;
+    return false;
   }
 
   private void convertToMasks(int draft) {

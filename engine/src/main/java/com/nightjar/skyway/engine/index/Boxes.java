@@ -41,11 +41,9 @@ final class Boxes {
     return LANES[(int) (word >>> FIRST_SLOT_SHIFT) & (SHAPE_COUNT - 1)];
   }
 
-  /** Returns 1 if {@code word} is a box with one of {@code mask} in one of {@code lanes}, or 0. */
-  static int countOverlap(long word, long mask, long lanes) {
-    long commonLanes = getLanes(word) & lanes;
-    // Scans match unpredictably, so there is no branch.
-    return (int) ((-(word & mask) & (commonLanes | -commonLanes)) >>> (Long.SIZE - 1));
+  /** Returns whether {@code word} is a box with one of {@code mask} in one of {@code lanes}. */
+  static boolean isOverlapping(long word, long mask, long lanes) {
+    return (getLanes(word) & lanes) != 0 && (word & mask) != 0;
   }
 
   private static long computeLanes(int shape) {

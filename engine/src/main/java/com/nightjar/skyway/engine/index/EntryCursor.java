@@ -160,14 +160,20 @@ public final class EntryCursor {
     long unionMask = filter.getUnionMask();
     long lanes = filter.getLanes();
     long[] output = matches;
-    long header = 0;
     int count = endMatchOffset;
     for (int offset = startOffset; offset < endOffset; offset++) {
-      long word = words[offset];
-      header ^= (header ^ word) & (word >> (Long.SIZE - 1));
-      output[count] = header;
-      output[count + 1] = word;
-      count += 2 * Boxes.countOverlap(word, unionMask, lanes);
+      if (Boxes.isOverlapping(words[offset], unionMask, lanes)) {
+        output[count++] = offset;
+        output[count++] = words[offset];
+      }
+    }
+    // Each offset is replaced by the last header before it.
+    for (int index = endMatchOffset; index < count; index += 2) {
+      int offset = (int) output[index] - 1;
+      while (!Entries.isHeader(words[offset])) {
+        offset--;
+      }
+      output[index] = words[offset];
     }
     return count;
   }

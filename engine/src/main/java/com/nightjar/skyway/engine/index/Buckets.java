@@ -1,11 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntPredicate;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 
 /**
  * The operations on a bucket, which is the words from {@code row} on in the array {@code rows}.
@@ -58,10 +54,7 @@ final class Buckets {
   private final IntPredicate isRemoved;
   private final LoadCounters counters = new LoadCounters();
 
-  /** For each large bucket, its sealed runs in order, each followed by a superset of its lanes. */
-  private final List<LongArrayList> directories = new ArrayList<>();
-
-  private final IntArrayList freeDirectories = new IntArrayList();
+  private final RunDirectories directories;
 
   // By the index of an entry in the run that is being purged.
   private final int[] headerOffsets = new int[MAX_RUN_SIZE];
@@ -69,6 +62,7 @@ final class Buckets {
 
   Buckets(WordArena arena, IntPredicate isRemoved) {
     this.arena = arena;
+    directories = new RunDirectories(arena);
     this.isRemoved = isRemoved;
   }
 
@@ -144,7 +138,7 @@ final class Buckets {
 
   /** Returns the index of the open run, which follows the sealed ones. */
   int getOpenRunIndex(long[] rows, int row) {
-    return isLarge(rows, row) ? getDirectory(rows, row).size() / 2 : 0;
+    return isLarge(rows, row) ? RunDirectories.getRunCount(rows[row + DIRECTORY]) : 0;
   }
 
   /**
@@ -152,15 +146,9 @@ final class Buckets {
    * lanes}, or else that of the open run.
    */
   int findRunIndex(long[] rows, int row, int startIndex, long lanes) {
-    if (!isLarge(rows, row)) {
-      return 0;
-    }
-    LongArrayList directory = getDirectory(rows, row);
-    int index = startIndex;
-    while (2 * index < directory.size() && (directory.getLong(2 * index + 1) & lanes) == 0) {
-      index++;
-    }
-    return index;
+    return isLarge(rows, row)
+        ? directories.findRunIndex(rows[row + DIRECTORY], startIndex, lanes)
+        : 0;
   }
 
   /**
@@ -181,7 +169,7 @@ final class Buckets {
   long getRun(long[] rows, int row, int runIndex) {
     return runIndex == getOpenRunIndex(rows, row)
         ? rows[row]
-        : getDirectory(rows, row).getLong(2 * runIndex);
+        : directories.getRun(rows[row + DIRECTORY], runIndex);
   }
 
   /**
@@ -207,9 +195,9 @@ final class Buckets {
     if (runIndex == getOpenRunIndex(rows, row)) {
       rows[row] = run;
     } else if (Runs.getSize(run) > 0) {
-      getDirectory(rows, row).setLong(2 * runIndex, run);
+      directories.setRun(rows[row + DIRECTORY], runIndex, run);
     } else {
-      getDirectory(rows, row).subList(2 * runIndex, 2 * runIndex + 2).clear();
+      rows[row + DIRECTORY] = directories.removeRun(rows[row + DIRECTORY], runIndex);
       arena.freeRun(run);
       return true;
     }
@@ -238,8 +226,7 @@ final class Buckets {
   /** Takes over a bucket of {@code source}, whose arena has been merged into this one's. */
   void adoptBucket(long[] rows, int row, Buckets source) {
     if (isLarge(rows, row)) {
-      directories.add(source.getDirectory(rows, row));
-      rows[row + DIRECTORY] = directories.size() - 1;
+      rows[row + DIRECTORY] = directories.adoptDirectory(rows[row + DIRECTORY], source.directories);
     }
   }
 
@@ -249,13 +236,8 @@ final class Buckets {
     }
     if (isLarge(rows, row)) {
       arena.freeRun(rows[row + COUNTERS]);
-      getDirectory(rows, row).clear();
-      freeDirectories.addInt((int) rows[row + DIRECTORY]);
+      directories.freeDirectory(rows[row + DIRECTORY]);
     }
-  }
-
-  private LongArrayList getDirectory(long[] rows, int row) {
-    return directories.get((int) rows[row + DIRECTORY]);
   }
 
   private void makeSpace(long[] rows, int row, int entrySize, int units) {
@@ -277,8 +259,8 @@ final class Buckets {
     if (!isLarge(rows, row)) {
       convertToLarge(rows, row);
     }
-    getDirectory(rows, row).addLong(rows[row]);
-    getDirectory(rows, row).addLong(rows[row + OPEN_LANES]);
+    rows[row + DIRECTORY] =
+        directories.addRun(rows[row + DIRECTORY], rows[row], rows[row + OPEN_LANES]);
     int address = WordArena.NULL;
     int capacity = 0;
     for (int index = 0; address == WordArena.NULL && index < RUN_CAPACITIES.length; index++) {
@@ -292,13 +274,9 @@ final class Buckets {
 
   private void convertToLarge(long[] rows, int row) {
     long run = rows[row];
-    if (freeDirectories.isEmpty()) {
-      freeDirectories.addInt(directories.size());
-      directories.add(new LongArrayList());
-    }
     Arrays.fill(rows, row + 1, row + CONSTRAINED_MASK, 0);
     rows[row] |= LARGE_FLAG;
-    rows[row + DIRECTORY] = freeDirectories.popInt();
+    rows[row + DIRECTORY] = directories.createDirectory();
     allocateCounters(rows, row, LoadCounters.MIN_SCALE);
     long[] words = arena.getChunk(Runs.getAddress(run));
     int offset = WordArena.getOffset(Runs.getAddress(run));

@@ -92,7 +92,7 @@ public final class ReservationIndex {
    * @return the areas of large buckets
    */
   public List<Area> prefetchAreas(List<Area> areas, long maxUnits) {
-    List<Area> busyAreas = new ArrayList<>(areas.size());
+    List<Area> largeAreas = new ArrayList<>(areas.size());
     RowTable[] tables = new RowTable[Math.min(areas.size(), PREFETCH_BATCH_SIZE)];
     for (int index = 0; index < tables.length; index++) {
       Area area = areas.get(index);
@@ -110,12 +110,12 @@ public final class ReservationIndex {
       if (row != RowTable.MISSING) {
         buckets.prefetchAppend(tables[index].getWords(), row, area, maxUnits);
         if (Buckets.isLarge(tables[index].getWords(), row)) {
-          busyAreas.add(area);
+          largeAreas.add(area);
         }
       }
     }
     arena.flushPrefetches();
-    return busyAreas;
+    return largeAreas;
   }
 
   /**

@@ -142,6 +142,15 @@ final class Http2Handler extends Http2ConnectionHandler {
     scheduleCheck(context);
   }
 
+  /** Ends the stream's exchange, if it has one, which then no longer keeps the connection open. */
+  private void releaseExchange(Http2Stream stream) {
+    Http2Exchange exchange = stream.removeProperty(exchangeKey);
+    if (exchange != null) {
+      exchange.cancelExchange();
+      connectionTimeout.resumeTimer();
+    }
+  }
+
   private final class StreamListener extends Http2EventAdapter {
     @Override
     public void onHeadersRead(
@@ -177,11 +186,7 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     @Override
     public void onStreamClosed(Http2Stream stream) {
-      Http2Exchange exchange = stream.removeProperty(exchangeKey);
-      if (exchange != null) {
-        exchange.cancelExchange();
-        connectionTimeout.resumeTimer();
-      }
+      releaseExchange(stream);
     }
 
     private Http2Exchange startExchange(
@@ -261,7 +266,9 @@ final class Http2Handler extends Http2ConnectionHandler {
     @Override
     void abortExchange() {
       if (stream.state() != Http2Stream.State.CLOSED) {
-        cancelExchange();
+        // The stream closes only once the reset is sent, which a client that does not read
+        // prevents.
+        releaseExchange(stream);
         scheduleFlush(context);
         var _ = resetStream(context, stream.id(), Http2Error.CANCEL.code(), context.newPromise());
       }

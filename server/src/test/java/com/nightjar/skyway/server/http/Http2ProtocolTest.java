@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.model.OccupancyEntry;
@@ -117,11 +118,36 @@ class Http2ProtocolTest {
     }
   }
 
+  @Test
+  void closesConnectionWhoseClientStopsReading() throws Exception {
+    try (TestServer server = TestServer.startInsecure(Duration.ofMillis(300));
+        Connection connection = new Connection(server)) {
+      server
+          .getReplica()
+          .setOccupancy(
+              Collections.nCopies(
+                  1_000_000, new OccupancyEntry(TestServer.CELL, 0, 30_000_000, 1, 4)));
+      connection.writeRequest(1, "/v1/occupancy", TestClient.AREA);
+      connection.writeWindowUpdate(0, 1 << 30);
+      connection.writeWindowUpdate(1, 1 << 30);
+
+      // The answer fills the socket, so the stream's reset cannot be sent. A write fails once the
+      // server has closed the connection.
+      assertThatIOException()
+          .isThrownBy(() -> {
+            for (int count = 0; count < 200; count++) {
+              connection.writeWindowUpdate(0, 1);
+              Thread.sleep(100);
+            }
+          });
+    }
+  }
+
   private static Http2Headers createHeaders(String method, String path) {
     return new DefaultHttp2Headers().method(method).scheme("http").authority("x").path(path);
   }
 
-  /** A client that never enlarges a flow-control window. */
+  /** A client that enlarges a flow-control window only in {@link #writeWindowUpdate}. */
   private static final class Connection implements AutoCloseable {
     private static final int END_STREAM = 1;
     private static final int END_HEADERS = 4;
@@ -161,6 +187,11 @@ class Http2ProtocolTest {
 
     void writeReset(int streamId) throws IOException {
       writeFrame(Http2FrameTypes.RST_STREAM, 0, streamId, new byte[] {0, 0, 0, 8});
+    }
+
+    void writeWindowUpdate(int streamId, int byteCount) throws IOException {
+      byte[] payload = ByteBuffer.allocate(Integer.BYTES).putInt(byteCount).array();
+      writeFrame(Http2FrameTypes.WINDOW_UPDATE, 0, streamId, payload);
     }
 
     /** Returns the next frame that concerns a request, as its stream and a description. */

@@ -17,7 +17,8 @@ unsigned, and the parts share one counter, which gives 32 GiB in both cases. Mor
 | The heap's occupancy after a collection | Not built. It includes old garbage, is not deterministic, and never falls, because the arena keeps its free runs. |
 | Allocated bytes of the index | They never fall either, so a full node would stay full until a restart. |
 | Allocated minus free bytes | A free run serves only its own size. At 122,000 plans 20% of the index was free while it still grew. |
-| Both (chosen) | The usage at which the index grows beyond the limit becomes its capacity. Plans fit again 1% of the limit below that. If the index then grows again, the capacity falls to that usage. |
+| Both | The usage at which the index grows beyond the limit becomes its capacity. Plans fit again 1% of the limit below that. But one new constraint in an emptied index set the capacity to almost nothing, until a restart. |
+| Both, in steps (chosen) | Each byte of growth beyond the limit lowers the capacity by at most 32 bytes, and not below the usage. The index is then full at most 1/32 above the limit. |
 
 The count had left out constraints, which are objects, and the unused ends of large tables: a table of exactly 4 MiB takes two
 regions of the heap. Both are now included, the constraints as an estimate. The check runs every 20 ms; a plan costs one test of an empty map.

@@ -36,7 +36,7 @@ final class MemoryScheduleTest {
 
   @Test
   void refusesReservationsInFullShardAtEveryNode() {
-    limitIndexToPercent(99);
+    limitIndexToPercent(96);
     long otherCell = script.getCell(1);
     boolean[] homeShards = new boolean[2];
 
@@ -57,7 +57,7 @@ final class MemoryScheduleTest {
 
   @Test
   void servesReadsDuplicatesAndReservePlansWhenFull() {
-    limitIndexToPercent(99);
+    limitIndexToPercent(96);
     List<Constraint> freeze = List.of(new Constraint.Freeze(WINDOW, CellSet.of(cell)));
 
     assertThat(getStatus(node).memory().level()).isEqualTo(MemoryLevel.FULL);
@@ -97,7 +97,7 @@ final class MemoryScheduleTest {
 
   @Test
   void acceptsPlansAfterRestartWithLargerHeap() {
-    limitIndexToPercent(99);
+    limitIndexToPercent(96);
     Plan plan = script.createFlight(1, cell);
     assertRefused(node, plan);
 
@@ -110,7 +110,7 @@ final class MemoryScheduleTest {
 
   @Test
   void acceptsPlansAfterFullNodeStops() {
-    limitIndexToPercent(99);
+    limitIndexToPercent(96);
     smallNode.crashNode();
     script.loop.runFor(8 * SECOND_MICROS);
     assertRefused(node, script.createFlight(1, cell));
@@ -136,6 +136,34 @@ final class MemoryScheduleTest {
     assertThat(firstCount).isGreaterThan(5);
     assertThat(getStatus(smallNode).engine().indexBytes()).isLessThan(indexBytes + indexBytes / 16);
     checkPromises();
+  }
+
+  @Test
+  void acceptsReservationsAfterConstraintInEmptiedIndex() {
+    limitIndexToPercent(400);
+    int firstCount = fillMemory(0);
+    script.cluster.skipTime(29 * DAY_SECONDS * SECOND_MICROS);
+    script.loop.runFor(15 * SECOND_MICROS);
+    long startSeconds = SimulatedCluster.START_UNIX_MICROS / SECOND_MICROS + 58 * DAY_SECONDS;
+    Constraint freeze =
+        new Constraint.Freeze(Window.ofSeconds(startSeconds, startSeconds + 60), CellSet.of(cell));
+
+    assertThat(
+            script.awaitStatus(
+                script.sendPlan(
+                    node,
+                    new Plan(
+                        "authority",
+                        "a",
+                        1,
+                        Noise.SILENT,
+                        false,
+                        List.of(),
+                        List.of(freeze),
+                        List.of()))))
+        .isEqualTo(Status.ADMITTED);
+    script.loop.runFor(SECOND_MICROS);
+    assertThat(fillMemory(29 * DAY_SECONDS)).isGreaterThan(firstCount / 2);
   }
 
   /** Files consecutive flights of four hours until one is refused, and returns their number. */

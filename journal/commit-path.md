@@ -65,6 +65,7 @@ Four polls of 0.5 ms remain. Removing them needs a wake-up for each frame and re
 | change | its own effect |
 |---|---|
 | A pinned thread that leaves its CPU goes to one that no node has chosen | The executors' wait for a CPU fell from 1.31 to 0.77 core. A trace had shown that other nodes' displaced threads caused three times as much of it as the emulator. |
+| It returns at once if it waits there too | At 60,000/s the spare CPUs are crowded, and an executor waited there for 30 to 50% of a second while its own CPU was free again. In two runs that switched every 2 s, the p99 was 103 to 229 ms without the return and 98 to 100 ms with it. |
 | Young generation of 384 MiB, not 192 | 0.65 to 0.32 pauses a second, 7.0 to 8.4 ms each, in separate runs. The RSS rose by under 100 MiB, because the heap was already touched. |
 | Executor steps of 0.7 ms of positions, not 2.5 | No gain, and 0.2 core more. Dropped. |
 | Proposals straight from the API to the sequencer | Not built. With the wake-up it could save only the 0.55 ms above, and it needs admission control on two threads. |

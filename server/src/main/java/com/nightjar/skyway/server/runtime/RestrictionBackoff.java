@@ -15,6 +15,7 @@ final class RestrictionBackoff {
   static final long MAX_BACKOFF_NANOS = 16 * MIN_BACKOFF_NANOS;
 
   private final double maxWaitShare;
+  private final boolean isRestoredOnWait;
   private boolean isRestricted;
   private boolean hasSample;
   private long sampleNanos;
@@ -22,9 +23,14 @@ final class RestrictionBackoff {
   private long changeNanos;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
-  /** The thread is relieved when it has waited for {@code maxWaitShare} of a sample's interval. */
-  RestrictionBackoff(double maxWaitShare) {
+  /**
+   * The thread is relieved when it has waited for {@code maxWaitShare} of a sample's interval.
+   *
+   * @param isRestoredOnWait whether the restriction returns at once if the thread waits without it
+   */
+  RestrictionBackoff(double maxWaitShare, boolean isRestoredOnWait) {
     this.maxWaitShare = maxWaitShare;
+    this.isRestoredOnWait = isRestoredOnWait;
   }
 
   /** {@code waitNanos} is the thread's total time in the run queue. */
@@ -34,7 +40,9 @@ final class RestrictionBackoff {
     hasSample = true;
     sampleNanos = nowNanos;
     sampleWaitNanos = waitNanos;
-    if (isFirstSample || (!isRestricted && nowNanos - changeNanos >= backoffNanos)) {
+    boolean isRestoreDue =
+        nowNanos - changeNanos >= backoffNanos || (isWaiting && isRestoredOnWait);
+    if (isFirstSample || (!isRestricted && isRestoreDue)) {
       isRestricted = true;
       changeNanos = nowNanos;
       return Action.RESTRICT;

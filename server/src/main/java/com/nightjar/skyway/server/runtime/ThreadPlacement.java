@@ -134,7 +134,7 @@ public final class ThreadPlacement {
       ThreadPolicy pinning =
           new ThreadPolicy.Pinning(
               new ObservedThread(thread),
-              new RestrictionBackoff(maxWaitShare),
+              new RestrictionBackoff(maxWaitShare, /* isRestoredOnWait= */ true),
               cpus[CPUS_PER_NODE * nodeIndex + cpuOffset],
               reliefCpus,
               allowedCpus);

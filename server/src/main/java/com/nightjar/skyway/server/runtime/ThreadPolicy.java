@@ -51,7 +51,8 @@ sealed interface ThreadPolicy {
     private static final double MAX_WAIT_SHARE = 0.95;
 
     private final ObservedThread thread;
-    private final RestrictionBackoff backoff = new RestrictionBackoff(MAX_WAIT_SHARE);
+    private final RestrictionBackoff backoff =
+        new RestrictionBackoff(MAX_WAIT_SHARE, /* isRestoredOnWait= */ false);
     private boolean wasRunnable;
     private long stoppedNanos;
     private long waitNanos;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class RestrictionBackoffTest {
   private static final long INTERVAL_NANOS = 10_000_000;
 
-  private final RestrictionBackoff policy = new RestrictionBackoff(0.25);
+  private RestrictionBackoff policy = new RestrictionBackoff(0.25, /* isRestoredOnWait= */ false);
   private long nowNanos;
   private long waitNanos;
 
@@ -30,6 +30,15 @@ class RestrictionBackoffTest {
 
     assertThat(List.of(addSample(0.3), addSample(0), addSample(0.3)))
         .containsExactly(Action.RELIEVE, Action.NONE, Action.RELIEVE);
+  }
+
+  @Test
+  void returnsAThreadThatAlsoWaitsElsewhere() {
+    policy = new RestrictionBackoff(0.25, /* isRestoredOnWait= */ true);
+    addSample(0);
+
+    assertThat(List.of(addSample(0.3), addSample(0), addSample(0.3), addSample(0)))
+        .containsExactly(Action.RELIEVE, Action.NONE, Action.RESTRICT, Action.NONE);
   }
 
   @Test

@@ -129,7 +129,10 @@ final class NodeCommand implements Callable<Integer> {
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));
     NodeRuntime node =
-        NodeRuntime.start(settings, () -> WarmUp.warmUpNode(settings, warmUpLimit), isRejoining);
+        NodeRuntime.start(
+            settings,
+            isRecovering -> WarmUp.warmUpNode(settings, warmUpLimit, isRecovering),
+            isRejoining);
     ThreadPlacement.startPlacement(topology.findNodeIndex(nodeName), topology.nodes().size());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
     if (stopsOnEndOfInput) {

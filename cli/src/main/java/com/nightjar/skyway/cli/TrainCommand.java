@@ -11,7 +11,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Hidden, because only the JVM options of {@code bin/train} make it store anything. */
+/** Hidden, because users run {@code bin/train}, which installs the result. */
 @Command(name = "train", hidden = true, description = "The training run of bin/train.")
 final class TrainCommand implements Callable<Integer> {
   private static final Duration TIME_LIMIT = Duration.ofSeconds(60);

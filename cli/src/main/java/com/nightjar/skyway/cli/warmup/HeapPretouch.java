@@ -24,7 +24,7 @@ final class HeapPretouch {
 
   private HeapPretouch() {}
 
-  static void touchHeap(int shardCount, long deadlineNanos) {
+  static void touchHeap(int shardCount, Deadline deadline) {
     Runtime runtime = Runtime.getRuntime();
     long targetBytes =
         Math.min(
@@ -36,8 +36,7 @@ final class HeapPretouch {
     // The collector would otherwise add free space for the blocks.
     options.setVMOption(FREE_RATIO_OPTION, "0");
     List<byte[]> blocks = new ArrayList<>();
-    while (runtime.totalMemory() - runtime.freeMemory() < targetBytes
-        && deadlineNanos - System.nanoTime() > 0) {
+    while (runtime.totalMemory() - runtime.freeMemory() < targetBytes && deadline.hasTimeLeft()) {
       blocks.add(new byte[BLOCK_BYTES]);
     }
     blocks.clear();

@@ -29,13 +29,13 @@ record Round(
   private static final int WORKLOAD_SECONDS = 30;
 
   /** Ends early at the deadline. Returns the number of answers with status 200. */
-  long runRound(TemporaryCluster.Site site, long seed, long deadlineNanos, PartListener listener)
+  long runRound(TemporaryCluster.Site site, long seed, Deadline deadline, PartListener listener)
       throws IOException, GeneralSecurityException, InterruptedException {
     Airspace airspace = new Airspace(createWorkload(seed, 0).getAirspace());
     TemporaryCluster cluster = new TemporaryCluster(site, shape, airspace);
     WarmUpTraffic traffic = new WarmUpTraffic(cluster.getDirectory(), pace);
     try {
-      cluster.startAllNodes(deadlineNanos);
+      cluster.startAllNodes(deadline);
       long baseSeconds = Instant.now().getEpochSecond();
       int sentPartCount = 0;
       do {
@@ -43,9 +43,9 @@ record Round(
         int partIndex = Math.floorMod(sentPartCount++ - 1, PART_COUNT);
         traffic.sendPlans(
             createWorkload(seed, partIndex).streamPlans(baseSeconds, airspace).iterator(),
-            deadlineNanos);
+            deadline);
       } while (sentPartCount < PART_COUNT
-          && deadlineNanos - System.nanoTime() > 0
+          && deadline.hasTimeLeft()
           && listener.handlePart(sentPartCount, cluster));
       return traffic.getAnswerCount();
     } finally {

@@ -60,12 +60,12 @@ final class TemporaryCluster {
   }
 
   /** Returns when every node serves, or at the deadline. */
-  void startAllNodes(long deadlineNanos) throws IOException, InterruptedException {
+  void startAllNodes(Deadline deadline) throws IOException, InterruptedException {
     for (Topology.Node node : cluster.getTopology().nodes()) {
       startNode(node);
     }
     while (!runningNodes.values().stream().allMatch(node -> node.getStatus().isServing())
-        && deadlineNanos - System.nanoTime() > 0) {
+        && deadline.hasTimeLeft()) {
       Thread.sleep(10);
     }
   }
@@ -81,7 +81,7 @@ final class TemporaryCluster {
             false,
             createLinkDelays(),
             NOPLogger.NOP_LOGGER);
-    runningNodes.put(node, NodeRuntime.start(settings, () -> {}, /* isRejoining= */ false));
+    runningNodes.put(node, NodeRuntime.start(settings, _ -> {}, /* isRejoining= */ false));
   }
 
   /** Stops the node without a handover, as in a crash. */

@@ -38,15 +38,15 @@ public final class Training {
   /** Returns the number of answers with status 200. Leaves nothing in {@code directory}. */
   public static long runTraining(Path directory, Duration limit)
       throws IOException, GeneralSecurityException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + limit.toNanos();
+    Deadline deadline = new Deadline(limit);
     TemporaryCluster.Site site =
         new TemporaryCluster.Site(directory.resolve("cluster"), ZonePolicy.ADAPTIVE);
     long answerCount = 0;
     for (Round round : SHORT_ROUNDS) {
-      answerCount += round.runRound(site, 0, deadlineNanos, (_, _) -> true);
+      answerCount += round.runRound(site, 0, deadline, (_, _) -> true);
     }
-    answerCount += RUSH_ROUND.runRound(site, 1, deadlineNanos, Training::restartNode);
-    WarmUp.waitForIdleCompiler(deadlineNanos);
+    answerCount += RUSH_ROUND.runRound(site, 1, deadline, Training::restartNode);
+    WarmUp.waitForIdleCompiler(deadline);
     return answerCount;
   }
 

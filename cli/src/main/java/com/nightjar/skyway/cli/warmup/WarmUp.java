@@ -9,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,21 +60,22 @@ public final class WarmUp {
   private WarmUp() {}
 
   /**
-   * Runs for at most about {@code duration}. A failure costs only speed, so it is logged and not
-   * raised.
+   * Runs for at most about {@code duration}, or for as long as the node cannot serve anyway. A
+   * failure costs only speed, so it is logged and not raised.
    */
-  public static void warmUpNode(NodeSettings settings, Duration duration) {
+  public static void warmUpNode(
+      NodeSettings settings, Duration duration, BooleanSupplier isNodeRecovering) {
     if (duration.isZero()) {
       return;
     }
     try {
-      long deadlineNanos = System.nanoTime() + duration.toNanos();
+      Deadline deadline = new Deadline(duration, isNodeRecovering);
       int shardCount = settings.cluster().getTopology().getShardCount();
       Thread pretouch =
           Thread.ofPlatform()
               .name("heap-pretouch")
               .daemon()
-              .start(() -> HeapPretouch.touchHeap(shardCount, deadlineNanos));
+              .start(() -> HeapPretouch.touchHeap(shardCount, deadline));
       TemporaryCluster.Shape shape =
           new TemporaryCluster.Shape(
               selectRegionCount(duration, shardCount),
@@ -86,8 +88,8 @@ public final class WarmUp {
               settings.dataDirectory().resolve("warm-up"), settings.zonePolicy());
       long answerCount =
           isTrained
-              ? runTrainedRound(site, shape, deadlineNanos)
-              : runUntrainedRounds(site, shape, deadlineNanos);
+              ? runTrainedRound(site, shape, deadline)
+              : runUntrainedRounds(site, shape, deadline);
       pretouch.join();
       LOGGER
           .atInfo()
@@ -103,10 +105,8 @@ public final class WarmUp {
   }
 
   /** Returns after an interval with little compilation, after 2 s, or at the deadline. */
-  static void waitForIdleCompiler(long deadlineNanos) throws InterruptedException {
-    for (int count = 0;
-        count < MAX_COMPILER_POLL_COUNT && deadlineNanos - System.nanoTime() > 0;
-        count++) {
+  static void waitForIdleCompiler(Deadline deadline) throws InterruptedException {
+    for (int count = 0; count < MAX_COMPILER_POLL_COUNT && deadline.hasTimeLeft(); count++) {
       long startMillis = getCompilationMillis();
       Thread.sleep(COMPILER_POLL_MILLIS);
       if (getCompilationMillis() - startMillis <= COMPILER_POLL_MILLIS / 10) {
@@ -132,24 +132,24 @@ public final class WarmUp {
 
   /** The profiles are complete, so a few hundred calls get a method compiled. */
   private static long runTrainedRound(
-      TemporaryCluster.Site site, TemporaryCluster.Shape shape, long deadlineNanos)
+      TemporaryCluster.Site site, TemporaryCluster.Shape shape, Deadline deadline)
       throws IOException, GeneralSecurityException, InterruptedException {
     AtomicLong previousMillis = new AtomicLong();
     return new Round(shape, Profile.INCIDENT, OPERATION_COUNT, PACE)
         .runRound(
             site,
             0,
-            deadlineNanos,
+            deadline,
             (_, _) -> {
               // More traffic would only run slowly, and take the compiler's CPU.
-              waitForIdleCompiler(deadlineNanos);
+              waitForIdleCompiler(deadline);
               long millis = getCompilationMillis();
               return millis - previousMillis.getAndSet(millis) > IDLE_COMPILATION_MILLIS;
             });
   }
 
   private static long runUntrainedRounds(
-      TemporaryCluster.Site site, TemporaryCluster.Shape shape, long deadlineNanos)
+      TemporaryCluster.Site site, TemporaryCluster.Shape shape, Deadline deadline)
       throws IOException, GeneralSecurityException, InterruptedException {
     long answerCount = 0;
     long startMillis;
@@ -162,9 +162,9 @@ public final class WarmUp {
               .runRound(
                   site,
                   roundIndex++,
-                  deadlineNanos,
+                  deadline,
                   (sentPartCount, _) -> sentPartCount < UNTRAINED_PARTS_PER_ROUND);
-    } while (deadlineNanos - System.nanoTime() > MIN_ROUND_DURATION.toNanos()
+    } while (deadline.hasTimeFor(MIN_ROUND_DURATION)
         && (roundIndex < UNTRAINED_PROFILES.size()
             || getCompilationMillis() - startMillis > IDLE_COMPILATION_MILLIS));
     return answerCount;

@@ -40,6 +40,7 @@ final class WarmUpTraffic {
 
   private static final int CONNECTIONS_PER_HTTP2 = 13;
   private static final Duration STOP_TIMEOUT = Duration.ofMillis(200);
+  private static final long OFFER_TIMEOUT_MILLIS = 50;
   private static final long RECONNECT_DELAY_MILLIS = 100;
   private static final int PLANS_PER_CONNECTION = 25;
   private static final int PLANS_PER_BURST = 8;
@@ -79,16 +80,19 @@ final class WarmUpTraffic {
   }
 
   /** Ends early at the deadline. */
-  void sendPlans(Iterator<Plan> source, long deadlineNanos) throws InterruptedException {
+  void sendPlans(Iterator<Plan> source, Deadline deadline) throws InterruptedException {
     long intervalNanos = TimeUnit.SECONDS.toNanos(1) / pace.maxPlansPerSecond();
     long startNanos = System.nanoTime();
-    for (int index = 0; source.hasNext() && deadlineNanos - System.nanoTime() > 0; index++) {
+    for (int index = 0; source.hasNext() && deadline.hasTimeLeft(); index++) {
       if (index % PLANS_PER_BURST == 0) {
         LockSupport.parkNanos(startNanos + index * intervalNanos - System.nanoTime());
       }
       Plan plan = source.next();
       for (int copy = index % PLANS_PER_DUPLICATE == 0 ? 2 : 1; copy > 0; copy--) {
-        plans.offer(plan, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        boolean isQueued = false;
+        while (!isQueued && deadline.hasTimeLeft()) {
+          isQueued = plans.offer(plan, OFFER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        }
       }
     }
   }
@@ -102,9 +106,9 @@ final class WarmUpTraffic {
   void stopSenders() throws InterruptedException {
     plans.clear();
     senders.forEach(Thread::interrupt);
-    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    long endNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     for (Thread sender : senders) {
-      sender.join(Duration.ofNanos(deadlineNanos - System.nanoTime()));
+      sender.join(Duration.ofNanos(endNanos - System.nanoTime()));
     }
   }
 

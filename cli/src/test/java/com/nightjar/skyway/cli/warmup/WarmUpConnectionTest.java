@@ -36,7 +36,7 @@ class WarmUpConnectionTest {
             new Airspace(workload.getAirspace()));
     LongAdder okCount = new LongAdder();
     try {
-      cluster.startAllNodes(System.nanoTime() + Duration.ofMinutes(1).toNanos());
+      cluster.startAllNodes(new Deadline(Duration.ofMinutes(1)));
       Topology.Node node = cluster.getDirectory().getTopology().nodes().getFirst();
       try (Socket socket = new Socket(node.host(), node.apiPort())) {
         WarmUpConnection connection =

@@ -21,7 +21,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 
 /** One running node. If its start fails, or it reports a failure, the process must exit. */
@@ -51,15 +53,18 @@ public final class NodeRuntime {
   private final QueuedReplicaService service;
   private final ApiServer apiServer;
 
-  private NodeRuntime(NodeSettings settings, Runnable preparation, boolean isRejoining)
+  private NodeRuntime(
+      NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining)
       throws IOException {
     logger = settings.logger();
     NodeConfigs configs = new NodeConfigs(settings);
     config = configs.createReplicaConfig();
     transport = new PeerTransport(configs.createTransportConfig());
     dataDirectory = DataDirectory.open(settings.dataDirectory(), configs.createIdentity());
+    AtomicBoolean isRecovering = new AtomicBoolean(isRejoining);
     CompletableFuture<Void> prepared =
-        CompletableFuture.runAsync(preparation, NodeRuntime::startLowPriorityThread);
+        CompletableFuture.runAsync(
+            () -> preparation.accept(isRecovering::get), NodeRuntime::startLowPriorityThread);
     replica = LoadedReplica.load(config, dataDirectory, transport, failure);
     executorLoop = new ExecutorLoop(replica, failure);
     protocolLoop =
@@ -74,6 +79,7 @@ public final class NodeRuntime {
     if (isRejoining) {
       startReplica();
       waitForRejoin();
+      isRecovering.set(false);
     }
     prepared.join();
     apiServer = ApiServer.start(configs.createApiConfig(), service, registry);
@@ -87,12 +93,13 @@ public final class NodeRuntime {
    * Loads the data directory, binds the ports and starts recovery.
    *
    * @param preparation runs beside the loading, once the data directory is locked and before the
-   *     API's ports are bound
+   *     API's ports are bound. Its argument is true while a rejoining node loads or catches up
    * @param isRejoining whether a majority of the group runs without this node. It then recovers
    *     beside the preparation, and its clients find its ports closed meanwhile, which sends them
    *     to another region sooner than a 503 from cold code. See journal/failure-latency.md.
    */
-  public static NodeRuntime start(NodeSettings settings, Runnable preparation, boolean isRejoining)
+  public static NodeRuntime start(
+      NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining)
       throws IOException {
     Logger logger = settings.logger();
     logger

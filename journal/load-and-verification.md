@@ -47,3 +47,9 @@ The history took 62 bytes an operation.
 neighbours of several: an unknown outcome, a refusal that another history saved, an inversion on disjoint cells or within the clock
 skew. Against real nodes it passed on three regions of two shards with TLS, two merged parts and one node killed, and on twelve
 overloaded nodes that refused 1,496 plans.
+
+## The worst gap among the features
+
+Replaying 10,000 plans of the feed took 696 ms over gRPC and 44 ms over HTTP. The cause was the benchmark's blocking stub, which requests one message
+at a time. With all requested at once it takes 44 ms too, so the API's manual says so. The next gap is a sequential client's 2.3 ms for any
+read, which is two intervals of the API's batched poll. That interval saves CPU in the rush, so it stays.

@@ -13,7 +13,6 @@ import com.nightjar.skyway.server.grpc.PlanEncoder;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import io.grpc.ChannelCredentials;
-import io.grpc.Context;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -24,7 +23,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a node through gRPC. It is in this module because the server's has the generated stubs. */
@@ -158,27 +156,16 @@ final class GrpcInterface implements ServiceInterface {
 
   @Override
   public String readFeed(String after, int planCount) {
-    // Closing the context cancels the endless stream.
-    try (Context.CancellableContext context = Context.current().withCancellation()) {
-      Context previous = context.attach();
-      try {
-        Iterator<SkywayProto.FeedEvent> events =
-            createStub()
-                .watchFeed(
-                    SkywayProto.FeedRequest.newBuilder()
-                        .setAfter(after)
-                        .setSession(session.getToken())
-                        .build());
-        return Stream.generate(events::next)
-            .filter(SkywayProto.FeedEvent::hasPlan)
-            .skip(planCount - 1L)
-            .findFirst()
-            .orElseThrow()
-            .getPosition();
-      } finally {
-        context.detach(previous);
-      }
-    }
+    FeedReader reader = new FeedReader(planCount);
+    SkywayGrpc.newStub(channel)
+        .withDeadlineAfter(timeout)
+        .watchFeed(
+            SkywayProto.FeedRequest.newBuilder()
+                .setAfter(after)
+                .setSession(session.getToken())
+                .build(),
+            reader);
+    return reader.waitForLastPosition();
   }
 
   @Override

@@ -113,3 +113,50 @@ These were read, not tested.
   It may then refuse independent plans with 429 before its memory limit.
 - Ordinary simulator seeds send tens of plans a second, so they rarely defer evaluation. `SerialEquivalenceTest` covers deferral
   and slices, but without the replica around the engine.
+
+## Third review: boxes, HTTP/2, the memory limit and the AOT cache
+
+A model that had written none of the code read the changes from 1108673 to 421a30c in `replication`, `replica`, `storage`, `server`,
+`api`, `model`, `engine` and `bin`. It found no way to lose an acknowledged plan, to save a refused one or to change a verdict.
+
+| finding | fix | test |
+|---|---|---|
+| JDK 25.0.3 runs the classes in an AOT cache after their JAR has changed. New JARs copied over an installation would have run the old code. | 421a30c names the cache after the JARs and the JDK. | shown with a one-class JAR and the node's options; no test in the tree |
+| Any growth beyond the memory limit set the capacity to the current usage. After a full index had emptied, one freeze made the shard refuse every reservation, with 1 live plan and 87% of the index free. | 3848d5b lowers the capacity [in steps](memory-limit.md#what-to-measure). The index is now full up to 1/32 later, so four schedules start 4% above the limit instead of 1%. | `acceptsReservationsAfterConstraintInEmptiedIndex`; it failed before the fix |
+| An HTTP/2 client that stopped reading kept its connection for good. Its idle stream was reset, but closed only once the reset was sent. | 471d623 releases the exchange at the reset. | `closesConnectionWhoseClientStopsReading`; it failed before the fix |
+| If a source file changed during `bin/skyway`'s build, the training waited for the lock that its parent held. | 421a30c releases the lock first. | shown before and after with a stand-in for Maven; no test in the tree |
+
+| check | result |
+|---|---|
+| Simulator seeds 8,100,000 to 8,101,499 at 3848d5b | 1,500 passed |
+| `SerialEquivalenceTest` on 605 wider histories, which aim at wide counters and many boxes: up to 1,000 units, 61 cells at a site, 24 reservations and 20 slots | passed; the variant is not kept |
+| Five real nodes, three of 1108673 at first, under `incident` at 1,500/s: an upgrade, a pause, an upgrade onto an empty disk and a downgrade | `verify` passed on 97,803 plans, with equal digests and no malformed message. All processes were suspended for 32 s, and 19 operations ended without an answer. |
+
+### The durability check and the planted bugs
+
+The assertion and the seeds of `findsPlantedBug` are unchanged, and the check at each acknowledgement only adds a way to fail. Seeds 1 to 200:
+
+| planted bug | failed seeds | `LOST_PLAN` at the acknowledgement | `LOST_PLAN` from the earlier checks |
+|---|---|---|---|
+| `EARLY_COMMIT` | 196 | 196 | 0 |
+| `MISSING_FSYNC` | 43 | 0 | 20 |
+
+`EARLY_COMMIT` no longer reaches the final listing. But the new check believes the log's report of a sync, so `MISSING_FSYNC` still
+has to be found there. Both detectors are thus tested, and the test is as strict as before. The new check counts a region once any of
+its shards has synced the id, so it does not show that every part of a cross-shard plan is durable.
+
+### Wrong guesses
+
+- The gate on the hand-back might leave a stream without a leader. An owner still takes a suspected stream, and a surrogate's watermarks let it catch up.
+- A queued fetch request might be answered from a stale state. The common index is computed when the answer is sent.
+- The buffer that small request bodies share might outlive its event. Every path that parses later copies it first.
+- A capacity might overflow the new table's integers. The airspace's validation has the same bound.
+
+### Left open
+
+These were read, not tested.
+
+- A rejoining node does not limit its peers' intake. One that is slower than the load refuses plans until the load falls. After a partition or a pause, its `/v1/health` answers 200 meanwhile.
+- The index's capacity rises again only at a restart, or when the index shrinks below the limit. Growth of 1/32 at a low usage still leaves a low capacity.
+- A rejoining node has no `/metrics` until its API opens, and a SIGTERM before then stops it without a handover.
+- A node of 1108673 counts each memory announcement as a malformed message.

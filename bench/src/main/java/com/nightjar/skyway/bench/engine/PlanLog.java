@@ -46,7 +46,9 @@ final class PlanLog {
   /** Returns the first {@code planCount} plans of a generated workload. */
   static PlanLog generateLog(Profile profile, int planCount, long seed) {
     int ratePerSecond = 40_000;
-    int seconds = Math.ceilDiv(planCount, ratePerSecond) * 2;
+    // Up to a tenth of the operations are reads. A longer workload would leave the airspace
+    // emptier.
+    int seconds = Math.ceilDiv(planCount, ratePerSecond / 10 * 9);
     GeneratedWorkload workload =
         new GeneratedWorkload(new WorkloadConfig(profile, ratePerSecond, seconds, seed));
     PlanLog log = new PlanLog(new Airspace(workload.getAirspace()));

@@ -17,6 +17,7 @@ time; the [manual](../README.md#documentation) describes today's product.
 | | [guard-and-residue](guard-and-residue.md) | When is a plan indexed, and how does the residue wait? |
 | | [executor-cost](executor-cost.md) | Where does a plan's CPU time go? |
 | | [engine-hot-path](engine-hot-path.md) | What did fewer objects, lazy releases, slices and parallel loading gain? |
+| | [index-boxes](index-boxes.md) | What did boxes, packed counters and fewer long-lived objects gain? |
 | | [corridor-solver](corridor-solver.md) | Which solver decides corridor formulas? |
 | | [serial-rule](serial-rule.md) | How does a simple oracle replay millions of plans? |
 | | [partial-order](partial-order.md) | Which edges does the exported order need? |

@@ -109,3 +109,5 @@ Five more runs took 2.2 to 3.7 s. We left out one of 34 s, whose engine thread w
 could suspend ours for that long.
 
 Restoring a snapshot uses the same batched prefetch, and no longer computes zones. Its speed was not measured alone.
+
+[index-boxes.md](index-boxes.md) continues from here.

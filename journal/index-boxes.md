@@ -5,7 +5,7 @@
 In a 12-node run at 40,000 operations/s the executor took 13 to 19 µs for each plan, and half as much again at the end of the rush as
 at its start. Young pauses took 7 ms in the rush and 13 ms in `conflicts`. `incident` had one second with a p99 of 200 ms.
 
-The goal was 35% less time in the second half of the rush. **It is missed: the time fell by 16%.** Three contended workloads did not
+The goal was 35% less time in the second half of the rush. **It is missed: the time fell by 16%.** Four contended workloads did not
 gain, or lost. A young collection copies about half as much. All figures here are from the engine benchmark, not from a cluster.
 
 ## Method
@@ -26,6 +26,7 @@ input gave the same digest. Unless a table says otherwise, a figure is for the s
 | `conflicts` | 5.3 | 5.3 | 182 to 195; only the latter counts constraints |
 | `percolation` | 7.9 | **8.3** | 371 to 303 |
 | `chain`, 10 s | 4.9 | **5.4** | 132 |
+| `hot-hub`, 10 s | 6.1 | **6.2** | 90 |
 
 `percolation` and `chain` reserve single slots, so boxes save them nothing, and a scan decodes a box through a table.
 

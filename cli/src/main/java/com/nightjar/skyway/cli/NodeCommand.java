@@ -128,12 +128,17 @@ final class NodeCommand implements Callable<Integer> {
             isRecoveryForced,
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));
+    ThreadPlacement placement =
+        new ThreadPlacement(topology.findNodeIndex(nodeName), topology.nodes().size());
+    if (isRejoining) {
+      placement.placeCompiler();
+    }
     NodeRuntime node =
         NodeRuntime.start(
             settings,
             isRecovering -> WarmUp.warmUpNode(settings, warmUpLimit, isRecovering),
             isRejoining);
-    ThreadPlacement.startPlacement(topology.findNodeIndex(nodeName), topology.nodes().size());
+    placement.placeAllThreads();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
     if (stopsOnEndOfInput) {
       Thread.ofPlatform().name("input").daemon().start(NodeCommand::exitAtEndOfInput);

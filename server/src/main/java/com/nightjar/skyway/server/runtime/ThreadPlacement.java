@@ -6,8 +6,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ThreadPlacement {
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
+  private static final String COMPILER_NAME = "C2 Compiler";
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(480);
   private static final int SAMPLES_PER_SCAN = 48;
 
@@ -47,9 +50,13 @@ public final class ThreadPlacement {
   private final int nodeIndex;
   private final boolean isPinningEnabled;
   private final List<SampledPolicy> policies = new ArrayList<>();
-  private Set<Path> knownThreads = Set.of();
+  private final Set<Path> placedThreads = new HashSet<>();
 
-  private ThreadPlacement(int nodeIndex, int nodeCount) {
+  private final AtomicBoolean isStarted = new AtomicBoolean();
+  private volatile boolean placesAllThreads;
+
+  /** Prepares the placement of the threads of this process, which runs one node. */
+  public ThreadPlacement(int nodeIndex, int nodeCount) {
     this.nodeIndex = nodeIndex;
     // Every node of the cluster may be on this machine, and no two may choose the same CPU.
     isPinningEnabled = cpus.length >= CPUS_PER_NODE * nodeCount;
@@ -59,13 +66,21 @@ public final class ThreadPlacement {
     }
   }
 
-  /** Starts placing the threads of this process, which runs one node. */
-  public static void startPlacement(int nodeIndex, int nodeCount) {
-    Thread.ofPlatform()
-        .name("placement")
-        .daemon()
-        .priority(Thread.MAX_PRIORITY)
-        .start(new ThreadPlacement(nodeIndex, nodeCount)::runPlacement);
+  /** Starts keeping the compiler out of the way, also of other processes that already serve. */
+  public void placeCompiler() {
+    if (!isStarted.getAndSet(true)) {
+      Thread.ofPlatform()
+          .name("placement")
+          .daemon()
+          .priority(Thread.MAX_PRIORITY)
+          .start(this::runPlacement);
+    }
+  }
+
+  /** Starts placing every thread. The warm-up must have ended, as its threads have equal names. */
+  public void placeAllThreads() {
+    placesAllThreads = true;
+    placeCompiler();
   }
 
   private void runPlacement() {
@@ -86,23 +101,25 @@ public final class ThreadPlacement {
 
   private void scanThreads() throws IOException {
     try (Stream<Path> listing = Files.list(THREAD_DIRECTORY)) {
-      Set<Path> threads = listing.collect(Collectors.toSet());
+      Set<Path> threads = listing.collect(Collectors.toCollection(HashSet::new));
+      placedThreads.retainAll(threads);
+      threads.removeAll(placedThreads);
       for (Path thread : threads) {
         try {
-          if (!knownThreads.contains(thread)) {
-            placeThread(thread);
+          String name = Files.readString(thread.resolve("comm")).strip();
+          if (placesAllThreads || name.startsWith(COMPILER_NAME)) {
+            placedThreads.add(thread);
+            placeThread(thread, name);
           }
         } catch (IOException error) {
           LoggerFactory.getLogger(ThreadPlacement.class).debug("{} has ended", thread, error);
         }
       }
-      knownThreads = threads;
     }
   }
 
-  private void placeThread(Path thread) throws IOException {
+  private void placeThread(Path thread, String name) throws IOException {
     long threadId = ObservedThread.parseId(thread);
-    String name = Files.readString(thread.resolve("comm")).strip();
     if (name.equals("executor")) {
       LinuxScheduler.setTimeSlice(threadId, EXECUTOR_SLICE_NANOS);
       pinThread(thread, 0, MAX_EXECUTOR_WAIT_SHARE, 1);
@@ -115,7 +132,7 @@ public final class ThreadPlacement {
     }
     if (Stream.of("skyway-api", "GC Thread", "VM Thread").anyMatch(name::startsWith)) {
       LinuxScheduler.setTimeSlice(threadId, SHORT_SLICE_NANOS);
-    } else if (name.startsWith("C2 Compiler")
+    } else if (name.startsWith(COMPILER_NAME)
         && cpus.length >= MIN_IDLE_COMPILER_CPU_COUNT
         && LinuxScheduler.hasRaisedPriority()) {
       policies.add(

@@ -211,8 +211,38 @@ several regions' areas, so that their requests spread over the group.
 The smaller clusters of two cores ran abea581: 12 nodes gave a p99 of 170 and 180 at 5,000/s and 181 at 12,000/s, and refused 2% at 20,000/s. 96 nodes gave 278
 at 20,000/s right after their start, with up to 6.5 s in the warm-up, then 315 at 50,000/s and 125 at 10,000/s. Those of 4 and 8 cores ran d2b5f02.
 
+## Thirty days of bookings
+
+The first soak began with an empty cluster (p50 85, p99 123, no refusal, verdicts not replayed). These two began with plans spread over
+15 hours of each of 30 days, loaded through the API at about 50,000 operations/s. Memory bounds the size, not the disks, which had 24 GB free: a heap of 28 GiB leaves 2 GiB of page
+cache, and allows an index of 23.5 GB. Clocks were not synchronized, as there is one shard.
+
+| | d59e940 | 5e46187, with its AOT cache |
+|---|---|---|
+| machines | not selected | 15 of 21, by a 12 s probe |
+| plans before and after the soak, millions | 24.1, 46.8 | 39.1, 61.4 |
+| index, bytes a plan | 452 | 382 |
+| p99 of each minute | 145, 150, 157, 130, 148, 169, 116, 139, 146, 177 | 102, 105, 102, 105, 105, 103, 154, then infinite |
+| refused in the soak | 0 | 302,554 (1.3%), all by one node |
+| while loading | 0.3 to 2.6% of each generator's operations refused, mostly by two nodes | none refused; p99 217 and 122 |
+| restart, s | 100, at 52.3 million | 101, 122 |
+| plans and reads replayed, millions | 52.3, 4.1 | 61.4, 4.7 |
+
+The two runs differ in machines, size and about 40 commits, so they do not measure any one change. Each left out 10 s of warm-up, whose p99 was about 1 s while the new generator processes compiled.
+
+- **Size did not show in the latency.** The median is the same at 39 and at 61 million plans, and collections stayed short, because the index is arrays of words.
+- **Stolen time did.** In the second run Miami's machine went from 0.2 stolen cores to between 1.9 and 3.6 at second 390, and stayed there. Its node began to refuse
+  40 s later, and stopped for 40 s in between. I take the stolen time for the cause, but did not profile that node. Selecting machines helps little: the probe's best one lost 3.6 cores for two minutes of the loading.
+- **The limit works at full size.** After the first soak I kept sending 40,000/s. One node reached [its limit](memory-limit.md) at 52.29 million plans, and all 12 logged it within 0.3 s.
+  For the remaining 50 s they refused reservations and answered every read (p99 27 ms over that load). None exited, and the replay covers those plans too. The second soak ended 5 MB below the limit, which was closer than I had estimated.
+- **A load wastes more than a run.** After a restart 2.1 GB of the index was free, against 0.4 GB before. Probably much of it is the id table's outgrown blocks, which no run reuses during a load.
+  The index was still 3% smaller, as it omits bare cancellations and removed entries.
+- **`verify` could not hold these runs,** so `verify-store` replays slices of booked time on all 12 machines. A slice takes its neighbours' admitted plans as given; fewer plans never break a rule,
+  so they are admitted again. It took 6 and 9 minutes. Twelve parts of 8-hour slices were a poor choice: some get only nights, and 0.6 million plans against 8.7. A count that is no multiple of 3 would balance them.
+
 ## Open
 
 - Most sharded runs have a maximum near 850 ms. It matches a part that meets a quiet promise and is stamped above it.
 - The busiest corridor network is still one shard's, and the shard map's search is still local.
-- The soak started from an empty cluster, not from 30 days of bookings.
+- No soak has had both no refusal and a p99 near 100 ms. A node that is short of CPU answers 429, which clients do not take to another region.
+- A restart with 61 million plans takes 100 s, and was not tried under load or from an empty disk.

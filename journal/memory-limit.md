@@ -51,3 +51,8 @@ plans for 250 ms. The reserve covers such gaps. [The soak](scaling.md#thirty-day
 
 - Plans in flight are not charged in advance. The slack is 15% of the heap, less the working memory; thousands of the largest plans at once could exceed a small heap's.
 - A node that was down while larger ones went on may not fit what it missed. It needs a larger heap.
+
+## A restarted peer
+
+The promise check found that a restarted peer admitted reservations for up to a second, until the full node repeated its level. The level is now repeated every
+100 ms, which is less than a recovery between regions takes.

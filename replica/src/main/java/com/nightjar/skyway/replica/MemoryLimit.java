@@ -19,7 +19,9 @@ import java.util.TreeMap;
  */
 final class MemoryLimit {
   private static final long CHECK_INTERVAL_MICROS = 20_000;
-  private static final long ANNOUNCEMENT_INTERVAL_MICROS = 1_000_000;
+
+  /** Shorter than a usual recovery, so that a restarted node hears of a level before it serves. */
+  private static final long ANNOUNCEMENT_INTERVAL_MICROS = 100_000;
 
   /** A stopped node limits the others for this long. */
   private static final long ANNOUNCEMENT_TIMEOUT_MICROS = 10_000_000;

@@ -109,6 +109,18 @@ final class MemoryScheduleTest {
   }
 
   @Test
+  void refusesReservationsAtPeerThatHasJustRestarted() {
+    limitIndexToPercent(96);
+
+    for (int restart = 0; restart < 5; restart++) {
+      node.crashNode();
+      script.loop.runFor(1_230_000);
+      script.cluster.startAllNodes(5 * SECOND_MICROS);
+      assertThat(getStatus(node).memory().level()).isEqualTo(MemoryLevel.FULL);
+    }
+  }
+
+  @Test
   void acceptsPlansAfterFullNodeStops() {
     limitIndexToPercent(96);
     smallNode.crashNode();

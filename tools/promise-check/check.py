@@ -16,6 +16,7 @@ ACKNOWLEDGED = (200, 202)
 UNKNOWN = (504, NO_ANSWER)
 READ_KINDS = ("plan", "occupancy", "state", "listing", "final_listing", "dry_run")
 FAILOVER_SECONDS = 2
+CLOSED_API_SECONDS = 20
 
 
 def read_events(path):
@@ -85,6 +86,7 @@ class Checker:
             self.check_feeds()
             self.check_statuses()
             self.check_intervals()
+            self.check_rejoins()
         return self
 
     def check_saved_plans(self):
@@ -283,11 +285,23 @@ class Checker:
                     is_judged = not is_stalled and start + FAILOVER_SECONDS < event["sent"] < end - FAILOVER_SECONDS
                     if is_judged and event["node"] in interval.get("available", []) and event["status"] != 400:
                         self.expect("the majority side acknowledges", is_acknowledged and event["time"] < end, event)
+                    is_judged = not is_stalled and start < event["sent"] < end - 1 and event["status"] != 400
+                    if is_judged and event["node"] in interval.get("recovered", []):
+                        self.expect("every node acknowledges after a fault", is_acknowledged, event)
+                    is_judged = not is_stalled and start < event["sent"] and event["time"] < end
+                    if is_judged and event["node"] in interval.get("unaffected", []):
+                        is_refused = event["status"] in (429, 503)
+                        self.expect("other nodes refuse no plan during an upgrade", not is_refused, event)
             for event in itertools.chain(*(self.events[kind] for kind in READ_KINDS)):
                 is_judged = not is_stalled and start < event["sent"] < end - FAILOVER_SECONDS
                 if is_judged and event["node"] in interval.get("readable", []) and not event["session"]:
                     is_answered = event["status"] in (200, 202, 400, 404) and event["time"] < end
                     self.expect("a minority answers reads without a session", is_answered, event)
+
+    def check_rejoins(self):
+        for event in self.events["rejoin"]:
+            is_permitted = event["status"] == 200 or event["time"] - event["sent"] > CLOSED_API_SECONDS
+            self.expect("a rejoining node opens its API only when it serves", is_permitted, event)
 
     def print_report(self):
         print("verdicts:", dict(Counter(e.get("conflict", {}).get("rule", e["status"]) for e in self.saved)))

@@ -11,7 +11,8 @@ import time
 from pathlib import Path
 
 from airspace import create_airspace_json
-from http_client import HOST, HttpClient
+from http2_client import Http2Client
+from http_client import HOST, NO_ANSWER, NOT_CONNECTED, HttpClient
 from proxy import PeerNetwork
 
 SKYWAY = Path(__file__).resolve().parents[2] / "bin" / "skyway"
@@ -23,14 +24,14 @@ OPERATOR_SCOPES = {
 }
 
 
-def run_skyway(*arguments):
-    return subprocess.run([SKYWAY, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+def run_skyway(launcher, *arguments):
+    return subprocess.run([launcher, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
 class Cluster:
     """Each node has its own copy of the cluster directory, in which its peers' ports are proxies."""
 
-    def __init__(self, directory, region_count, shard_count, is_secure, base_port):
+    def __init__(self, directory, region_count, shard_count, is_secure, base_port, is_http2=False, launcher=SKYWAY):
         self.directory = directory
         self.is_secure = is_secure
         self.base_port = base_port
@@ -46,6 +47,11 @@ class Cluster:
         self.processes = {}
         self.clients = {}
         self.tokens = {}
+        self.client_type = Http2Client if is_http2 else HttpClient
+        self.initial_launcher = launcher
+        self.launchers = dict.fromkeys(self.nodes, launcher)
+        self.heap_mib_by_node = {}
+        self.has_warm_up = False
 
     async def __aenter__(self):
         self.create_cluster_directory()
@@ -79,15 +85,16 @@ class Cluster:
             (self.directory / f"{name}.json").write_text(json.dumps(content))
         output = self.directory / "cluster"
         inputs = [f"--{name}={self.directory / name}.json" for name in ("topology", "airspace")]
-        run_skyway("init", *inputs, f"--output={output}", *([] if self.is_secure else ["--insecure"]))
+        security_options = [] if self.is_secure else ["--insecure"]
+        run_skyway(self.initial_launcher, "init", *inputs, f"--output={output}", *security_options)
         tls_context = None
         if self.is_secure:
             tls_context = ssl.create_default_context(cafile=output / "ca.crt")
             for operator, scope in OPERATOR_SCOPES.items():
                 self.tokens[operator] = run_skyway(
-                    "token", f"--cluster={output}", "--operator", operator, "--scope", scope
+                    self.initial_launcher, "token", f"--cluster={output}", "--operator", operator, "--scope", scope
                 )
-        self.clients = {name: HttpClient(node["api_port"], tls_context) for name, node in self.nodes.items()}
+        self.clients = {name: self.client_type(node["api_port"], tls_context) for name, node in self.nodes.items()}
 
     def create_headers(self, operator, session=None):
         headers = {"Authorization": f"Bearer {self.tokens[operator]}"} if self.is_secure else {}
@@ -96,14 +103,21 @@ class Cluster:
     def get_data_directory(self, name):
         return self.directory / f"data-{name}"
 
-    def start_nodes(self, names, *options):
-        environment = os.environ | {
+    def create_environment(self, name):
+        java_options = f"-Xmx{self.heap_mib_by_node.get(name, 1024)}m -Djava.io.tmpdir={self.directory / 'tmp'}"
+        if self.has_warm_up:
+            return os.environ | {"JAVA_OPTS": java_options}
+        return os.environ | {
             "SKYWAY_WARM_UP_SECONDS": "0",
             "SKYWAY_FLUSH_INTERVAL_US": os.environ.get("SKYWAY_FLUSH_INTERVAL_US", "10000"),
-            "JAVA_OPTS": f"-Xmx1g -XX:TieredStopAtLevel=1 -Djava.io.tmpdir={self.directory / 'tmp'}",
+            "JAVA_OPTS": f"{java_options} -XX:TieredStopAtLevel=1",
         }
+
+    def start_nodes(self, names, *options):
         for name in names:
-            command = [SKYWAY, "node", "--name", name, "--cluster", self.directory / f"cluster-{name}", *options]
+            environment = self.create_environment(name)
+            command = [self.launchers[name], "node", "--name", name, "--cluster", self.directory / f"cluster-{name}"]
+            command += options
             command += ["--data", self.get_data_directory(name), "--link-delays", self.directory / "delays.json"]
             with open(self.directory / f"{name}.log", "ab") as log:
                 self.processes[name] = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
@@ -116,6 +130,16 @@ class Cluster:
         self.signal_nodes(names, signal_number)
         for process in [self.processes.pop(name) for name in names]:
             await asyncio.to_thread(process.wait)
+
+    async def wait_for_first_health_answer(self, name, timeout_seconds=90):
+        """Returns (status, body), or None if the process exits first."""
+        async with asyncio.timeout(timeout_seconds):
+            while self.processes[name].poll() is None:
+                status, _, answer = await self.clients[name].send_request("GET", "/v1/health", {})
+                if status not in (NOT_CONNECTED, NO_ANSWER):
+                    return status, answer
+                await asyncio.sleep(0.02)
+        return None
 
     async def wait_until_healthy(self, names, report_exit, timeout_seconds=90):
         """Restarts a node that has exited by itself, after it calls report_exit(name, exit_code)."""

@@ -252,8 +252,9 @@ async def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output", type=Path, help="a new directory")
     parser.add_argument("--port", type=int, default=27200, help="the first of about 100 ports")
+    parser.add_argument("--http2", action="store_true", help="send every request over HTTP/2")
     options = parser.parse_args()
-    async with Cluster(options.output.resolve(), 3, 2, True, options.port) as cluster:
+    async with Cluster(options.output.resolve(), 3, 2, True, options.port, options.http2) as cluster:
         await cluster.wait_until_healthy(cluster.nodes, print)
         await asyncio.sleep(3)
         check = EdgeCheck(cluster)

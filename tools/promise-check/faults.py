@@ -6,6 +6,8 @@ import shutil
 import signal
 import time
 
+from cluster import SKYWAY
+
 FAULT_SECONDS = 6
 
 
@@ -31,7 +33,10 @@ class Faults:
 
     @contextlib.contextmanager
     def record_interval(self, **expectations):
-        """The expectations are lists of nodes: 'available' must acknowledge, 'isolated' must not."""
+        """The expectations are lists of nodes: 'available' must acknowledge, 'isolated' must not.
+
+        'recovered' must acknowledge from the start, and 'unaffected' must refuse no plan.
+        """
         start = time.monotonic()
         yield
         self.history.append_event("interval", sent=start, **expectations)
@@ -51,12 +56,41 @@ class Faults:
         await getattr(self, name)()
         await self.wait_until_healthy()
         await asyncio.sleep(2)
+        with self.record_interval(recovered=self.all_nodes):
+            await asyncio.sleep(2)
+
+    async def rejoin_nodes(self, nodes):
+        """Starts nodes beside a running majority, and records the first health answer of each current release."""
+        start = time.monotonic()
+        self.cluster.start_nodes(nodes)
+
+        async def record_first_answer(node):
+            if result := await self.cluster.wait_for_first_health_answer(node):
+                self.history.append_event("rejoin", node=node, sent=start, status=result[0], answer=result[1])
+
+        await asyncio.gather(*(record_first_answer(n) for n in nodes if self.cluster.launchers[n] == SKYWAY))
+
+    async def upgrade_nodes(self, nodes):
+        for node in nodes:
+            with self.record_interval(unaffected=[name for name in self.all_nodes if name != node]):
+                await self.cluster.stop_nodes([node], signal.SIGTERM)
+                self.cluster.launchers[node] = SKYWAY
+                await self.rejoin_nodes([node])
+                await self.wait_until_healthy()
+
+    async def upgrade_half(self):
+        """With two shards, the majority of one group is then upgraded, and a minority of the other."""
+        nodes, regions = self.cluster.nodes.values(), self.cluster.regions
+        await self.upgrade_nodes([n["name"] for n in nodes if (regions.index(n["region"]) + n["shard"]) % 2 == 0])
+
+    async def upgrade_rest(self):
+        await self.upgrade_nodes([name for name in self.all_nodes if self.cluster.launchers[name] != SKYWAY])
 
     async def kill_minority(self, signal_number=signal.SIGKILL):
         nodes = self.choose_minority()
         await self.cluster.stop_nodes(nodes, signal_number)
         await self.hold_fault(nodes)
-        self.cluster.start_nodes(nodes)
+        await self.rejoin_nodes(nodes)
 
     async def terminate_minority(self):
         await self.kill_minority(signal.SIGTERM)
@@ -103,7 +137,7 @@ class Faults:
         await self.cluster.stop_nodes(nodes)
         for name in nodes:
             shutil.rmtree(self.cluster.get_data_directory(name))
-        self.cluster.start_nodes(nodes)
+        await self.rejoin_nodes(nodes)
 
     async def restore_old_disks(self):
         nodes = self.choose_minority()
@@ -118,7 +152,7 @@ class Faults:
         for directory in directories:
             shutil.rmtree(directory)
             directory.with_suffix(".old").rename(directory)
-        self.cluster.start_nodes(nodes)
+        await self.rejoin_nodes(nodes)
 
     async def corrupt_log(self, pattern="log/*.log"):
         nodes = self.choose_minority()

@@ -33,8 +33,7 @@ class HttpClient:
             writer.transport.abort()
         else:
             self.idle_connections.append((reader, writer))
-        is_json = "json" in response_headers.get("content-type", "")
-        return status, response_headers, json.loads(content) if is_json else content.decode()
+        return status, response_headers, decode_body(response_headers, content)
 
     async def stream_events(self, path, headers, idle_timeout_seconds=3):
         """Yields (event type, id, data) of server-sent events until the stream fails or stalls."""
@@ -45,13 +44,9 @@ class HttpClient:
         try:
             writer.write(encode_request("GET", path, headers, None))
             status, response_headers = await asyncio.wait_for(read_head(reader), idle_timeout_seconds)
-            chunks = read_chunks(reader, response_headers)
-            buffer = b""
-            while status == 200 and (chunk := await asyncio.wait_for(anext(chunks, b""), idle_timeout_seconds)):
-                *events, buffer = (buffer + chunk).split(b"\n\n")
-                for event in events:
-                    fields = dict(line.split(": ", 1) for line in event.decode().splitlines())
-                    yield fields["event"], fields.get("id"), json.loads(fields["data"])
+            if status == 200:
+                async for event in parse_events(read_chunks(reader, response_headers), idle_timeout_seconds):
+                    yield event
         except TRANSPORT_ERRORS:
             return
         finally:
@@ -66,8 +61,25 @@ class HttpClient:
         return await asyncio.wait_for(asyncio.open_connection(HOST, self.port, ssl=self.tls_context), 3)
 
 
+async def parse_events(chunks, idle_timeout_seconds):
+    buffer = b""
+    while chunk := await asyncio.wait_for(anext(chunks, b""), idle_timeout_seconds):
+        *events, buffer = (buffer + chunk).split(b"\n\n")
+        for event in events:
+            fields = dict(line.split(": ", 1) for line in event.decode().splitlines())
+            yield fields["event"], fields.get("id"), json.loads(fields["data"])
+
+
+def encode_body(body):
+    return b"" if body is None else body if isinstance(body, bytes) else json.dumps(body).encode()
+
+
+def decode_body(headers, content):
+    return json.loads(content) if "json" in headers.get("content-type", "") else content.decode()
+
+
 def encode_request(method, path, headers, body):
-    content = b"" if body is None else body if isinstance(body, bytes) else json.dumps(body).encode()
+    content = encode_body(body)
     all_headers = {"Host": HOST, "Content-Type": "application/json", "Content-Length": len(content), **headers}
     lines = [f"{method} {path} HTTP/1.1", *(f"{name}: {value}" for name, value in all_headers.items())]
     return "\r\n".join([*lines, "", ""]).encode() + content

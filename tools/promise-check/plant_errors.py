@@ -91,6 +91,21 @@ def acknowledge_on_minority(events):
         interval["isolated"] = interval["available"]
 
 
+def open_api_early(events):
+    event = next(select_events(events, "rejoin"))
+    event |= {"status": 503, "time": event["sent"] + 1}
+
+
+def refuse_after_recovery(events):
+    for interval in select_events(events, "interval", lambda e: "isolated" in e):
+        interval["recovered"] = interval["isolated"]
+
+
+def refuse_during_upgrade(events):
+    for interval in select_events(events, "interval", lambda e: "isolated" in e):
+        interval["unaffected"] = interval["isolated"]
+
+
 PLANTED_ERRORS = {
     lose_acknowledged_plan: "an acknowledged plan survives",
     save_refused_plan: "a refused attempt is never saved",
@@ -106,6 +121,9 @@ PLANTED_ERRORS = {
     omit_listed_plan: "a listing has no gap and no foreign plan",
     omit_feed_event: "the feed has no gap and no repetition",
     acknowledge_on_minority: "a minority acknowledges nothing",
+    open_api_early: "a rejoining node opens its API only when it serves",
+    refuse_after_recovery: "every node acknowledges after a fault",
+    refuse_during_upgrade: "other nodes refuse no plan during an upgrade",
 }
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ import asyncio
 from pathlib import Path
 from random import Random
 
-from cluster import Cluster
+from cluster import SKYWAY, Cluster
 from faults import SCENARIOS, Faults
 from load import History, Load
 
@@ -19,7 +19,8 @@ async def record_history(options, cluster, history):
         feeds = [group.create_task(load.follow_feed(operator)) for operator in ("authority", "acme")]
         operations = group.create_task(load.run_operations(options.rate))
         await asyncio.sleep(5)
-        for name in options.scenario or faults.random.sample(SCENARIOS, len(SCENARIOS)):
+        names = options.scenario or faults.random.sample(SCENARIOS, len(SCENARIOS))
+        for name in ["upgrade_half", *names, "upgrade_rest"] if options.upgrade_from else names:
             print(name, flush=True)
             await faults.run_scenario(name)
         load.is_stopping = True
@@ -37,14 +38,20 @@ async def main():
     parser.add_argument("--regions", type=int, default=5)
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--secure", action="store_true", help="use TLS and tokens")
+    parser.add_argument("--http2", action="store_true", help="use one HTTP/2 connection to each node")
+    parser.add_argument("--warm-up", action="store_true", help="keep the default warm-up, compiler and flush interval")
+    parser.add_argument("--upgrade-from", type=Path, help="bin/skyway of an older release, which half of the nodes run")
     parser.add_argument("--rate", type=int, default=250, help="operations a second")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--port", type=int, default=27000, help="the first of about 100 ports")
     parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="default: all, in random order")
     options = parser.parse_args()
-    async with Cluster(
-        options.output.resolve(), options.regions, options.shards, options.secure, options.port
-    ) as cluster:
+    launcher = options.upgrade_from or SKYWAY
+    cluster = Cluster(
+        options.output.resolve(), options.regions, options.shards, options.secure, options.port, options.http2, launcher
+    )
+    cluster.has_warm_up = options.warm_up
+    async with cluster:
         with open(options.output / "history.jsonl", "w") as file:
             await record_history(options, cluster, History(file))
 

@@ -25,7 +25,9 @@ OPERATOR_SCOPES = {
 
 
 def run_skyway(launcher, *arguments):
-    return subprocess.run([launcher, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+    return subprocess.run(
+        [launcher, *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True
+    ).stdout.strip()
 
 
 class Cluster:

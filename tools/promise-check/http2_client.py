@@ -9,6 +9,7 @@ import h2.connection
 import h2.errors
 import h2.events
 import h2.exceptions
+
 from http_client import HOST, NO_ANSWER, NOT_CONNECTED, TRANSPORT_ERRORS, decode_body, encode_body, parse_events
 
 

@@ -116,7 +116,9 @@ class MemoryCheck(EdgeCheck):
         for delay_seconds, outcome in ((4, "refused"), (8, "admitted")):
             await asyncio.sleep(delay_seconds)
             for node in self.cluster.processes:
-                await self.expect_outcome("a flight without the full node", outcome, self.create_small_flight(cell), node)
+                await self.expect_outcome(
+                    "a flight without the full node", outcome, self.create_small_flight(cell), node
+                )
         del self.cluster.heap_mib_by_node[SMALL_NODE]
         self.cluster.start_nodes([SMALL_NODE])
         await self.cluster.wait_until_healthy(self.nodes, lambda *exit: self.report_result("no exit", False, exit))

@@ -2,7 +2,7 @@
 
 **Problem.** The simulator, `skyway verify` and the nodes share the model's code, and so any misreading of the specification.
 `tools/promise-check/` was written from the specification and `docs/` alone, by someone who wrote none of the product. It knows
-only `bin/skyway`, the API, signals and file names. For those tools, product code was read only to fix the two defects below.
+only `bin/skyway`, the API, signals and file names. For those tools, product code was read only to explain or fix the defects below.
 
 ## Method
 
@@ -20,6 +20,97 @@ operators send 250 operations/s, open loop, to random nodes, dead ones included.
   are killed once more, and each lists every plan.
 
 `check.py` replays the final listing through its own brute-force serial rule, and compares every observation with that replay.
+
+## Result after 1108673
+
+### New promises
+
+The four promises are unchanged. The user documents added these statements:
+
+| Statement | Check |
+|---|---|
+| A full shard answers 429 on every node, names the full node, and saves nothing. Reads, repeats, cancellations, constraints and emergency flights continue; after another sixteenth only reads and repeats do | `memory.py` |
+| The refusals end 10 s after the full node stops, or with a larger heap | `memory.py`; not the end by expiry, nor the bound of 3% |
+| A rejoining node opens its API only when it serves, or after 20 s | the first health answer after a kill, a SIGTERM, an empty or old disk, and an upgrade |
+| After a pause or a partition a node refuses plans until it has caught up | no refused attempt is saved, and every node acknowledges 2 s after all are healthy; not that it refuses for long enough |
+| HTTP/2 keeps its behavior with a new implementation | `--http2`: all requests and feeds of a node share one connection, and abandoned streams are reset |
+| Nodes can be upgraded one at a time | `--upgrade-from`: all start on 1108673, half are upgraded before the 17 faults and the others after them |
+| A node starts from an AOT cache, and catches up during its warm-up | `--warm-up`; not a stale cache |
+| The limit of 128 pipelined requests, the assignment of API threads, an index above 16 GiB, and `verify-store` | none |
+
+### Runs
+
+Commit 39e0fdb, one run of each cluster, at the same time on five or six cores each of a machine that ran other work.
+The cells count the checks. **None failed,** no node exited by itself, and the recorder reported no stall.
+
+| Check | 5 × 1, insecure, seed 96 | 3 × 2, secure, HTTP/2, seed 97 | 3 × 2, secure, mixed with 1108673, seed 98 |
+|---|---|---|---|
+| replicas end identical | 5 | 6 | 6 |
+| positions are unique and ordered | 22,889 | 23,795 | 28,592 |
+| only sent plans are saved | 22,890 | 23,796 | 28,593 |
+| a repeated plan is saved once | 22,890 | 23,796 | 28,593 |
+| an acknowledged plan survives | 28,773 | 30,046 | 35,869 |
+| a verdict never changes | 33,859 | 34,908 | 41,680 |
+| a refused attempt is never saved | 4,502 | 4,393 | 4,922 |
+| verdicts follow the serial rule | 22,890 | 23,796 | 28,593 |
+| conflict cores are true and minimal | 11,469 | 11,912 | 14,261 |
+| positions follow real time | 22,890 | 23,796 | 28,593 |
+| a plan read matches its applied set | 6,529 | 6,682 | 8,193 |
+| replaced_by matches the applied set | 6,494 | 6,644 | 8,163 |
+| occupancy matches its applied set | 5,851 | 6,075 | 7,200 |
+| a dry run matches its applied set | 1,073 | 1,104 | 1,254 |
+| state counts match the applied set | 1,435 | 1,418 | 1,679 |
+| digests are equal exactly for equal sets | 1,435 | 1,418 | 1,679 |
+| a listing has no gap and no foreign plan | 1,080 | 1,105 | 1,264 |
+| a session read includes acknowledged plans | 11,904 | 12,392 | 14,776 |
+| the feed has no gap and no repetition | 46,088 | 30,245 | 36,431 |
+| a valid request gets a documented status | 49,051 | 49,683 | 60,204 |
+| 429 and 503 carry Retry-After | 4,119 | 3,049 | 4,341 |
+| errors have a code and a message | 4,337 | 3,286 | 4,765 |
+| a 504 does not deny the save | 186 | 203 | 402 |
+| an acknowledged plan is never refused as too old | 2 | 1 | 2 |
+| other nodes refuse no plan during an upgrade | 0 | 0 | 3,315 |
+| every node acknowledges after a fault | 3,498 | 3,421 | 3,841 |
+| the majority side acknowledges | 1,661 | 1,893 | 1,840 |
+| a minority acknowledges nothing | 2,153 | 1,688 | 1,739 |
+| a minority answers reads without a session | 132 | 95 | 124 |
+| a rejoining node opens its API only when it serves | 8 | 8 | 10 |
+
+Further runs, each made once. Commit eedd2bf differs from 39e0fdb, in production code, only by the fix below.
+
+| Commit | Run | Result |
+|---|---|---|
+| eedd2bf | `memory.py`: 3 × 2, secure, one heap of 640 MiB | **168 of 169 passed** |
+| 39e0fdb | the same | 169 of 169 passed |
+| eedd2bf | 5 × 1, insecure, HTTP/2, seed 91 | no violation, 22,795 saved plans |
+| eedd2bf | 3 × 2, secure, seed 92 | no violation, 23,190 saved plans |
+| eedd2bf | 3 × 2, insecure, mixed, seed 93 | no violation, 27,761 saved plans |
+| eedd2bf | 3 × 1, secure, HTTP/2, default warm-up and compiler, seed 94 | no violation, 30,584 saved plans |
+| eedd2bf | 5 × 1, secure, HTTP/2, mixed, seed 95 | no violation, 27,771 saved plans |
+| eedd2bf | `edges.py`, over HTTP/1.1 and over HTTP/2 | 210 of 210 passed, each time |
+
+`plant_errors.py` planted 17 errors in the record of seed 91, and the checker reported each.
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| While another node of its shard was full, a restarted node admitted a reservation right after its health turned 200. The full node repeated its level only once a second. | [39e0fdb](memory-limit.md#a-restarted-peer) repeats it every 100 ms. That relies on a recovery taking longer. The check was not changed. |
+| The documents mentioned neither the refusals after a pause or partition, nor that older nodes ignore the memory limit. | 39e0fdb |
+| The index ended 5% above its limit of 80 MiB, and 10% above it with the reserve. Six large plans were in flight, and one array of the index is 4 MiB. | Not a violation: the documented 3% is where refusals begin. |
+| `PreambleHandler.moveChannel` logged a `NoSuchElementException` three times in eight runs, probably for a peer socket that closed while it changed threads. | Open. Clients saw no effect. |
+| `check.py` raised a `KeyError` instead of reporting a planted lost plan that a later plan had replaced. | Fixed. It affects only records with a lost plan. |
+
+### Review of the test changes in 3848d5b
+
+That commit lets the index become full up to 1/32 above its limit. It moved the setup of four schedules in `MemoryScheduleTest` from a limit of 99%
+of the index to 96%, and rewrote `IndexThresholdTest`. This review read `IndexThreshold` and `MemoryLimit`.
+
+- The schedules' assertions are unchanged. They no longer require a refusal 1% above the limit, which is the intended and documented change. They fail at
+  99% and pass at 97%, so 96% leaves one point more than this index needs.
+- The unit test is at least as strict. It pins both ends to the byte: 1,001 without free bytes, and 1,031 with 1,000 of them. It keeps the exact hysteresis.
+- The unit test fails for each of six mutations: the old code, a growth factor of 16 or 64, no hysteresis, no reset of the capacity, and `<` for `<=` at the limit.
+  The schedules catch only the old code.
 
 ## Result
 
@@ -126,9 +217,9 @@ every later run, each without a second cluster, so starvation is the likely caus
 
 - **Power loss.** SIGKILL leaves the page cache intact, so a missing sync would pass.
 - Overload (the load is far below capacity), wrong clocks, packet loss, a full disk, and failed writes.
-- Twelve regions, more than two shards, rush rates, histories longer than minutes, and latency. The nodes ran with a 10 ms flush
-  interval, a 1 GB heap, no warm-up and only the first compiler tier.
-- HTTP/2 and gRPC under faults; each got a few requests on a healthy cluster.
+- Twelve regions, more than two shards, rush rates, histories longer than minutes, and latency. The nodes had a 1 GB heap. Except
+  with `--warm-up`, they ran with a 10 ms flush interval, no warm-up and only the first compiler tier.
+- gRPC under faults; it got a few requests on a healthy cluster.
 - The content of explanations and certificates, active-plan listings, outside token issuers, token expiry, the console, the client
   library, the importer, `reshard` and `reconfigure`.
 - Availability during the first and last 2 s of a fault, and during a fault in which the recorder itself was stalled.

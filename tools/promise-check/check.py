@@ -229,7 +229,9 @@ class Checker:
             expected = []
             for entry in self.list_visible("authority", after, event["id"]):
                 target_ids = self.history.plans[entry["id"]].target_ids if entry["status"] == "admitted" else []
-                replaced = sorted(item for item in target_ids if self.is_visible(operator, self.saved_by_id[item]))
+                # A target that is missing from the final listing is reported as a lost plan.
+                targets = [self.saved_by_id[item] for item in target_ids if item in self.saved_by_id]
+                replaced = sorted(target["id"] for target in targets if self.is_visible(operator, target))
                 if self.is_visible(operator, entry):
                     expected.append(("verdict", entry, replaced))
                 elif replaced:

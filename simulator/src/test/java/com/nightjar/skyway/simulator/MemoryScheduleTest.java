@@ -36,7 +36,7 @@ final class MemoryScheduleTest {
 
   @Test
   void refusesReservationsInFullShardAtEveryNode() {
-    limitIndexToPercent(96);
+    limitIndexToPercent(97);
     long otherCell = script.getCell(1);
     boolean[] homeShards = new boolean[2];
 
@@ -57,7 +57,7 @@ final class MemoryScheduleTest {
 
   @Test
   void servesReadsDuplicatesAndReservePlansWhenFull() {
-    limitIndexToPercent(96);
+    limitIndexToPercent(97);
     List<Constraint> freeze = List.of(new Constraint.Freeze(WINDOW, CellSet.of(cell)));
 
     assertThat(getStatus(node).memory().level()).isEqualTo(MemoryLevel.FULL);
@@ -97,7 +97,7 @@ final class MemoryScheduleTest {
 
   @Test
   void acceptsPlansAfterRestartWithLargerHeap() {
-    limitIndexToPercent(96);
+    limitIndexToPercent(97);
     Plan plan = script.createFlight(1, cell);
     assertRefused(node, plan);
 
@@ -110,7 +110,7 @@ final class MemoryScheduleTest {
 
   @Test
   void refusesReservationsAtPeerThatHasJustRestarted() {
-    limitIndexToPercent(96);
+    limitIndexToPercent(97);
 
     for (int restart = 0; restart < 5; restart++) {
       node.crashNode();
@@ -122,7 +122,7 @@ final class MemoryScheduleTest {
 
   @Test
   void acceptsPlansAfterFullNodeStops() {
-    limitIndexToPercent(96);
+    limitIndexToPercent(97);
     smallNode.crashNode();
     script.loop.runFor(8 * SECOND_MICROS);
     assertRefused(node, script.createFlight(1, cell));

@@ -133,3 +133,13 @@ came with the restart, in three ways. Each figure is one run.
 A node that had been cut off or paused had a milder form of the problem. It took plans again while up to 1.5 s behind, and its backlog could
 start its peers' admission control. It now waits as a starting node does. That is not applied to a node that merely falls behind, because in an
 overload all nodes would then refuse everything at once.
+
+Two more causes showed after a partition healed. Reads with a session waited 500 ms on each cut-off node that their clients tried. And a 503 took 150 ms while it
+queued behind the catch-up on the executor. After an outage of 500 ms, a read that must wait is now refused at once, and a node that is catching up refuses on the API thread. The
+partition at 40,000/s collapsed in three runs before the last of these changes, and passed after it, with a p99.9 of 337 ms for the majority side.
+
+The late rejoin is not solved. The compiler of a rejoining node now runs at the idle policy from the start. In one pair of runs, that moved the generator's
+collapse from the start of the catch-up to the opening of the APIs, 7 s later. Five cold JVMs, the generator and seven busy nodes need more than this machine has.
+
+At 40,000/s, airspace that only one region uses has a p99.9 of 440 ms during the kill, against 150 at 10,000/s. The slow seconds are the two after the kill. We suspect the
+failed regions' resent plans, 20,000 a second, which are stamped above a promise and so become ready together. It was not profiled.

@@ -27,7 +27,11 @@ from those costs; the last column is measured in the second half of a 60 s run a
 | store, collector, compiler | 222 bytes a plan on disk; about 4 KB a plan allocated | 0.05 | 0.13 to 0.23 |
 | all | | 0.6 | 1.4 |
 
-Latency at light load is the floor plus about 7 ms. By the loops' intervals that is: API poll 0.4, executor 0.5, wait
+Those figures are of `73cdf9a`. Around `be4afa4`, in seconds 14 to 24 of the rush and depending on the host, the executor took 0.27 to 0.43 core, the API 0.16 to 0.21, the protocol
+0.15 to 0.20 and the log 0.06 to 0.08. So the core threads are within about twice their bounds, and on a quiet host about a quarter above them at most, except for the log. The changes are in
+[commit-path](commit-path.md), [index-boxes](index-boxes.md) and [http-api](http-api.md).
+
+At `73cdf9a`, latency at light load was the floor plus about 7 ms. By the loops' intervals that is: API poll 0.4, executor 0.5, wait
 for the flush 1.5, receiver's poll 0.5, wait for the sync and the sync 2, poll for the vote 1, answer 0.6, emulator 0.6.
 Each can be halved only by doubling that stage's wake-ups, and CPU was already over budget.
 

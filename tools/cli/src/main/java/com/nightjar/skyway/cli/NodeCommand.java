@@ -50,7 +50,7 @@ final class NodeCommand implements Callable<Integer> {
   /** Shorter, because clients are waiting for the node. */
   private static final Duration RESTART_WARM_UP_LIMIT = Duration.ofSeconds(7);
 
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(28);
   private static final Duration FAILURE_EXIT_TIMEOUT = Duration.ofSeconds(3);
 
   @Option(

@@ -37,6 +37,19 @@ final class CallStarter {
    */
   <T> CompletableFuture<T> startOperation(
       Message request, String session, Function<RequestContext, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = admitOperation(request, session, operation);
+    services.openRequests().recordRequest();
+    // whenComplete would wrap each refusal in an exception with a stack trace.
+    var _ =
+        result.handle((_, _) -> {
+          services.openRequests().recordResponse();
+          return this;
+        });
+    return result;
+  }
+
+  private <T> CompletableFuture<T> admitOperation(
+      Message request, String session, Function<RequestContext, CompletableFuture<T>> operation) {
     int byteCount = request.getSerializedSize();
     boolean isInline = byteCount <= ApiServices.MAX_INLINE_REQUEST_BYTES;
     Function<Caller, CompletableFuture<T>> admitter =

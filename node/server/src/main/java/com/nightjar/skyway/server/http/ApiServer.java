@@ -18,8 +18,10 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +40,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int MIN_READ_BYTES = 8 << 10;
 
   private static final int MAX_READ_BYTES = 64 << 10;
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ApiServices services;
   private final ApiEventLoops eventLoops;
@@ -90,7 +93,28 @@ public final class ApiServer implements AutoCloseable {
     }
     acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     services.admission().close();
-    openChannels.forEach(channel -> channel.pipeline().fireUserEventTriggered(new DrainEvent()));
+    notifyConnections(new DrainEvent(false));
+  }
+
+  /**
+   * Sends the last GOAWAY, which tells HTTP/2 clients that their later requests were not started.
+   */
+  public void refuseNewStreams() {
+    notifyConnections(new DrainEvent(true));
+  }
+
+  /** Returns whether every received request had its response written within {@code timeout}. */
+  public boolean waitForResponses(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (waitForQueuedTasks(deadlineNanos) && System.nanoTime() - deadlineNanos < 0) {
+      if (services.openRequests().countRequests() == 0) {
+        // A response is written by one task, and flushed by a later one.
+        waitForQueuedTasks(deadlineNanos);
+        return waitForQueuedTasks(deadlineNanos);
+      }
+      Thread.sleep(DRAIN_POLL_INTERVAL);
+    }
+    return false;
   }
 
   /** Closes all connections. Requests in progress get no answer. */
@@ -103,6 +127,21 @@ public final class ApiServer implements AutoCloseable {
     acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     services.close();
+  }
+
+  private void notifyConnections(DrainEvent event) {
+    openChannels.forEach(channel -> channel.pipeline().fireUserEventTriggered(event));
+  }
+
+  private boolean waitForQueuedTasks(long deadlineNanos) throws InterruptedException {
+    for (EventExecutor eventLoop : eventLoops) {
+      if (!eventLoop
+          .submit(() -> {})
+          .await(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void startAdmissionControl() {

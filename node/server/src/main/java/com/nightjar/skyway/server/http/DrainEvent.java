@@ -1,4 +1,8 @@
 package com.nightjar.skyway.server.http;
 
-/** Tells a connection's handler that the node is shutting down. */
-record DrainEvent() {}
+/**
+ * Tells a connection that the node is stopping.
+ *
+ * @param isFinal whether the connection must start no further request
+ */
+record DrainEvent(boolean isFinal) {}

@@ -102,6 +102,7 @@ abstract class Exchange {
       head = null;
       state = State.RESPONDING;
       suspendTimer();
+      router.getOpenRequests().recordRequest();
       RequestTrace trace = new RequestTrace(requestHead.getHeader(RequestLog.REQUEST_ID_HEADER));
       var _ =
           router
@@ -135,6 +136,7 @@ abstract class Exchange {
       eventLoop.execute(() -> sendResponse(trace, result, failure));
       return;
     }
+    router.getOpenRequests().recordResponse();
     resumeTimer();
     Response response = router.completeResponse(trace, result, failure);
     if (isHeadMethod && response.stream() != null) {

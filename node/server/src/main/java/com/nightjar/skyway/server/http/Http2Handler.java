@@ -112,12 +112,11 @@ final class Http2Handler extends Http2ConnectionHandler {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
-    if (event instanceof DrainEvent) {
+    if (event instanceof DrainEvent(boolean isFinal)) {
       // The first GOAWAY refuses no stream (RFC 9113, 6.8): Netty would close the connection, with
       // its requests in progress, when a client resets a refused one. The second precedes the
       // close.
-      int lastStreamId =
-          connection().goAwaySent() ? connection().remote().lastStreamCreated() : Integer.MAX_VALUE;
+      int lastStreamId = isFinal ? connection().remote().lastStreamCreated() : Integer.MAX_VALUE;
       var _ =
           goAway(
               context,

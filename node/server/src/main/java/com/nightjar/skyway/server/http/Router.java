@@ -7,6 +7,7 @@ import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.Failures;
 import com.nightjar.skyway.server.service.MemoryBudget;
+import com.nightjar.skyway.server.service.OpenRequests;
 import com.nightjar.skyway.server.service.RequestContext;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -53,6 +54,10 @@ final class Router {
     this.services = services;
     this.registry = registry;
     this.endpoints = new Endpoints(services, registry);
+  }
+
+  OpenRequests getOpenRequests() {
+    return services.openRequests();
   }
 
   MemoryBudget getRequestBudget() {

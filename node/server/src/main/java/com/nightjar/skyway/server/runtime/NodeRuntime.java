@@ -29,7 +29,12 @@ import org.slf4j.Logger;
 /** One running node. If its start fails, or it reports a failure, the process must exit. */
 public final class NodeRuntime {
 
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(1);
+  /** Exceeds a submission's default wait, after which the node answers it in any case. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+
+  /** For the refusals of the requests that arrived during the handover. */
+  private static final Duration FINAL_DRAIN_TIMEOUT = Duration.ofSeconds(1);
+
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
 
   /** Longer than the age of a published status. */
@@ -146,20 +151,23 @@ public final class NodeRuntime {
     logger.info("shutting down");
     apiServer.drainConnections();
     service.startShutdown();
-    waitUntil(
-        () -> workers.getQueuedRequestCount() + service.getStatus().waitingRequestCount() == 0,
-        DRAIN_TIMEOUT);
+    if (!apiServer.waitForResponses(DRAIN_TIMEOUT)) {
+      logger.warn(
+          "some requests have no response after {} s; their outcome is unknown",
+          DRAIN_TIMEOUT.toSeconds());
+    }
     if (config.getRegionCount() > 1) {
       replica.environment().postToSequencer(new SequencerMessage.StartHandover());
       waitUntil(() -> !isHandoverPending(service.getStatus().replication()), HANDOVER_TIMEOUT);
     }
+    apiServer.refuseNewStreams();
+    apiServer.waitForResponses(FINAL_DRAIN_TIMEOUT);
     stopNode();
   }
 
   /** Stops the threads and closes the files, without a handover. */
   public void stopNode() throws IOException, InterruptedException {
     monitor.close();
-    apiServer.drainConnections();
     transport.stopListening();
     protocolLoop.getThread().stopThread();
     workers.stopThreads();

@@ -54,10 +54,6 @@ final class WorkerLoop {
     return thread;
   }
 
-  int getQueuedRequestCount() {
-    return requests.size();
-  }
-
   /** Queues a client's request, or returns false if the queue is full. Any thread may call it. */
   boolean offerRequest(WorkerMessage.ClientRequest request) {
     return requests.offer(request);

@@ -112,10 +112,6 @@ final class WorkerThreads implements WorkerLoop.StepListener {
         Math.max(apiLoad.utilization(), decidingProbe.measureLoad().utilization()));
   }
 
-  int getQueuedRequestCount() {
-    return loops.stream().mapToInt(WorkerLoop::getQueuedRequestCount).sum();
-  }
-
   /**
    * Queues a client's request, or returns false if its worker's queue is full. Any thread may call
    * it.

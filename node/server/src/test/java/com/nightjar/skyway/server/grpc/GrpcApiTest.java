@@ -27,6 +27,7 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -203,7 +204,9 @@ class GrpcApiTest {
         "no plan");
     assertThat(server.getReplica().getSubmissionCount())
         .isEqualTo(SubmitStream.MAX_OUTSTANDING_COUNT);
+    assertThat(server.waitForResponses(Duration.ofMillis(100))).isFalse();
     resumption.complete(null);
+    assertThat(server.waitForResponses(Duration.ofMinutes(1))).isTrue();
 
     Map<Long, SkywayProto.SubmitResult> resultById = results.completion.get();
     assertThat(resultById.remove((long) planCount).getError().getCode()).isEqualTo("forbidden");

@@ -130,6 +130,25 @@ class Http2ProtocolTest {
   }
 
   @Test
+  void drainsUntilDelayedResponseIsWritten() throws Exception {
+    TestServer server = TestServer.startInsecure();
+    try (Connection connection = new Connection(server)) {
+      try (server) {
+        CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
+        connection.writeRequest(1, "/v1/plans", PLAN);
+        connection.writeHeaders(3, createHeaders("HEAD", "/v1/live"), true);
+        assertThat(connection.readEvent()).isEqualTo("3 200 end");
+        server.drainConnections();
+        assertThat(connection.readEvent()).isEqualTo("0 go away");
+        assertThat(server.waitForResponses(Duration.ofMillis(100))).isFalse();
+        resumption.complete(null);
+        assertThat(server.waitForResponses(Duration.ofMinutes(1))).isTrue();
+      }
+      assertThat(connection.readEvents(2).getLast()).startsWith("1 ").contains("admitted");
+    }
+  }
+
+  @Test
   void keepsConnectionAfterManyCancelledStreams() throws Exception {
     try (TestServer server = TestServer.startInsecure();
         Connection connection = new Connection(server)) {

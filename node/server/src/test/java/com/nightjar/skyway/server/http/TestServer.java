@@ -177,6 +177,10 @@ public final class TestServer implements AutoCloseable {
     server.drainConnections();
   }
 
+  public boolean waitForResponses(Duration timeout) throws InterruptedException {
+    return server.waitForResponses(timeout);
+  }
+
   @Override
   public void close() {
     server.close();

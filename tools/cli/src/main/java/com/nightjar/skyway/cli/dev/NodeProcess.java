@@ -10,7 +10,7 @@ import java.util.List;
 
 /** A {@code skyway node} child process with this JVM's class path and options. */
 public final class NodeProcess {
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
   private final Process process;
 

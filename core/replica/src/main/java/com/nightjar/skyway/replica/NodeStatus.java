@@ -74,4 +74,9 @@ public record NodeStatus(
   public static RequestException createNotServingError(String detail) {
     return new RequestException(ErrorCode.UNAVAILABLE, "the node does not serve; " + detail);
   }
+
+  /** Returns the refusal of a request that concerns positions above the generation's end. */
+  public static RequestException createEndedError() {
+    return createNotServingError("a layout change has replaced it");
+  }
 }

@@ -23,7 +23,31 @@ public record ReplicaConfig(
     long flushIntervalMicros,
     int maxDecidingThreadCount,
     RecoveryConfig recovery,
-    long indexLimitBytes) {
+    long indexLimitBytes,
+    Generation generation) {
+  /** Creates the settings for a cluster that has one layout for ever. */
+  public ReplicaConfig(
+      Topology topology,
+      Airspace airspace,
+      ShardMap shardMap,
+      int nodeIndex,
+      long startNonce,
+      long flushIntervalMicros,
+      int maxDecidingThreadCount,
+      RecoveryConfig recovery,
+      long indexLimitBytes) {
+    this(
+        topology,
+        airspace,
+        shardMap,
+        nodeIndex,
+        startNonce,
+        flushIntervalMicros,
+        maxDecidingThreadCount,
+        recovery,
+        indexLimitBytes,
+        Generation.createFirst(""));
+  }
 
   public int getShard() {
     return topology.getShard(nodeIndex);

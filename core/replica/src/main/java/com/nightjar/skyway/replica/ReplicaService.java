@@ -36,4 +36,9 @@ public interface ReplicaService {
 
   /** Returns a report that is at most about 100 ms old. */
   NodeStatus getStatus();
+
+  /** Returns the node's current knowledge of its generation. */
+  default GenerationStatus getGenerationStatus() {
+    return GenerationStatus.FIRST;
+  }
 }

@@ -1,7 +1,9 @@
 package com.nightjar.skyway.replica.message;
 
 import com.nightjar.skyway.replica.MessageCategory;
+import com.nightjar.skyway.replica.ReplicaService;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The clocks, network and queues of a node. Any thread may call it. Queues keep their order. */
 public interface NodeEnvironment {
@@ -21,4 +23,9 @@ public interface NodeEnvironment {
 
   /** Queues {@code message} for a worker. Only a peer's batch may be dropped. */
   void postToWorker(int worker, WorkerMessage message);
+
+  /** Returns the replica of the preceding generation, while this process runs one. */
+  default @Nullable ReplicaService findPredecessor() {
+    return null;
+  }
 }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica.status;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.MemoryStatus;
 import com.nightjar.skyway.replica.NodeStatus;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -43,9 +45,11 @@ public final class StatusRegistry {
   private final AtomicReferenceArray<PartitionProgress> progress;
   private final AtomicReferenceArray<WorkerStatistics> statistics;
   private volatile SequencerReport report;
+  private final AtomicReference<GenerationRange> generationRange;
   private volatile long majorityCheckedMicros;
   private volatile long majorityRegainedMicros;
   private volatile long highestEntryPosition;
+  private volatile boolean hasDurableStart;
   private volatile long apiDelayMicros;
   private volatile long groupDelayMicros;
   private volatile MemoryLevels memoryLevels = new MemoryLevels(List.of());
@@ -57,6 +61,7 @@ public final class StatusRegistry {
     this.config = config;
     this.monotonicClock = monotonicClock;
     layout = new WorkerLayout(config);
+    generationRange = new AtomicReference<>(GenerationRange.createInitial(config.generation()));
     progress =
         new AtomicReferenceArray<>(
             Collections.nCopies(layout.getPartitionCount(), PartitionProgress.LOADING)
@@ -118,6 +123,26 @@ public final class StatusRegistry {
 
   public PartitionProgress getProgress(int partition) {
     return progress.get(layout.getLocalIndex(partition));
+  }
+
+  /** Adds what one partition knows. Unlike the other values, this one has several writers. */
+  public void publishGenerationRange(GenerationRange range) {
+    generationRange.accumulateAndGet(range, GenerationRange::mergeRange);
+  }
+
+  public GenerationRange getGenerationRange() {
+    return Objects.requireNonNull(generationRange.get());
+  }
+
+  public GenerationStatus getGenerationStatus() {
+    GenerationRange range = getGenerationRange();
+    return new GenerationStatus(
+        findPhase(range), range.startPosition(), range.endPosition(), range.successorId());
+  }
+
+  /** Reports that the group's origin, below which no store may end, is the generation's start. */
+  public void publishDurableStart() {
+    hasDurableStart = true;
   }
 
   public void publishStatistics(int worker, WorkerStatistics newStatistics) {
@@ -274,6 +299,31 @@ public final class StatusRegistry {
         new MemoryStatus(config.indexLimitBytes(), memory.level(), memory.node().name()),
         counters,
         detail.isEmpty() ? findHealthProblem(currentReport.replication()) : detail);
+  }
+
+  private GenerationStatus.Phase findPhase(GenerationRange range) {
+    if (range.hasKnownEnd()) {
+      return hasReached(range.endPosition())
+          ? GenerationStatus.Phase.ENDED
+          : GenerationStatus.Phase.ENDING;
+    }
+    if (hasDurableStart || !config.generation().hasPredecessor()) {
+      return GenerationStatus.Phase.ACTIVE;
+    }
+    if (range.hasKnownStart()) {
+      return hasReached(range.startPosition())
+          ? GenerationStatus.Phase.STARTED
+          : GenerationStatus.Phase.STARTING;
+    }
+    if (range.isAbandoned()) {
+      return GenerationStatus.Phase.ABANDONED;
+    }
+    return isHealthy() ? GenerationStatus.Phase.FOLLOWING : GenerationStatus.Phase.COPYING;
+  }
+
+  private boolean hasReached(long position) {
+    return getClockMicros() >= Positions.getMicros(position)
+        || getMinimum(PartitionProgress::appendPosition) >= position;
   }
 
   /** Returns why a node that answers reads cannot get a plan decided, or an empty string. */

@@ -657,6 +657,7 @@ components:
         status: {$ref: "#/components/schemas/Status"}
         active: {$ref: "#/components/schemas/Active"}
         filed_at: {$ref: "#/components/schemas/Time"}
+        decided_at: {$ref: "#/components/schemas/Time"}
         position: {type: string}
         session: {type: string}
         conflict: {$ref: "#/components/schemas/Conflict"}
@@ -678,6 +679,8 @@ components:
         active: {$ref: "#/components/schemas/Active"}
         replaced_by: {type: string}
         replaced_at: {$ref: "#/components/schemas/Time"}
+        replaced_position: {type: string}
+        decided_at: {$ref: "#/components/schemas/Time"}
         filed_at: {$ref: "#/components/schemas/Time"}
         position: {type: string}
         conflict: {$ref: "#/components/schemas/Conflict"}

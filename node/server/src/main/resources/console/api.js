@@ -106,8 +106,8 @@ export function ignoreStatus(status) {
   };
 }
 
-export function formatPositionBefore(unixMillis) {
-  return ((BigInt(unixMillis * 1000) << POSITION_NODE_BITS) - 1n).toString(16).padStart(16, "0");
+export function formatPositionBefore(position) {
+  return (BigInt(`0x${position}`) - 1n).toString(16).padStart(16, "0");
 }
 
 export function getPositionMillis(position) {

@@ -96,6 +96,7 @@ function createPlanCard(entry, airspace) {
       ["Operator", createUserText(plan.operator)],
       ["Reference", createUserText(plan.reference)],
       ["Filed", `${formatTime(entry.filed_at)} UTC`],
+      ["Decided at", entry.decided_at && `${formatTime(entry.decided_at)} UTC`],
       ["Decided", DESCRIPTION_BY_PATH[entry.evidence?.path]],
       [status === "admitted" ? "Replaces" : "Did not replace", createPlanLinks(plan.replaces)],
       ["Active amendment", entry.current && createPlanLink(entry.current)],

@@ -1,4 +1,4 @@
-import { callApi, getPositionMillis } from "./api.js";
+import { callApi } from "./api.js";
 
 const MIN_PAGE_SIZE = 200;
 const INITIAL_SPAN_MILLIS = 100;
@@ -10,9 +10,9 @@ const SPAN_GROWTH_FACTOR = 16;
  * exceeds a page, and that one is then bisected.
  */
 export async function listRecentPlans(count, filter = {}) {
-  const state = await callApi("/v1/state");
+  const { replication } = await callApi("/v1/status");
   const plans = [];
-  let endMillis = Math.ceil(getPositionMillis(state.applied_set.through));
+  let endMillis = Math.ceil(replication.service_micros / 1000);
   let filedTo;
   let spanMillis = INITIAL_SPAN_MILLIS;
   let overflowStartMillis = -Infinity;

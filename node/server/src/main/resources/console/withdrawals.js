@@ -26,8 +26,8 @@ async function* readFeedEvents(after) {
 /** Returns the listing entry of the plan `withdrawalId`, which has replaced the plan of `entry`. */
 export const readWithdrawal = cacheResults(async (withdrawalId, { id, operator, reference }) => {
   const { plans } = await callApi("/v1/plans", { query: { operator, reference } });
-  const replacedMillis = Date.parse(plans.find((plan) => plan.id === id).replaced_at);
-  for await (const { plan, replaced } of readFeedEvents(formatPositionBefore(replacedMillis))) {
+  const position = plans.find((plan) => plan.id === id).replaced_position;
+  for await (const { plan, replaced } of readFeedEvents(formatPositionBefore(position))) {
     if (replaced?.includes(id)) {
       return plan;
     }

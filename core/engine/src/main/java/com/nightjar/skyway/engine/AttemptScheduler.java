@@ -361,7 +361,7 @@ final class AttemptScheduler {
       attempt.enterPhase(Phase.VOTED);
       listener.onVote(attempt, vote, evidence);
     } else {
-      decideAttempt(attempt, new DecidedPlan(attempt.plan, attempt.position, vote, evidence), true);
+      decideAttempt(attempt, createDecidedPlan(attempt, vote, evidence), true);
     }
   }
 
@@ -371,5 +371,13 @@ final class AttemptScheduler {
           "the attempt at position %s is not void, but was added after its position was closed"
               .formatted(Positions.formatPosition(attempt.position)));
     }
+  }
+
+  DecidedPlan createDecidedPlan(TrackedAttempt attempt, Verdict verdict, Evidence evidence) {
+    return new DecidedPlan(
+        attempt.plan,
+        attempt.position,
+        verdict,
+        evidence.withDecisionDelay(listener.getDecisionDelayMillis(attempt)));
   }
 }

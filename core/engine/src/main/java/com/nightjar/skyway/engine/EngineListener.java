@@ -20,6 +20,11 @@ public interface EngineListener {
   /** Reports that a shared attempt cannot be admitted, before its vote is known. */
   void onInadmissible(Attempt attempt);
 
+  /** Returns the {@link Evidence#decisionDelayMillis} of an attempt that is decided now. */
+  default long getDecisionDelayMillis(Attempt attempt) {
+    return 0;
+  }
+
   /** Reports the final verdict of an attempt, in any order of positions. */
   void onDecided(Attempt attempt, DecidedPlan plan);
 

@@ -125,7 +125,7 @@ final class ShardEngine implements Engine {
         scheduler.dropAttempt(tracked);
       } else {
         scheduler.decideAttempt(
-            tracked, new DecidedPlan(tracked.plan, tracked.position, verdict, evidence), true);
+            tracked, scheduler.createDecidedPlan(tracked, verdict, evidence), true);
       }
     }
   }

@@ -41,12 +41,12 @@ public final class Amendments {
    * that of its replacement. So no later plan changes the record of a slot that has passed.
    */
   public static Window getRecordWindow(
-      long position, @Nullable Replacement replacement, Airspace airspace) {
+      long filedMicros, @Nullable Replacement replacement, Airspace airspace) {
     return new Window(
-        airspace.getSlotStartNanos(getSlot(position, airspace)),
+        airspace.getSlotStartNanos(getSlot(filedMicros, airspace)),
         replacement == null
             ? Window.OPEN_END_NANOS
-            : airspace.getSlotStartNanos(getSlot(replacement.position(), airspace) + 1));
+            : airspace.getSlotStartNanos(getSlot(replacement.getFiledMicros(), airspace) + 1));
   }
 
   /** Returns the amendment that moves the flight by {@code shift}, which may be negative. */
@@ -96,7 +96,7 @@ public final class Amendments {
         .withOptions(new Plan.Options(RuleVersion.CURRENT, exit, null, false));
   }
 
-  private static long getSlot(long position, Airspace airspace) {
-    return airspace.getStartSlot(TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position)));
+  private static long getSlot(long unixMicros, Airspace airspace) {
+    return airspace.getStartSlot(TimeUnit.MICROSECONDS.toSeconds(unixMicros));
   }
 }

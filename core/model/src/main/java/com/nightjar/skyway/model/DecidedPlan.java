@@ -10,7 +10,11 @@ public record DecidedPlan(EncodedPlan plan, long position, Verdict verdict, Evid
     if (evidence.path() == Evidence.Path.CERTIFIED
         && PlanCodec.hasRuleVersion(plan.content(), RuleVersion.V1)) {
       evidence =
-          new Evidence(Evidence.Path.GUARDED, evidence.frontier(), evidence.worstCaseUnits());
+          new Evidence(
+              Evidence.Path.GUARDED,
+              evidence.frontier(),
+              evidence.worstCaseUnits(),
+              evidence.decisionDelayMillis());
     }
   }
 
@@ -26,6 +30,11 @@ public record DecidedPlan(EncodedPlan plan, long position, Verdict verdict, Evid
     plan.writeTo(writer);
     verdict.writeTo(writer);
     evidence.writeTo(writer, position);
+  }
+
+  /** Returns the filing time in Unix microseconds, which is the same on every replica. */
+  public long getFiledMicros() {
+    return plan.getFiledMicros(position);
   }
 
   public PlanId getId() {

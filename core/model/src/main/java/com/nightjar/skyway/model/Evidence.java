@@ -11,14 +11,18 @@ import java.util.List;
  *
  * @param worstCaseUnits an upper bound, assumed by the guard, on the units in any triple that the
  *     plan reserves, or 0 if it did not pass
+ * @param decisionDelayMillis the time from the filing to the verdict, at least 1, or 0 if unknown
  */
-public record Evidence(Path path, long frontier, long worstCaseUnits) {
+public record Evidence(Path path, long frontier, long worstCaseUnits, long decisionDelayMillis) {
   /** The evidence of no shard's vote. */
   public static final Evidence EMPTY = new Evidence(Path.CERTIFIED, Positions.ORIGIN, 0);
 
   private static final List<Path> PATHS_BY_SEVERITY =
       List.of(Path.CERTIFIED, Path.GUARDED, Path.RESIDUE, Path.DOOMED);
   private static final List<Path> PATHS = List.of(Path.values());
+
+  /** The decision delay is stored above this many bits of the path. */
+  private static final int PATH_BITS = 2;
 
   /** The ordinals are stored. */
   public enum Path {
@@ -36,10 +40,22 @@ public record Evidence(Path path, long frontier, long worstCaseUnits) {
     }
   }
 
+  public Evidence(Path path, long frontier, long worstCaseUnits) {
+    this(path, frontier, worstCaseUnits, 0);
+  }
+
   /** Reads the evidence of the plan at {@code position}. */
   public static Evidence readFrom(BinaryReader reader, long position) {
+    long header = reader.readVarint();
     return new Evidence(
-        reader.readElement(PATHS), position - reader.readSignedVarint(), reader.readVarint());
+        PATHS.get((int) header & ((1 << PATH_BITS) - 1)),
+        position - reader.readSignedVarint(),
+        reader.readVarint(),
+        header >>> PATH_BITS);
+  }
+
+  public Evidence withDecisionDelay(long delayMillis) {
+    return new Evidence(path, frontier, worstCaseUnits, delayMillis);
   }
 
   /**
@@ -57,7 +73,9 @@ public record Evidence(Path path, long frontier, long worstCaseUnits) {
 
   /** Writes the evidence of the plan at {@code position}. */
   public void writeTo(BinaryWriter writer, long position) {
-    writer.writeVarint(path.ordinal()).writeSignedVarint(position - frontier);
+    writer
+        .writeVarint(decisionDelayMillis << PATH_BITS | path.ordinal())
+        .writeSignedVarint(position - frontier);
     writer.writeVarint(worstCaseUnits);
   }
 }

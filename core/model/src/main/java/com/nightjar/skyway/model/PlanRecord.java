@@ -11,7 +11,9 @@ public record PlanRecord(DecidedPlan decided, @Nullable Replacement replacement)
   public static PlanRecord readFrom(BinaryReader reader) {
     return new PlanRecord(
         DecidedPlan.readFrom(reader),
-        reader.readOptional(_ -> new Replacement(PlanId.readFrom(reader), reader.readLong())));
+        reader.readOptional(_ ->
+            new Replacement(
+                PlanId.readFrom(reader), reader.readLong(), reader.readSignedVarint())));
   }
 
   public void writeTo(BinaryWriter writer) {
@@ -20,7 +22,7 @@ public record PlanRecord(DecidedPlan decided, @Nullable Replacement replacement)
         replacement,
         (value, _) -> {
           value.id().writeTo(writer);
-          writer.writeLong(value.position());
+          writer.writeLong(value.position()).writeSignedVarint(value.clockOffsetMicros());
         });
   }
 

@@ -78,11 +78,9 @@ class AirborneFlightTest {
   @Test
   void recordCoversSlotsFromAdmissionToReplacement() {
     Replacement replacement =
-        new Replacement(ID, Positions.createPosition(getNanos(7) / 1000 + 1, 0));
+        new Replacement(ID, Positions.createPosition(1, 0), getNanos(7) / 1000);
 
-    assertThat(
-            Amendments.getRecordWindow(
-                Positions.createPosition(getNanos(2) / 1000 + 1, 0), replacement, AIRSPACE))
+    assertThat(Amendments.getRecordWindow(getNanos(2) / 1000 + 1, replacement, AIRSPACE))
         .isEqualTo(createWindow(2, 8));
   }
 

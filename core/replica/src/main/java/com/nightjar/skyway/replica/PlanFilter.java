@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects the plans of a listing. An index serves each kind. */
 public sealed interface PlanFilter {
-  PlanFilter ALL = new ByFields(null, null, null);
+  PlanFilter ALL = new ByFields(null, null, null, null);
 
   /**
    * Returns zones of which every selected plan touches one, or null if every partition is asked.
@@ -45,8 +45,13 @@ public sealed interface PlanFilter {
    * The plans that have each field that is not null.
    *
    * @param flightWindow selects the admitted flights of {@code operator} that reserve a slot of it
+   * @param filingWindow selects the plans filed in it
    */
-  record ByFields(@Nullable String operator, @Nullable Status status, @Nullable Window flightWindow)
+  record ByFields(
+      @Nullable String operator,
+      @Nullable Status status,
+      @Nullable Window flightWindow,
+      @Nullable Window filingWindow)
       implements PlanFilter {}
 
   /** The plans with an operator and reference. */

@@ -182,6 +182,11 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public long getClockGapMicros() {
+    return clock.getServiceMicros() - clock.getSteeredMicros();
+  }
+
+  @Override
   public long getServiceMicros() {
     clock.updateNow();
     return clock.getServiceMicros();

@@ -53,6 +53,9 @@ public interface Replicator {
    */
   long getServiceMicros();
 
+  /** Returns the service time minus the position clock, as of the previous call. */
+  long getClockGapMicros();
+
   /**
    * Steers the position clock toward the other shards.
    *

@@ -59,6 +59,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private final BackgroundWorker worker;
   private final RecentOperators recentOperators = new RecentOperators();
   private final LatePlans latePlans;
+  private final FilingTimes filingTimes;
   private final DeferredAttemptSet deferredAttempts = new DeferredAttemptSet();
 
   /**
@@ -113,6 +114,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
             id -> shardMap.getHomePartition(id) == partition,
             (after, last, limit) -> readChecked(() -> index.listLatePlans(after, last, limit)),
             index.readLateSummaries());
+    filingTimes = index.readFilingTimes();
     durableAttempts = index.readDeferredAttempts();
     durableAttempts.forEach(deferredAttempts::addAttempt);
     durableAppendPosition = through;
@@ -156,6 +158,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   @Override
   public void appendPlan(DecidedPlan plan) {
+    filingTimes.addPlan(plan);
     synchronized (batchLock) {
       openBatch.appendPlan(plan);
     }
@@ -186,6 +189,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   @Override
   public void insertLatePlan(DecidedPlan plan) {
+    filingTimes.addPlan(plan);
     latePlans.addPlan(plan);
   }
 
@@ -344,6 +348,11 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   }
 
   @Override
+  public FilingTimes getFilingTimes() {
+    return filingTimes;
+  }
+
+  @Override
   public StateSummary getSummary(long position) {
     return getOrderedSummary(position).addSummary(latePlans.getSummary(position));
   }
@@ -438,7 +447,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
               latePlans.computeSummaries(batchLatePlans),
               durableAttempts,
               attempts);
-      index.writeCheckpoint(batch, changes, postings, checkpoint);
+      index.writeCheckpoint(batch, changes, postings, filingTimes, checkpoint);
     } catch (CorruptDataException exception) {
       throw recordCorruption(exception);
     }

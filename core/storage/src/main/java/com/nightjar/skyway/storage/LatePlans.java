@@ -73,7 +73,7 @@ final class LatePlans {
     recentPlans.put(plan.position(), plan);
     recentPlansById.put(plan.getId(), plan);
     for (PlanId target : listReplacedIds(plan)) {
-      recentReplacements.put(target, new Replacement(plan.getId(), plan.position()));
+      recentReplacements.put(target, Replacement.of(plan));
     }
     addToSummaries(plan, summaryByInterval);
   }

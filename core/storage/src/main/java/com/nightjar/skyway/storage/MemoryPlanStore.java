@@ -24,6 +24,7 @@ public final class MemoryPlanStore implements PlanStore {
   private final int shard;
   private final PlanBatch plans;
   private final LatePlans latePlans;
+  private final FilingTimes filingTimes = new FilingTimes();
   private final DeferredAttemptSet deferredAttempts = new DeferredAttemptSet();
   private List<DeferredAttempt> requestedAttempts = List.of();
   private List<DeferredAttempt> durableAttempts = List.of();
@@ -72,6 +73,7 @@ public final class MemoryPlanStore implements PlanStore {
 
   @Override
   public void appendPlan(DecidedPlan plan) {
+    filingTimes.addPlan(plan);
     plans.appendPlan(plan);
   }
 
@@ -89,6 +91,7 @@ public final class MemoryPlanStore implements PlanStore {
 
   @Override
   public void insertLatePlan(DecidedPlan plan) {
+    filingTimes.addPlan(plan);
     latePlans.addPlan(plan);
   }
 
@@ -170,6 +173,11 @@ public final class MemoryPlanStore implements PlanStore {
         replacementByPosition.computeIfAbsent(
             target.position(), _ -> findReplacement(target.getId())));
     return replacementByPosition;
+  }
+
+  @Override
+  public FilingTimes getFilingTimes() {
+    return filingTimes;
   }
 
   @Override

@@ -85,7 +85,7 @@ final class PlanBatch {
     }
     if (!targets.isEmpty() && plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : targets) {
-        buffers.replacements.addReplacement(target, plan.getId(), plan.position());
+        buffers.replacements.addReplacement(target, plan);
       }
     }
     planCount++;

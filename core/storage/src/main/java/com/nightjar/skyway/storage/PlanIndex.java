@@ -46,12 +46,13 @@ import org.rocksdb.SstFileWriter;
 /**
  * The RocksDB database of a {@link DiskPlanStore}. Any thread may read, and one writes.
  *
- * <p>Keys: {@code c} holds the {@link Checkpoint} and the {@link StateIdentity}; {@code i} and an
- * id hold the plan's position; {@code r} and a position hold the {@link Replacement} of the plan
- * there; {@code t}, the key of an {@link IndexTerm} and a position hold further positions with that
- * term; {@code v} says that every plan has its terms. Under {@code d}, {@code l} and {@code m} are
- * the deferred attempts, the {@link LatePlans} and their summaries, by position. Each checkpoint is
- * one sorted table file that the database ingests, so its log and memtable stay empty.
+ * <p>Keys: {@code c} holds the {@link Checkpoint} and the {@link StateIdentity}; {@code f} holds
+ * the {@link FilingTimes}; {@code i} and an id hold the plan's position; {@code r} and a position
+ * hold the {@link Replacement} of the plan there; {@code t}, the key of an {@link IndexTerm} and a
+ * position hold further positions with that term; {@code v} says that every plan has its terms.
+ * Under {@code d}, {@code l} and {@code m} are the deferred attempts, the {@link LatePlans} and
+ * their summaries, by position. Each checkpoint is one sorted table file that the database ingests,
+ * so its log and memtable stay empty.
  */
 final class PlanIndex implements AutoCloseable {
   /** Returned for an id that is not stored. */
@@ -60,6 +61,7 @@ final class PlanIndex implements AutoCloseable {
   private static final String INCOMING_FILE_NAME = "incoming.table";
   private static final byte[] CHECKPOINT_KEY = {'c'};
   private static final byte DEFERRED_TAG = 'd';
+  private static final byte[] FILING_TIMES_KEY = {'f'};
   private static final byte ID_TAG = 'i';
   private static final byte LATE_PLAN_TAG = 'l';
   private static final byte LATE_SUMMARY_TAG = 'm';
@@ -116,6 +118,15 @@ final class PlanIndex implements AutoCloseable {
     Checkpoint checkpoint = Checkpoint.readFrom(reader);
     identity.requireMatch(directory, reader.hasRemaining() ? reader.readString() : null);
     return checkpoint;
+  }
+
+  FilingTimes readFilingTimes() {
+    FilingTimes filingTimes = new FilingTimes();
+    byte[] value = findValue(FILING_TIMES_KEY);
+    if (value != null) {
+      filingTimes.addEntries(new BinaryReader(value));
+    }
+    return filingTimes;
   }
 
   List<DeferredAttempt> readDeferredAttempts() {
@@ -252,7 +263,11 @@ final class PlanIndex implements AutoCloseable {
 
   /** Atomically and durably adds the keys of {@code batch} and replaces the checkpoint. */
   void writeCheckpoint(
-      PlanBatch batch, OutOfOrderChanges changes, Postings postings, Checkpoint checkpoint)
+      PlanBatch batch,
+      OutOfOrderChanges changes,
+      Postings postings,
+      FilingTimes filingTimes,
+      Checkpoint checkpoint)
       throws IOException {
     BinaryWriter writer = new BinaryWriter(128);
     checkpoint.writeTo(writer);
@@ -260,6 +275,7 @@ final class PlanIndex implements AutoCloseable {
     ingestTable(table -> {
       table.put(CHECKPOINT_KEY, writer.toByteArray());
       writeDeferredAttempts(changes, table);
+      table.put(FILING_TIMES_KEY, encodeValue(filingTimes::writeTo));
       writeIds(new SortedIds(batch, changes.latePlans()), table);
       writeLatePlans(changes, table);
       writeReplacements(batch, changes.latePlans(), table);
@@ -383,9 +399,22 @@ final class PlanIndex implements AutoCloseable {
     return buffer.putLong(id.prefix()).putLong(id.hashHigh()).putLong(id.hashLow());
   }
 
+  private static byte[] encodeReplacement(Replacement replacement) {
+    BinaryWriter writer = new BinaryWriter(2 * ID_BYTES);
+    replacement.id().writeTo(writer);
+    writer.writeLong(replacement.position());
+    if (replacement.clockOffsetMicros() != 0) {
+      writer.writeSignedVarint(replacement.clockOffsetMicros());
+    }
+    return writer.toByteArray();
+  }
+
   private static Replacement decodeReplacement(byte[] value) {
     BinaryReader reader = new BinaryReader(value);
-    return new Replacement(PlanId.readFrom(reader), reader.readLong());
+    return new Replacement(
+        PlanId.readFrom(reader),
+        reader.readLong(),
+        reader.hasRemaining() ? reader.readSignedVarint() : 0);
   }
 
   private static void writeIds(SortedIds ids, SstFileWriter table) throws RocksDBException {
@@ -449,16 +478,12 @@ final class PlanIndex implements AutoCloseable {
     batch.getReplacements().visitReplacements(addReplacement);
     for (DecidedPlan plan : latePlans) {
       for (PlanId target : LatePlans.listReplacedIds(plan)) {
-        addReplacement.visitReplacement(
-            target, NO_POSITION, new Replacement(plan.getId(), plan.position()));
+        addReplacement.visitReplacement(target, NO_POSITION, Replacement.of(plan));
       }
     }
     replacementByPosition.remove(NO_POSITION);
     for (Map.Entry<Long, Replacement> entry : replacementByPosition.entrySet()) {
-      ByteBuffer value = putId(ByteBuffer.allocate(ID_BYTES + Long.BYTES), entry.getValue().id());
-      table.put(
-          createKey(REPLACEMENT_TAG, entry.getKey()),
-          value.putLong(entry.getValue().position()).array());
+      table.put(createKey(REPLACEMENT_TAG, entry.getKey()), encodeReplacement(entry.getValue()));
     }
   }
 

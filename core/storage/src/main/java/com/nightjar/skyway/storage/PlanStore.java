@@ -86,6 +86,8 @@ public interface PlanStore extends PlanHistory {
   /** Returns the replacements of stored {@code plans}, which are in position order, by position. */
   Map<Long, Replacement> findReplacements(List<DecidedPlan> plans);
 
+  FilingTimes getFilingTimes();
+
   /** Returns the summary of the home plans at or below {@code position}. */
   StateSummary getSummary(long position);
 }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Replacement;
 import org.agrona.collections.LongArrayList;
@@ -19,7 +20,8 @@ final class ReplacementTable {
   private static final int TARGET_POSITION = 3;
   private static final int REPLACEMENT = 4;
   private static final int REPLACEMENT_POSITION = 7;
-  private static final int ROW_SIZE = 8;
+  private static final int CLOCK_OFFSET = 8;
+  private static final int ROW_SIZE = 9;
 
   private final IdTable rowByTarget = new IdTable();
   private final LongArrayList words = new LongArrayList();
@@ -27,7 +29,8 @@ final class ReplacementTable {
   /** The row of the last plan at which the search for its next hint starts. */
   private int nextHintRow;
 
-  void addReplacement(PlanId target, PlanId id, long position) {
+  void addReplacement(PlanId target, DecidedPlan plan) {
+    long position = plan.position();
     if (words.isEmpty()
         || words.getLong(words.size() - ROW_SIZE + REPLACEMENT_POSITION) != position) {
       nextHintRow = words.size();
@@ -35,8 +38,9 @@ final class ReplacementTable {
     rowByTarget.addId(target, words.size());
     addId(target);
     words.addLong(PlanIndex.NO_POSITION);
-    addId(id);
+    addId(plan.getId());
     words.addLong(position);
+    words.addLong(plan.plan().clockOffsetMicros());
   }
 
   /**
@@ -83,6 +87,9 @@ final class ReplacementTable {
   }
 
   private Replacement getReplacement(int row) {
-    return new Replacement(getId(row + REPLACEMENT), words.getLong(row + REPLACEMENT_POSITION));
+    return new Replacement(
+        getId(row + REPLACEMENT),
+        words.getLong(row + REPLACEMENT_POSITION),
+        words.getLong(row + CLOCK_OFFSET));
   }
 }

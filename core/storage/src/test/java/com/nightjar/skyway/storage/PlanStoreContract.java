@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -165,7 +166,7 @@ abstract class PlanStoreContract {
     Map<PlanId, Replacement> replacements = new HashMap<>();
     for (DecidedPlan plan : expected) {
       if (plan.verdict().status() == Status.ADMITTED) {
-        Replacement replacement = new Replacement(plan.getId(), plan.position());
+        Replacement replacement = Replacement.of(plan);
         decodeHeader(plan).replaces().forEach(target -> replacements.put(target, replacement));
       }
     }
@@ -229,6 +230,11 @@ abstract class PlanStoreContract {
     for (int index = 0; index < expected.size(); index++) {
       assertThat(allPlans.get(index).plan().content())
           .isEqualTo(expected.get(index).plan().content());
+      DecidedPlan plan = expected.get(index);
+      long filedNanos = 1000 * plan.getFiledMicros();
+      assertThat(allPlans.get(index).getFiledMicros()).isEqualTo(plan.getFiledMicros());
+      assertThat(getStore().getFilingTimes().listRanges(new Window(filedNanos, filedNanos + 1)))
+          .anyMatch(range -> range.after() < plan.position() && plan.position() <= range.through());
     }
     Random random = new Random(expected.size());
     for (int round = 0; round < 50; round++) {

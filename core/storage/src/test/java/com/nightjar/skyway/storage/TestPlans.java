@@ -53,6 +53,7 @@ final class TestPlans {
               index + 1,
               isCancellation ? List.of() : List.of(createReservation(random, endSeconds)),
               targets);
+      plan = new EncodedPlan(plan.id(), plan.content(), index / 100 % 3 * 400_000_123L);
       Verdict verdict =
           isAdmitted
               ? Verdict.ADMITTED

@@ -209,7 +209,8 @@ final class QueryChecker {
   private static List<List<Object>> listOutcomes(List<?> plans) {
     return plans.stream()
         .map(DecidedPlan.class::cast)
-        .map(plan -> List.<Object>of(plan.getId(), plan.position(), plan.verdict()))
+        .map(plan ->
+            List.<Object>of(plan.getId(), plan.position(), plan.getFiledMicros(), plan.verdict()))
         .toList();
   }
 }

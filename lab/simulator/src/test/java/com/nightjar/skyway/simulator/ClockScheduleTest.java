@@ -5,16 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replication.OperatorStatement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +87,61 @@ final class ClockScheduleTest {
   }
 
   @Test
+  void recordsTrueFilingTimesWhilePositionsLag() {
+    Window window = createWindowAfter(3 * HOUR_MICROS);
+    long beforeMicros = script.cluster.getUnixMicros();
+    fileFlightInBothShards(window);
+    script.cluster.getNodes().forEach(SimulatedNode::crashNode);
+    script.cluster.skipTime(HOUR_MICROS);
+    script.simulator.startCluster();
+    script.loop.runFor(13 * SECOND_MICROS);
+    assertThat(listClockLags()).doesNotContain(0L);
+    PlanId flight = findPlanFiledAt(node, beforeMicros).decided().getId();
+
+    long laggingMicros = script.cluster.getUnixMicros();
+    Acknowledgement cancellation = script.submitPlan(node, script.createCancellation(flight));
+    confirmTime();
+    long afterMicros = script.cluster.getUnixMicros();
+    fileFlightInBothShards(window);
+    script.cluster.getNodes().forEach(SimulatedNode::restartNode);
+    script.simulator.startCluster();
+    script.loop.runFor(3 * SECOND_MICROS);
+
+    Set<Long> filingTimes = new HashSet<>();
+    for (SimulatedNode reader : script.cluster.getNodes()) {
+      DecidedPlan plan = findPlanFiledAt(reader, laggingMicros).decided();
+      assertThat(plan.position()).isEqualTo(cancellation.position());
+      assertThat(plan.evidence().decisionDelayMillis()).isBetween(1L, 10_000L);
+      filingTimes.add(plan.getFiledMicros());
+      filingTimes.add(
+          Objects.requireNonNull(findPlanFiledAt(reader, beforeMicros).replacement())
+              .getFiledMicros());
+      assertThat(findPlanFiledAt(reader, afterMicros).decided().plan().clockOffsetMicros())
+          .isZero();
+      assertThat(listPlansFiledAt(reader, Positions.getMicros(plan.position()))).isEmpty();
+    }
+    assertThat(filingTimes).hasSize(1);
+    script.checkPromises();
+  }
+
+  @Test
+  void recordsTrueFilingTimeWhilePositionsAreAhead() {
+    script.cluster.setClocksAhead(script.cluster.getNodes(), 120 * SECOND_MICROS);
+    script.loop.runFor(13 * SECOND_MICROS);
+    script.cluster.getNodes().forEach(other -> other.setLargeClockError(0));
+    script.loop.runFor(13 * SECOND_MICROS);
+
+    long filedMicros = script.cluster.getUnixMicros();
+    fileFlightInBothShards(createWindowAfter(HOUR_MICROS));
+    script.loop.runFor(SECOND_MICROS);
+
+    DecidedPlan plan = findPlanFiledAt(node, filedMicros).decided();
+    assertThat(Positions.getMicros(plan.position()))
+        .isGreaterThan(filedMicros + 60 * SECOND_MICROS);
+    assertThat(plan.evidence().decisionDelayMillis()).isBetween(2L, 500L);
+  }
+
+  @Test
   void doesNotRefuseUnseenAcknowledgedPlanAsEndedRightAfterStep() {
     Plan flight = script.createFlight(1, script.getCell(0));
     script.cluster.skipWallTime(YEAR_MICROS);
@@ -113,6 +175,24 @@ final class ClockScheduleTest {
 
     assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, script.getCell(0)))))
         .isEqualTo(Status.ADMITTED);
+  }
+
+  private PlanRecord findPlanFiledAt(SimulatedNode reader, long unixMicros) {
+    return assertThat(listPlansFiledAt(reader, unixMicros)).singleElement().actual();
+  }
+
+  /** Lists the plans filed within half a second of {@code unixMicros}. */
+  private List<PlanRecord> listPlansFiledAt(SimulatedNode reader, long unixMicros) {
+    Window window =
+        new Window(
+            1000 * (unixMicros - SECOND_MICROS / 2), 1000 * (unixMicros + SECOND_MICROS / 2));
+    Query.Listing listing =
+        new Query.Listing(
+            new PlanFilter.ByFields(null, null, null, window),
+            Positions.ORIGIN,
+            Long.MAX_VALUE,
+            10);
+    return script.awaitResult(script.sendQuery(reader, listing)).value().records();
   }
 
   private void confirmTime() {

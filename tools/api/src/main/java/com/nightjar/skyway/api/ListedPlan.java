@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import java.time.Instant;
@@ -15,10 +16,12 @@ import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One decided plan in a listing. {@code plan} and {@code evidence} are present on request.
+ * One decided plan in a listing. {@code plan}, {@code evidence} and {@code decidedAt} are present
+ * on request.
  *
  * @param active null unless the plan is admitted; false if {@code replacedBy} has replaced it
- * @param filedAt the time of the plan's position
+ * @param filedAt the service time at which the plan got its position
+ * @param decidedAt when the verdict was reached where {@code evidence} comes from, if that is known
  */
 public record ListedPlan(
     PlanId id,
@@ -28,15 +31,20 @@ public record ListedPlan(
     @Nullable Boolean active,
     String position,
     Instant filedAt,
+    @Nullable Instant decidedAt,
     @Nullable ConflictAnswer conflict,
     @Nullable PlanId replacedBy,
     @Nullable Instant replacedAt,
+    @Nullable String replacedPosition,
     @Nullable Plan plan,
     @Nullable EvidenceAnswer evidence) {
   public static ListedPlan of(PlanRecord record, Airspace airspace, boolean includesPlan) {
     DecidedPlan decided = record.decided();
     PlanCodec.Header header = PlanCodec.decodeHeader(decided.plan().content());
     PlanStatus status = PlanStatus.of(decided.verdict().status());
+    Instant filedAt = convertMicros(decided.getFiledMicros());
+    long delayMillis = decided.evidence().decisionDelayMillis();
+    Replacement replacement = record.replacement();
     return new ListedPlan(
         decided.getId(),
         header.operator(),
@@ -44,10 +52,12 @@ public record ListedPlan(
         status,
         status.getActiveField(record.getReplacedBy()),
         Positions.formatPosition(decided.position()),
-        getPositionTime(decided.position()),
+        filedAt,
+        includesPlan && delayMillis > 0 ? filedAt.plusMillis(delayMillis) : null,
         ConflictAnswer.of(decided.verdict(), airspace),
         record.getReplacedBy(),
-        record.replacement() == null ? null : getPositionTime(record.replacement().position()),
+        replacement == null ? null : convertMicros(replacement.getFiledMicros()),
+        replacement == null ? null : Positions.formatPosition(replacement.position()),
         includesPlan ? decided.plan().decodePlan() : null,
         includesPlan ? EvidenceAnswer.of(decided.evidence()) : null);
   }
@@ -60,14 +70,22 @@ public record ListedPlan(
     Verdict verdict =
         new Verdict(
             Status.valueOf(status.name()), conflict == null ? null : conflict.toConflict(airspace));
+    long parsedPosition = Positions.parsePosition("position", position);
     return new DecidedPlan(
-        new EncodedPlan(id, PlanCodec.encodeSavedPlan(plan, airspace).content()),
-        Positions.parsePosition("position", position),
+        new EncodedPlan(
+            id,
+            PlanCodec.encodeSavedPlan(plan, airspace).content(),
+            ChronoUnit.MICROS.between(Instant.EPOCH, filedAt)
+                - Positions.getMicros(parsedPosition)),
+        parsedPosition,
         verdict,
-        evidence.toEvidence());
+        evidence
+            .toEvidence()
+            .withDecisionDelay(
+                decidedAt == null ? 0 : ChronoUnit.MILLIS.between(filedAt, decidedAt)));
   }
 
-  public static Instant getPositionTime(long position) {
-    return Instant.EPOCH.plus(Positions.getMicros(position), ChronoUnit.MICROS);
+  public static Instant convertMicros(long unixMicros) {
+    return Instant.EPOCH.plus(unixMicros, ChronoUnit.MICROS);
   }
 }

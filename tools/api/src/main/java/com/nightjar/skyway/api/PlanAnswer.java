@@ -14,6 +14,7 @@ public record PlanAnswer(
     @Nullable Boolean active,
     @Nullable String position,
     @Nullable Instant filedAt,
+    @Nullable Instant decidedAt,
     String session,
     @Nullable ConflictAnswer conflict,
     @Nullable Plan plan,

@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -48,12 +49,13 @@ class AnswerJsonTest {
         new Reservation(
             CellSet.of(0x8926cb91287ffffL), 5, Window.ofSeconds(1_800_000_000, 1_800_000_090));
     Plan plan = new Plan("acme", "a", 2, 60, true, List.of(reservation), List.of(), List.of(ID));
+    EncodedPlan encoded = PlanCodec.encodePlan(plan, AIRSPACE);
     DecidedPlan decided =
         new DecidedPlan(
-            PlanCodec.encodePlan(plan, AIRSPACE),
+            new EncodedPlan(encoded.id(), encoded.content(), 3_600_000_123L),
             77,
             Verdict.createExcluded(Conflict.createTargetInactive(ID)),
-            new Evidence(Evidence.Path.RESIDUE, 70, 0));
+            new Evidence(Evidence.Path.RESIDUE, 70, 0, 81));
     ListingAnswer listing =
         new ListingAnswer(
             List.of(ListedPlan.of(new PlanRecord(decided, null), AIRSPACE, true)),
@@ -65,5 +67,8 @@ class AnswerJsonTest {
 
     assertThat(parsed).isEqualTo(listing);
     assertThat(parsed.plans().getFirst().toDecidedPlan(AIRSPACE)).isEqualTo(decided);
+    assertThat(parsed.plans().getFirst().toDecidedPlan(AIRSPACE).getFiledMicros())
+        .isEqualTo(3_600_000_123L);
+    assertThat(parsed.plans().getFirst().decidedAt()).isEqualTo("1970-01-01T01:00:00.081123Z");
   }
 }

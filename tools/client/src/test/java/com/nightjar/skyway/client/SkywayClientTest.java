@@ -176,6 +176,7 @@ class SkywayClientTest {
                     null,
                     position,
                     null,
+                    null,
                     position,
                     null,
                     plan,

@@ -15,6 +15,7 @@ import com.nightjar.skyway.storage.IndexTerm;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** What each {@link PlanFilter} selects, and the index terms that find those plans. */
@@ -94,7 +95,11 @@ public final class FilterRules {
       PlanFilter.ByFields fields, DecidedPlan plan, Airspace airspace) {
     Status status = plan.verdict().status();
     Window window = fields.flightWindow();
+    Window filingWindow = fields.filingWindow();
+    long filedNanos = TimeUnit.MICROSECONDS.toNanos(plan.getFiledMicros());
     return (fields.status() == null || fields.status() == status)
+        && (filingWindow == null
+            || (filedNanos >= filingWindow.startNanos() && filedNanos < filingWindow.endNanos()))
         && (fields.operator() == null || hasOperator(plan, fields.operator()))
         && (window == null
             || (status == Status.ADMITTED

@@ -5,12 +5,14 @@ import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.storage.FilingTimes;
 import com.nightjar.skyway.storage.IndexTerm;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
@@ -46,7 +48,13 @@ final class PageScanner {
       return new PlanPage(List.of(), Math.min(listing.after(), through));
     }
     Collector collector = new Collector(listing, through);
-    visitCandidates(listing.filter(), listing.after(), through, collector::addCandidate);
+    for (FilingTimes.Range range : listRanges(listing.filter())) {
+      long after = Math.max(range.after(), listing.after());
+      long lastPosition = Math.min(range.through(), collector.completeThrough);
+      if (after < lastPosition) {
+        visitCandidates(listing.filter(), after, lastPosition, collector::addCandidate);
+      }
+    }
     Map<Long, Replacement> replacements = store.findReplacements(collector.plans);
     replacements.values().removeIf(replacement -> replacement.position() > position);
     return new PlanPage(
@@ -54,6 +62,12 @@ final class PageScanner {
             .map(plan -> new PlanRecord(plan, replacements.get(plan.position())))
             .toList(),
         collector.completeThrough);
+  }
+
+  private List<FilingTimes.Range> listRanges(PlanFilter filter) {
+    return filter instanceof PlanFilter.ByFields fields && fields.filingWindow() != null
+        ? store.getFilingTimes().listRanges(fields.filingWindow())
+        : List.of(new FilingTimes.Range(Positions.ORIGIN, Long.MAX_VALUE));
   }
 
   private void visitCandidates(

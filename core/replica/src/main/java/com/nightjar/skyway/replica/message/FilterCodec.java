@@ -32,7 +32,8 @@ final class FilterCodec {
               .writeOptional(fields.operator(), (operator, _) -> writer.writeString(operator))
               .writeOptional(
                   fields.status(), (status, _) -> writer.writeVarint(STATUSES.indexOf(status)))
-              .writeOptional(fields.flightWindow(), FilterCodec::writeWindow);
+              .writeOptional(fields.flightWindow(), FilterCodec::writeWindow)
+              .writeOptional(fields.filingWindow(), FilterCodec::writeWindow);
       case PlanFilter.ByLabel label ->
           writer.writeVarint(BY_LABEL).writeString(label.operator()).writeString(label.reference());
       case PlanFilter.InArea area ->
@@ -64,6 +65,7 @@ final class FilterCodec {
           new PlanFilter.ByFields(
               reader.readOptional(BinaryReader::readString),
               reader.readOptional(_ -> reader.readElement(STATUSES)),
+              reader.readOptional(FilterCodec::readWindow),
               reader.readOptional(FilterCodec::readWindow));
       case BY_LABEL -> new PlanFilter.ByLabel(reader.readString(), reader.readString());
       case IN_AREA -> new PlanFilter.InArea(readCells(reader), readWindow(reader));

@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica.message;
 
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Topology;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
@@ -32,12 +33,23 @@ public record Proposal(
     return new Proposal(moved.payload, after, expiryMicros, Math.max(0, remainingForwardCount - 1));
   }
 
+  public Proposal withClockOffset(long offsetMicros) {
+    EncodedPlan plan = payload.plan();
+    return offsetMicros == plan.clockOffsetMicros()
+        ? this
+        : withPayload(
+            new EntryPayload(
+                new EncodedPlan(plan.id(), plan.content(), offsetMicros),
+                payload.zones(),
+                payload.partNodes()));
+  }
+
   public Proposal replacePartNodes(IntUnaryOperator replacement) {
     int[] partNodes = Arrays.stream(payload.partNodes()).map(replacement).toArray();
-    return new Proposal(
-        new EntryPayload(payload.plan(), payload.zones(), partNodes),
-        after,
-        expiryMicros,
-        remainingForwardCount);
+    return withPayload(new EntryPayload(payload.plan(), payload.zones(), partNodes));
+  }
+
+  private Proposal withPayload(EntryPayload newPayload) {
+    return new Proposal(newPayload, after, expiryMicros, remainingForwardCount);
   }
 }

@@ -293,6 +293,12 @@ public final class Partition {
     }
 
     @Override
+    public long getDecisionDelayMillis(Attempt attempt) {
+      long filedMicros = attempt.getPlan().getFiledMicros(attempt.getPosition());
+      return Math.max(1, Math.ceilDiv(health.getServiceMicros() - filedMicros, 1000));
+    }
+
+    @Override
     public void onDecided(Attempt attempt, DecidedPlan plan) {
       tally.handleOutcome(attempt, plan);
       submissions.handleDecision(plan);

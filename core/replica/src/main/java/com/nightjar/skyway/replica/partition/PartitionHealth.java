@@ -52,6 +52,11 @@ final class PartitionHealth {
     return monotonicClock.getAsLong() + report.clockOffsetMicros();
   }
 
+  /** Returns the service time in Unix microseconds. */
+  long getServiceMicros() {
+    return monotonicClock.getAsLong() + report.serviceOffsetMicros();
+  }
+
   UnappliedBacklog getBacklog() {
     return backlog;
   }

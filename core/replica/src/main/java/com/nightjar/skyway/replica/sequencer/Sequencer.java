@@ -194,9 +194,10 @@ public final class Sequencer {
     if (!stamper.canAppend()) {
       return false;
     }
-    return proposal.payload().crossesShards()
-        ? parts.proposePlan(proposal)
-        : stamper.stampProposal(proposal, Positions.ORIGIN) != Positions.ORIGIN;
+    Proposal filed = stamper.addClockOffset(proposal);
+    return filed.payload().crossesShards()
+        ? parts.proposePlan(filed)
+        : stamper.stampProposal(filed, Positions.ORIGIN) != Positions.ORIGIN;
   }
 
   private void receiveProposals(int senderNode, BinaryReader reader) {
@@ -227,6 +228,7 @@ public final class Sequencer {
         new SequencerReport(
             replicator.getStatus(),
             replicator.getClockMicros() - environment.getMonotonicMicros(),
+            replicator.getServiceMicros() - environment.getMonotonicMicros(),
             counters.addToMap(Map.of()));
     registry.publishReport(report);
     for (int worker = 0; worker < registry.getLayout().getReadWorker(); worker++) {

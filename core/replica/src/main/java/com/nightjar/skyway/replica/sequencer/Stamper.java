@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.sequencer;
 
 import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.message.EntryPayload;
 import com.nightjar.skyway.replica.message.Proposal;
@@ -10,6 +11,9 @@ import com.nightjar.skyway.replication.Replicator;
 
 /** Gives attempts their positions, and appends entries to this node's stream. */
 final class Stamper {
+  /** Ordinary steering keeps the position clock closer than this to the service time. */
+  private static final long MIN_CLOCK_OFFSET_MICROS = 250_000;
+
   private final Replicator replicator;
   private final StatusRegistry registry;
   private final PositionAllocator allocator;
@@ -29,6 +33,13 @@ final class Stamper {
 
   boolean canAppend() {
     return !isBacklogFull && replicator.canAppend();
+  }
+
+  /** Returns the proposal with the present {@link EncodedPlan#clockOffsetMicros}. */
+  Proposal addClockOffset(Proposal proposal) {
+    long offsetMicros = replicator.getClockGapMicros();
+    return proposal.withClockOffset(
+        Math.abs(offsetMicros) < MIN_CLOCK_OFFSET_MICROS ? 0 : offsetMicros);
   }
 
   /**

@@ -8,9 +8,19 @@ import java.util.Map;
  * The sequencer's periodic report to the worker.
  *
  * @param clockOffsetMicros the position clock minus the monotonic clock
+ * @param serviceOffsetMicros the service time minus the monotonic clock
  */
 public record SequencerReport(
-    ReplicationStatus replication, long clockOffsetMicros, Map<String, Long> counters) {
+    ReplicationStatus replication,
+    long clockOffsetMicros,
+    long serviceOffsetMicros,
+    Map<String, Long> counters) {
+  /** Creates the report of a position clock that is not ahead of the service time. */
+  public SequencerReport(
+      ReplicationStatus replication, long clockOffsetMicros, Map<String, Long> counters) {
+    this(
+        replication, clockOffsetMicros, clockOffsetMicros + replication.clockLagMicros(), counters);
+  }
 
   /**
    * Returns how much later than a round trip the median stream's watermark arrives. Failed streams

@@ -81,7 +81,7 @@ final class MessageFuzzTest {
     for (PlanFilter filter :
         List.of(
             PlanFilter.ALL,
-            new PlanFilter.ByFields("operator", Status.EXCLUDED, WINDOW),
+            new PlanFilter.ByFields("operator", Status.EXCLUDED, WINDOW, WINDOW),
             new PlanFilter.ByLabel("operator", "reference"),
             new PlanFilter.InArea(CELLS, WINDOW),
             new PlanFilter.Notices("operator"),

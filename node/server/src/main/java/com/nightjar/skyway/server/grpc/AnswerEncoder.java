@@ -126,6 +126,7 @@ final class AnswerEncoder {
     setIfPresent(answer.current(), id -> builder.getVerdictBuilder().setCurrent(id.toString()));
     setIfPresent(answer.review(), review -> builder.setReview(encodeReview(review)));
     setIfPresent(answer.filedAt(), time -> builder.setFiledAt(PlanEncoder.encodeTime(time)));
+    setIfPresent(answer.decidedAt(), time -> builder.setDecidedAt(PlanEncoder.encodeTime(time)));
     setIfPresent(answer.plan(), plan -> builder.setPlan(PlanEncoder.encodePlan(plan)));
     setIfPresent(answer.replacedBy(), id -> builder.setReplacedBy(id.toString()));
     return builder.build();
@@ -214,6 +215,8 @@ final class AnswerEncoder {
                     listed.replacedBy()));
     builder.setOperator(listed.operator()).setReference(listed.reference());
     builder.setFiledAt(PlanEncoder.encodeTime(listed.filedAt()));
+    setIfPresent(listed.decidedAt(), time -> builder.setDecidedAt(PlanEncoder.encodeTime(time)));
+    setIfPresent(listed.replacedPosition(), builder::setReplacedPosition);
     setIfPresent(listed.replacedAt(), time -> builder.setReplacedAt(PlanEncoder.encodeTime(time)));
     setIfPresent(listed.plan(), plan -> builder.setPlan(PlanEncoder.encodePlan(plan)));
     return builder.build();

@@ -109,7 +109,10 @@ final class Disclosure {
             encodePublicPart(decided.plan()), decided.position(), verdict, Evidence.EMPTY),
         record.replacement() == null
             ? null
-            : new Replacement(PlanId.REDACTED, record.replacement().position()));
+            : new Replacement(
+                PlanId.REDACTED,
+                record.replacement().position(),
+                record.replacement().clockOffsetMicros()));
   }
 
   private EncodedPlan encodePublicPart(EncodedPlan encoded) {
@@ -127,7 +130,8 @@ final class Disclosure {
             plan.constraints().isEmpty() ? List.of(PlanId.REDACTED) : List.of());
     return new EncodedPlan(
         isFlight ? PlanId.REDACTED : encoded.id(),
-        PlanCodec.encodePlan(publicPart, airspace).content());
+        PlanCodec.encodePlan(publicPart, airspace).content(),
+        encoded.clockOffsetMicros());
   }
 
   private static boolean isFlight(Plan plan) {

@@ -24,8 +24,10 @@ import com.nightjar.skyway.replica.history.FilterRules;
 import com.nightjar.skyway.server.security.Caller;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads that return plans in position order. A page below its limit has every plan up to its {@code
@@ -71,13 +73,9 @@ public final class ListingService {
     }
     Query.Listing listing =
         new Query.Listing(
-            new PlanFilter.ByFields(operator, request.status(), window),
-            request.filedFromNanos() == null
-                ? page.after()
-                : Math.max(page.after(), getPositionBefore(request.filedFromNanos())),
-            request.filedToNanos() == null
-                ? Long.MAX_VALUE
-                : getPositionBefore(request.filedToNanos()),
+            new PlanFilter.ByFields(operator, request.status(), window, findFilingWindow(request)),
+            page.after(),
+            Long.MAX_VALUE,
             request.requiresActive() || !(caller.mayReadAll() || caller.mayManageFlights())
                 ? ReplicaCalls.STEP_PLAN_COUNT
                 : Math.min(page.limit(), ReplicaCalls.STEP_PLAN_COUNT));
@@ -160,7 +158,9 @@ public final class ListingService {
   }
 
   private boolean wasHeld(PlanRecord record, AreaRequest area) {
-    Window held = Amendments.getRecordWindow(record.getPosition(), record.replacement(), airspace);
+    Window held =
+        Amendments.getRecordWindow(
+            record.decided().getFiledMicros(), record.replacement(), airspace);
     Window window =
         new Window(
             Math.max(held.startNanos(), area.window().startNanos()),
@@ -196,10 +196,12 @@ public final class ListingService {
     return Math.ceilDiv(window.getEndSeconds() - window.getStartSeconds(), DAY_SECONDS);
   }
 
-  private static long getPositionBefore(long unixNanos) {
-    return Positions.createPosition(
-            Math.clamp(Math.ceilDiv(unixNanos, 1000), 1, Positions.getMicros(Long.MAX_VALUE)), 0)
-        - 1;
+  private static @Nullable Window findFilingWindow(ListRequest request) {
+    return request.filedFromNanos() == null && request.filedToNanos() == null
+        ? null
+        : new Window(
+            Objects.requireNonNullElse(request.filedFromNanos(), 0L),
+            Objects.requireNonNullElse(request.filedToNanos(), Long.MAX_VALUE));
   }
 
   /** Collects one page. Its {@code next_after} is always the position of a plan that it shows. */
@@ -260,7 +262,10 @@ public final class ListingService {
       Plan labels =
           decided.plan().decodePlan().withEffects(List.of(), List.of(), List.of(decided.getId()));
       EncodedPlan encoded =
-          new EncodedPlan(decided.getId(), PlanCodec.encodePlan(labels, airspace).content());
+          new EncodedPlan(
+              decided.getId(),
+              PlanCodec.encodePlan(labels, airspace).content(),
+              decided.plan().clockOffsetMicros());
       return new PlanRecord(
           new DecidedPlan(encoded, decided.position(), decided.verdict(), decided.evidence()),
           record.replacement());

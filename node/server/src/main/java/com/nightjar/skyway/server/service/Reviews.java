@@ -77,7 +77,7 @@ final class Reviews {
     return new Review(
         record.getId(),
         header.operator(),
-        ListedPlan.getPositionTime(record.position()),
+        ListedPlan.convertMicros(record.getFiledMicros()),
         revision.matches() ? PlanId.parseId(revision.group(1)) : null);
   }
 }

@@ -34,8 +34,8 @@ public final class InquiryCommand implements Callable<Integer> {
               isHeldOnly)) {
         List<String> lines = PlanText.describeListed(plan);
         lines.add(
-            "  filed at "
-                + plan.filedAt()
+            "  "
+                + PlanText.describeTimes(plan.filedAt(), plan.decidedAt())
                 + (plan.replacedAt() == null ? "" : ", replaced at " + plan.replacedAt()));
         output.printAnswer(plan, lines);
       }

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
 import com.uber.h3core.util.LatLng;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Describes plans and verdicts for people. */
 final class PlanText {
   private PlanText() {}
+
+  static String describeTimes(@Nullable Instant filedAt, @Nullable Instant decidedAt) {
+    return "filed at " + filedAt + (decidedAt == null ? "" : ", decided at " + decidedAt);
+  }
 
   /** Returns a line with the status, the id and the label, and then the reason, if any. */
   static List<String> describeVerdict(

@@ -37,7 +37,11 @@ public final class StatusCommand implements Callable<Integer> {
             : PlanText.describeInactive(answer.id(), label, answer.replacedBy(), answer.current());
     if (plan != null) {
       lines.addAll(PlanText.describeContent(plan));
-      lines.add("  position " + answer.position() + ", filed at " + answer.filedAt());
+      lines.add(
+          "  position "
+              + answer.position()
+              + ", "
+              + PlanText.describeTimes(answer.filedAt(), answer.decidedAt()));
     }
     if (answer.review() != null) {
       lines.add("  " + QuarantineCommand.describeReview(answer.review()));

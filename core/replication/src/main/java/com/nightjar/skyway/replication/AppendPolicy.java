@@ -58,7 +58,7 @@ final class AppendPolicy {
             : estimateVerdictMicros(ownLeadMicros, health.getQuorumRoundTripMicros());
     for (PeerLink link : peers.getLinks()) {
       LinkReport report = link.getReport().link();
-      if (report.appendLeadMicros() < LinkReport.NO_APPEND && health.isTimely(link.peer)) {
+      if (report.appendLeadMicros() < LinkReport.NO_APPEND && health.isLive(link.peer)) {
         // A peer whose frames are overdue has probably stalled or failed.
         boolean isPrompt = MemberMasks.containsMember(health.getLowLagMask(), link.peer);
         long verdictMicros =

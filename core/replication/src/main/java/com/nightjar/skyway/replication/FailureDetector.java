@@ -85,11 +85,11 @@ final class FailureDetector {
     return count >= member.majority;
   }
 
-  boolean isFoundTimelyByMajority() {
+  boolean isLiveForMajority() {
     int count = 1;
     for (PeerLink link : peers.getLinks()) {
-      if (health.isTimely(link.peer)
-          && MemberMasks.containsMember(link.getReport().timelyMask(), member.memberIndex)) {
+      if (health.isLive(link.peer)
+          && MemberMasks.containsMember(link.getReport().livePeerMask(), member.memberIndex)) {
         count++;
       }
     }
@@ -147,7 +147,7 @@ final class FailureDetector {
     boolean isElectionRunning =
         now - ballotSinceMicros[stream.stream] < getElectionTimeoutMicros(stream);
     boolean isStarting = stream.getWatermark() == 0;
-    return !(isElectionRunning && (health.isTimely(leader) || isStarting));
+    return !(isElectionRunning && (health.isLive(leader) || isStarting));
   }
 
   /** Returns a timeout that doubles with each round that committed nothing. */

@@ -69,7 +69,7 @@ final class FrameFactory {
             member.originPosition,
             member.releasedPosition,
             health.getLowLagMask(),
-            health.getTimelyMask(),
+            health.getLivePeerMask(),
             shared.suspectMask(),
             relays.getRelayMask(link.peer),
             new LinkReport(

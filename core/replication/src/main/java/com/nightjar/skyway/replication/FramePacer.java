@@ -34,7 +34,7 @@ final class FramePacer {
     int count = 0;
     for (PeerLink link : peers.getLinks()) {
       LinkReport report = link.getReport().link();
-      if (health.isTimely(link.peer)
+      if (health.isLive(link.peer)
           && link.peer != member.memberIndex
           && report.appendLeadMicros() <= member.flushIntervalMicros) {
         sortBuffer[count++] = link.delay.getMinRoundTripMicros();

@@ -278,8 +278,8 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
-  public boolean isPeerTimely(int peer) {
-    return health.isTimely(peer);
+  public boolean isPeerLive(int peer) {
+    return health.isLive(peer);
   }
 
   @Override
@@ -302,7 +302,7 @@ final class GroupReplicator implements Replicator {
               stream.stream == member.memberIndex
                   ? 0
                   : peers.getLink(stream.stream).delay.getMinRoundTripMicros(),
-              isPeerTimely(stream.stream)));
+              isPeerLive(stream.stream)));
     }
     return new ReplicationStatus(
         member.isVoting,

@@ -48,7 +48,7 @@ final class LeadershipPolicy {
 
   private boolean shouldLeadOwnStream(StreamReplica stream) {
     long now = clock.getNowMicros();
-    boolean isFit = detector.isFoundTimelyByMajority() && !catchUp.isAnyStreamLagging();
+    boolean isFit = detector.isLiveForMajority() && !catchUp.isAnyStreamLagging();
     boolean hasEvaluationGap =
         now - evaluatedAtMicros
             > Timing.MAX_SUSPICION_TIMEOUT_MICROS / 4 + member.flushIntervalMicros;

@@ -12,7 +12,7 @@ final class PeerHealth {
   private final PeerGroup peers;
   private final long[] sortBuffer;
   private int lowLagMask;
-  private int timelyMask;
+  private int livePeerMask;
   private int silentMask;
   private long quorumRoundTripMicros;
   private long maxDelayMicros;
@@ -31,7 +31,7 @@ final class PeerHealth {
     updateQuorumRoundTrip(now);
     silentMask = 0;
     lowLagMask = 0;
-    timelyMask = 0;
+    livePeerMask = 0;
     int voterCount = 0;
     for (PeerLink link : peers.getLinks()) {
       long latenessMicros = link.getLatenessMicros(now);
@@ -47,7 +47,7 @@ final class PeerHealth {
         sortBuffer[voterCount++] = link.getReachableUntilMicros();
         long ageMicros = latenessMicros + link.delay.getMinRoundTripMicros() / 2;
         if (ageMicros <= getAllowedLagMicros(link.peer)) {
-          timelyMask = MemberMasks.addMember(timelyMask, link.peer);
+          livePeerMask = MemberMasks.addMember(livePeerMask, link.peer);
         }
       }
     }
@@ -94,14 +94,14 @@ final class PeerHealth {
     return Timing.MIN_SUSPICION_TIMEOUT_MICROS + commonLatenessMicros;
   }
 
-  int getTimelyMask() {
-    return timelyMask;
+  int getLivePeerMask() {
+    return livePeerMask;
   }
 
-  boolean isTimely(int peer) {
+  boolean isLive(int peer) {
     return peer == member.memberIndex
         ? member.isVoting
-        : MemberMasks.containsMember(timelyMask, peer);
+        : MemberMasks.containsMember(livePeerMask, peer);
   }
 
   /** Returns the round-trip time to the farthest member of the nearest live majority. */

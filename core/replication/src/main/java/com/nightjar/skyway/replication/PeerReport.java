@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param storedIncarnation the recipient's incarnation in the sender's durable log
  * @param lowLagMask the members whose frames arrive on schedule, so that the sender can relay them
- * @param timelyMask the members that the sender finds fit to lead
+ * @param livePeerMask the members that the sender finds fit to lead
  * @param suspectMask the streams whose reported ballot the sender wants replaced
  * @param relayMask the streams that the recipient is asked to relay
  */
@@ -19,7 +19,7 @@ record PeerReport(
     long originPosition,
     long releasedPosition,
     int lowLagMask,
-    int timelyMask,
+    int livePeerMask,
     int suspectMask,
     int relayMask,
     LinkReport link,

@@ -106,7 +106,7 @@ public interface Replicator {
   boolean isVoting();
 
   /** Returns whether {@code peer} votes and was heard from recently, directly. */
-  boolean isPeerTimely(int peer);
+  boolean isPeerLive(int peer);
 
   /** Returns the smoothed round-trip time to {@code peer}, or 0 before the first sample. */
   long getRoundTripMicros(int peer);

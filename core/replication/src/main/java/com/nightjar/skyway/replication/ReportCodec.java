@@ -32,7 +32,7 @@ final class ReportCodec {
         (byte) ((report.isVoting() ? VOTING_FLAG : 0) | (report.isLeaving() ? LEAVING_FLAG : 0)));
     output.putLong(report.storedIncarnation());
     output.putLong(report.originPosition()).putLong(report.releasedPosition());
-    output.putInt(report.lowLagMask()).putInt(report.timelyMask());
+    output.putInt(report.lowLagMask()).putInt(report.livePeerMask());
     output.putInt(report.suspectMask()).putInt(report.relayMask());
     writeLinkReport(output, report.link());
     writeRecoveryReport(output, report.recovery());

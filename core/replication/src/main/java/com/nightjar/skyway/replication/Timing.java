@@ -42,7 +42,7 @@ final class Timing {
   /** Covers a commit and one interval. The owner stamps above it after the hand-back. */
   static final long SEAL_LEAD_MICROS = 220_000;
 
-  /** How long a majority must find an owner timely before it displaces a surrogate. */
+  /** How long a majority must find an owner live before it displaces a surrogate. */
   static final long HAND_BACK_DELAY_MICROS = 250_000;
 
   /** How long released entries stay in the log, so that a short gap needs no snapshot. */

@@ -190,7 +190,7 @@ class FenceScheduleTest {
   }
 
   @Test
-  void suspectsTimelyOwnerOnceNoMajorityIsWithoutFence() {
+  void suspectsLiveOwnerOnceNoMajorityIsWithoutFence() {
     member.receiveLog(1, 1, HORIZON.position, HORIZON);
     member.receiveReports(createFenceReport(0, 800), 2, 3);
     syncChanges();

@@ -141,7 +141,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
     receiveFrame(peer, createFrame(true, StreamReport.EMPTY, List.of(segment)));
   }
 
-  /** Returns the frame of a timely peer that has stored this member's incarnation. */
+  /** Returns the frame of a live peer that has stored this member's incarnation. */
   Frame createFrame(boolean isVoting, StreamReport report, List<Segment> segments) {
     incarnations[0] = Math.max(incarnations[0], lastFrame.incarnations()[0]);
     List<StreamReport> reports = new ArrayList<>();

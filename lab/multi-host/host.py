@@ -1,0 +1,93 @@
+#!/usr/bin/env python3
+"""Performs one step of a run on separate machines. Run it as root on every host at once. See docs/benchmarking.md."""
+
+import argparse
+import signal
+import sys
+from pathlib import Path
+
+from bundle import RunDirectory
+from load import run_load
+from node_process import NodeProcess
+from result_files import serve_directory
+from verification import collect_records, export_listing, verify_records
+
+
+class Host:
+    """This machine's role and directories. node and process are None on a host without a node."""
+
+    def __init__(self, options):
+        work_directory = options.work.resolve()
+        self.name = options.host
+        self.run = RunDirectory(options.run.resolve())
+        self.build_directory = Path(__file__).resolve().parent.parent
+        self.result_directory = work_directory / "results"
+        self.download_directory = work_directory / "downloads"
+        self.node = self.run.find_node(self.name)
+        data_directory = (options.disk or work_directory).resolve() / "skyway-benchmark-data"
+        self.process = self.node and NodeProcess(self.run, self.node, work_directory, data_directory)
+        self.result_directory.mkdir(parents=True, exist_ok=True)
+
+
+def serve_results(host, *_):
+    """Serves the result files to the other hosts until it is stopped. Use it on a private network only."""
+    serve_directory(host.result_directory)
+
+
+def start_node(host, options, node_options):
+    """Replaces the running node and its data, and waits for health. Other options go to `skyway node`."""
+    if host.process:
+        host.process.stop_process(signal.SIGKILL)
+        host.process.install_files(host.build_directory, node_options, options.keep_data)
+        print(f"healthy after {host.process.start_process():.0f} s")
+
+
+def stop_node(host, options, _):
+    """Stops the node, and waits for its exit."""
+    if host.process:
+        host.process.stop_process(signal.SIGKILL if options.kill else signal.SIGTERM)
+
+
+def create_parser():
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--run", type=Path, required=True, help="the output of `prepare.py cluster`")
+    parser.add_argument("--host", required=True, help="this host's name, as given to prepare.py")
+    parser.add_argument("--work", type=Path, required=True, help="a directory for logs and results")
+    parser.add_argument("--disk", type=Path, help="the parent of the node's data directory; default: --work")
+    commands = parser.add_subparsers(required=True)
+
+    def add_command(name, handler):
+        command = commands.add_parser(name, help=handler.__doc__, description=handler.__doc__, allow_abbrev=False)
+        command.set_defaults(handler=handler)
+        return command
+
+    add_command("serve", serve_results)
+    add_command("start", start_node).add_argument("--keep-data", action="store_true", help="restart with the data")
+    add_command("stop", stop_node).add_argument("--kill", action="store_true", help="send SIGKILL, not SIGTERM")
+    load = add_command("load", run_load)
+    load.add_argument("number", type=int, help="a number that no earlier load on these hosts had")
+    load.add_argument("rate", type=int, help="operations a second")
+    load.add_argument("--seconds", type=int, default=30, help="the measured duration")
+    load.add_argument("--warm-up-seconds", type=int, default=15)
+    load.add_argument("--kill-every", type=int, metavar="SECONDS", help="kill and restart random nodes")
+    load.add_argument("--down", nargs="+", default=[], metavar="NODE", help="do not wait for these nodes")
+    add_command("export", export_listing).add_argument("label", help="a name that no earlier export had")
+    collect = add_command("collect", collect_records)
+    collect.add_argument("label")
+    collect.add_argument("numbers", type=int, nargs="+", help="the loads since the nodes' first start")
+    add_command("verify", verify_records).add_argument("label")
+    return parser
+
+
+def main():
+    parser = create_parser()
+    options, other_options = parser.parse_known_args()
+    if other_options and options.handler not in (start_node, run_load):
+        parser.error(f"unrecognized arguments: {' '.join(other_options)}")
+    host = Host(options)
+    if host.node or host.name in host.run.generator_hosts or options.handler is serve_results:
+        sys.exit(options.handler(host, options, other_options))
+
+
+if __name__ == "__main__":
+    main()

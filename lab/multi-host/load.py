@@ -1,0 +1,114 @@
+"""One load: every host plays its role from a common start time, and the first generator host reports."""
+
+import datetime
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from bundle import start_lab_command
+from result_files import download_file, download_files, publish_text, retry_call
+from usage import format_report, measure_rates
+
+START_DELAY_SECONDS = 12
+
+# Each load books two days of its own, within the limit of 30 days.
+BOOKING_HOURS = 48
+BOOKING_PERIOD_COUNT = 14
+
+
+def sleep_until(wall_time):
+    time.sleep(max(0, wall_time - time.time()))
+
+
+def agree_on_start_time(host, options):
+    run, name = host.run, f"start-{options.number}"
+
+    def wait_until_healthy(node):
+        retry_call(lambda: run.call_api(node, "/v1/health"), f"the health check of {node['name']}", 400)
+
+    if host.name == run.generator_hosts[0]:
+        with ThreadPoolExecutor(32) as executor:
+            list(executor.map(wait_until_healthy, (node for node in run.nodes if node["name"] not in options.down)))
+        publish_text(host.result_directory / name, str(int(time.time()) + START_DELAY_SECONDS))
+    start_time = int(download_file(run.generator_hosts[0], name, host.download_directory).read_text())
+    if start_time + options.warm_up_seconds < time.time():
+        raise SystemExit(f"load {options.number} has already started; use a new number")
+    return start_time
+
+
+def run_generator(host, part, start_time, options, bench_options):
+    name = f"{options.number}-{part}"
+    summary_file = host.result_directory / f"summary-{name}.tmp"
+    arguments = [
+        *("bench", "run", "--cluster", host.run.cluster_directory, "--http2", "--threads", 1),
+        *("--seed", host.run.seed, "--run", options.number, "--rate", options.rate),
+        *("--seconds", options.warm_up_seconds + options.seconds, "--warm-up-seconds", options.warm_up_seconds),
+        *("--offset-hours", options.number % BOOKING_PERIOD_COUNT * BOOKING_HOURS),
+        *("--part", f"{part}/{len(host.run.generator_hosts)}"),
+        *("--start-at", datetime.datetime.fromtimestamp(start_time, datetime.UTC).isoformat()),
+        *("--history", host.result_directory / f"history-{name}", "--summary", summary_file, *bench_options),
+    ]
+    jvm_options = [f"@{host.build_directory}/bin/jvm/load.options", "-Xms1g", "-XX:+AlwaysPreTouch"]
+    with open(host.result_directory / f"generator-{name}.log", "w") as log:
+        start_lab_command(host.build_directory, arguments, jvm_options, stdout=log, stderr=log).wait()
+    os.replace(summary_file, summary_file.with_suffix(".json"))
+
+
+def kill_node_if_drawn(host, start_time, options):
+    """Returns the seconds that this host's node took to restart, or None if it was not drawn."""
+    offsets = range(0, options.seconds, options.kill_every)
+    drawn_nodes = random.Random(options.number).sample(host.run.nodes, len(offsets))
+    if host.node not in drawn_nodes:
+        return None
+    sleep_until(start_time + options.warm_up_seconds + offsets[drawn_nodes.index(host.node)])
+    host.process.stop_process(signal.SIGKILL)
+    return host.process.start_process()
+
+
+def report_load(host, number):
+    run, directory = host.run, host.download_directory
+
+    def download_usages(hosts):
+        files = download_files([(name, f"usage-{number}-{name}.json") for name in hosts], directory, 180)
+        return [json.loads(file.read_text()) for file in files]
+
+    sources = [(name, f"summary-{number}-{part}.json") for part, name in enumerate(run.generator_hosts)]
+    summary_file = host.result_directory / f"summary-{number}.json"
+    arguments = ["bench", "report", "--summary", summary_file, *download_files(sources, directory, 90)]
+    process = start_lab_command(host.build_directory, arguments, stdout=subprocess.PIPE, text=True)
+    latency_report = process.communicate()[0]
+    intervals = sorted(
+        (int(name.removeprefix("from_second/")), float(percentiles["p99"]))
+        for name, percentiles in json.loads(summary_file.read_text())["latency_ms"].items()
+        if name.startswith("from_second/")
+    )
+    latency_report += "\np99 of every 5 s, warm-up included: " + " ".join(f"{p99:.0f}" for _, p99 in intervals)
+    print(latency_report, flush=True)
+    node_usages = download_usages(node["host"] for node in run.nodes)
+    usage_report = format_report(node_usages, download_usages(dict.fromkeys(run.generator_hosts)))
+    print(usage_report)
+    publish_text(host.result_directory / f"report-{number}.txt", f"{latency_report}\n{usage_report}\n")
+    return process.returncode
+
+
+def run_load(host, options, bench_options):
+    """Sends the rush once the nodes are healthy. Other options go to `skyway bench run`."""
+    start_time = agree_on_start_time(host, options)
+    parts = [part for part, name in enumerate(host.run.generator_hosts) if name == host.name]
+    with ThreadPoolExecutor(len(parts) + 1) as executor:
+        generators = [executor.submit(run_generator, host, part, start_time, options, bench_options) for part in parts]
+        restart = options.kill_every and executor.submit(kill_node_if_drawn, host, start_time, options)
+        # Reading the counters takes CPU time, so it happens outside the measured period.
+        sleep_until(start_time + options.warm_up_seconds - 1)
+        usage = measure_rates(host.process, start_time + options.warm_up_seconds + options.seconds)
+        usage["name"] = host.node["name"] if host.node else host.name
+        if restart and restart.result():
+            usage["restart"] = restart.result()
+        publish_text(host.result_directory / f"usage-{options.number}-{host.name}.json", json.dumps(usage))
+        for generator in generators:
+            generator.result()
+    return report_load(host, options.number) if 0 in parts else 0

@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""Creates, in a checkout, the two directories that every host of a run needs. See docs/benchmarking.md."""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from bundle import reset_jar_times, start_lab_command
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+CHECKOUT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
+
+
+def create_build(options, _):
+    """Copies the programs, with an AOT cache and these scripts."""
+    output = options.output
+    environment = {**os.environ, "SKYWAY_SKIP_TRAINING": "1"}
+    subprocess.run([CHECKOUT_DIRECTORY / "bin/skyway", "--version"], env=environment, check=True)
+    shutil.copytree(CHECKOUT_DIRECTORY / "bin", output / "bin")
+    shutil.copytree(SCRIPT_DIRECTORY, output / "multi-host")
+    shutil.copytree(CHECKOUT_DIRECTORY / "target/lib", output / "lib")
+    shutil.copytree(CHECKOUT_DIRECTORY / "target/lab-lib", output / "lab", ignore=lambda *_: os.listdir(output / "lib"))
+    reset_jar_times(output)
+    subprocess.run([output / "bin/train"], check=True)
+
+
+def create_topology(regions, hosts):
+    nodes = []
+    for index, host in enumerate(hosts):
+        shard, region = index // len(regions), regions[index % len(regions)]["name"]
+        ports = {"peer_port": 7000, "api_port": 8000}
+        nodes.append({"name": f"{region}-{shard}", "region": region, "shard": shard, "host": host, **ports})
+    return {"regions": regions, "nodes": nodes}
+
+
+def create_cluster(options, init_options):
+    """Creates a secure cluster of the reference regions for the rush. Other options go to `skyway init`."""
+    skyway = options.build / "bin/skyway"
+    cluster_directory = options.output / "cluster"
+    matrix_file = SCRIPT_DIRECTORY / "link-delays.json"
+    with tempfile.TemporaryDirectory() as sample_directory:
+        arguments = ["bench", "generate", "--rate", 40_000, "--seconds", 5, "--seed", options.seed]
+        if start_lab_command(options.build, [*arguments, "--output", sample_directory]).wait() != 0:
+            raise SystemExit("bench generate failed")
+        topology_file = Path(sample_directory, "topology.json")
+        regions = json.loads(matrix_file.read_text())["regions"]
+        topology_file.write_text(json.dumps(create_topology(regions, options.nodes)))
+        inputs = ["--airspace", f"{sample_directory}/airspace.json", "--sample", f"{sample_directory}/plans.jsonl"]
+        command = [skyway, "init", "--topology", topology_file, *inputs, "--output", cluster_directory]
+        subprocess.run([*command, *init_options], check=True)
+    shutil.copy(matrix_file, cluster_directory)
+    command = [skyway, "token", "--cluster", cluster_directory, "--operator", "monitor", "--scope", "monitor"]
+    token = subprocess.check_output([*command, "--hours", "24"], text=True).strip()
+    settings = {"seed": options.seed, "generator_hosts": options.generators, "monitor_token": token}
+    (options.output / "run.json").write_text(json.dumps(settings))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    build = commands.add_parser("build", help=create_build.__doc__)
+    build.add_argument("--output", type=Path, required=True, help="a new directory")
+    build.set_defaults(handler=create_build)
+    cluster = commands.add_parser("cluster", help=create_cluster.__doc__)
+    cluster.add_argument("--build", type=Path, required=True, help="the output of the build command")
+    cluster.add_argument("--output", type=Path, required=True, help="a new directory")
+    cluster.add_argument("--nodes", nargs="+", required=True, metavar="HOST", help="12 hosts for each shard")
+    cluster.add_argument("--generators", nargs="+", required=True, metavar="HOST", help="one for each process")
+    cluster.add_argument("--seed", type=int, default=1, help="the seed of the workload")
+    cluster.set_defaults(handler=create_cluster)
+    options, other_options = parser.parse_known_args()
+    options.handler(options, other_options)
+
+
+if __name__ == "__main__":
+    main()

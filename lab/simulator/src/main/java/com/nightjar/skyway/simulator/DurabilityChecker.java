@@ -1,11 +1,11 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.checker.Violation;
 import com.nightjar.skyway.model.PlanId;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks that a plan is acknowledged only after a majority of the regions has synced it. The final
@@ -14,37 +14,29 @@ import java.util.Map;
 final class DurabilityChecker {
   private final int regionCount;
 
-  /** By the {@link PlanId#hashHigh} of each plan that was sent. */
+  /** The {@link PlanId#hashHigh} of each plan that was sent. */
+  private final Set<Long> sentHashes;
+
   private final Map<Long, BitSet> syncedRegionsByHash = new HashMap<>();
 
-  DurabilityChecker(int regionCount) {
+  DurabilityChecker(int regionCount, Set<Long> sentHashes) {
+    this.sentHashes = sentHashes;
     this.regionCount = regionCount;
-  }
-
-  void addPlan(PlanId id) {
-    syncedRegionsByHash.putIfAbsent(id.hashHigh(), new BitSet());
   }
 
   /** Searches a log record for ids at every offset, so that it depends on no format. */
   void addSyncedRecord(int region, byte[] record) {
     ByteBuffer buffer = ByteBuffer.wrap(record);
     for (int offset = 0; offset + Long.BYTES <= record.length; offset++) {
-      BitSet regions = syncedRegionsByHash.get(buffer.getLong(offset));
-      if (regions != null) {
-        regions.set(region);
+      long hash = buffer.getLong(offset);
+      if (sentHashes.contains(hash)) {
+        syncedRegionsByHash.computeIfAbsent(hash, _ -> new BitSet()).set(region);
       }
     }
   }
 
-  void checkAcknowledgement(PlanId id) {
-    BitSet regions = syncedRegionsByHash.getOrDefault(id.hashHigh(), new BitSet());
-    if (regions.cardinality() <= regionCount / 2) {
-      throw new PromiseViolation(
-          Violation.LOST_PLAN,
-          "%s is acknowledged, but only regions %s of %d have synced it",
-          id,
-          regions,
-          regionCount);
-    }
+  boolean isSyncedByMajority(PlanId id) {
+    return syncedRegionsByHash.getOrDefault(id.hashHigh(), new BitSet()).cardinality()
+        > regionCount / 2;
   }
 }

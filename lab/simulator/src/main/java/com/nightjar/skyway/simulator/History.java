@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.checker.Violation;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
@@ -10,9 +11,9 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.Submission;
-import com.nightjar.skyway.replica.message.WorkerMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,8 +47,14 @@ final class History {
     @Override
     public void onResult(T newResult) {
       result = recordAnswer() ? newResult : null;
-      if (newResult instanceof Acknowledgement acknowledgement) {
-        cluster.getDurability().checkAcknowledgement(acknowledgement.id());
+      if (newResult instanceof Acknowledgement acknowledgement
+          && cluster.getGenerations().stream()
+              .noneMatch(generation ->
+                  generation.getDurability().isSyncedByMajority(acknowledgement.id()))) {
+        throw new PromiseViolation(
+            Violation.LOST_PLAN,
+            "%s is acknowledged, but no majority of the regions has synced it",
+            acknowledgement.id());
       }
     }
 
@@ -99,8 +106,8 @@ final class History {
     Exchange<Submission, Acknowledgement> exchange =
         new Exchange<>(submission, session, cluster, onAnswer);
     submissions.add(exchange);
-    cluster.getDurability().addPlan(submission.encodedPlan().id());
-    sendRequest(node, new WorkerMessage.SubmitPlan(submission, exchange));
+    cluster.addSentPlan(submission.encodedPlan().id());
+    sendRequest(node, service -> service.submitPlan(submission, exchange), exchange);
     return exchange;
   }
 
@@ -116,7 +123,7 @@ final class History {
       latestReads.add(exchange);
     }
     reads.add(exchange);
-    sendRequest(node, new WorkerMessage.RunQuery<>(query, bound, exchange));
+    sendRequest(node, service -> service.runQuery(query, bound, exchange), exchange);
     return exchange;
   }
 
@@ -138,12 +145,13 @@ final class History {
     return latestReads;
   }
 
-  private static void sendRequest(SimulatedNode node, WorkerMessage.ClientRequest request) {
-    SimulatedProcess process = node.getProcess();
-    if (process == null) {
-      request.handler().onError(new RequestException(ErrorCode.UNAVAILABLE, "connection refused"));
+  private static void sendRequest(
+      SimulatedNode node, Consumer<ReplicaService> request, ResponseHandler<?> handler) {
+    ReplicaService service = node.getMachine().getRouter();
+    if (service == null) {
+      handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "connection refused"));
     } else {
-      process.deliverRequest(request);
+      request.accept(service);
     }
   }
 }

@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.PlanFilter;
@@ -160,7 +161,8 @@ final class RandomClients {
   }
 
   private SimulatedNode pickLocalNode(int region) {
-    int shard = random.nextInt(cluster.getConfig().shardCount());
-    return cluster.getNodes().get(cluster.getTopology().getNodeIndex(shard, region));
+    Topology topology = cluster.getTopology();
+    int shard = random.nextInt(topology.getShardCount());
+    return cluster.getNodes().get(topology.getNodeIndex(shard, region % topology.regions().size()));
   }
 }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
@@ -56,7 +57,7 @@ final class RandomFaults {
   /** Each seed enables a subset, because some schedules need the absence of other faults. */
   private final List<Fault> enabledFaults;
 
-  private final Map<Integer, SimulatedDisk> oldDiskByNode = new HashMap<>();
+  private final Map<SimulatedNode, SimulatedDisk> oldDiskByNode = new HashMap<>();
   private final long maxGapMicros;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private long stallEndMicros;
@@ -107,13 +108,13 @@ final class RandomFaults {
     switch (fault) {
       case CRASH -> crashNode(node);
       case CRASH_REGION ->
-          cluster.getNodes().stream()
+          cluster.listAllNodes().stream()
               .filter(other -> getRegion(other) == getRegion(node))
               .forEach(this::crashNode);
-      case CRASH_SHARD_MAJORITY -> crashMajority(cluster.getTopology().getShard(node.getIndex()));
+      case CRASH_SHARD_MAJORITY -> crashMajority(node);
       case CRASH_ALL -> {
         if (random.nextInt(3) == 0) {
-          cluster.getNodes().forEach(this::crashNode);
+          cluster.listAllNodes().forEach(this::crashNode);
         }
       }
       case EMPTY_DISK -> replaceDisk(node, node.createEmptyDisk());
@@ -136,7 +137,8 @@ final class RandomFaults {
         scheduleRepair(() -> node.setClockError(0));
       }
       case LARGE_CLOCK_ERROR -> {
-        if (isMinorityWith(node, SimulatedNode::hasLargeClockError)) {
+        if (node.getMachine().getNodes().stream()
+            .allMatch(member -> isMinorityWith(member, SimulatedNode::hasLargeClockError))) {
           long boundMicros = 512 * HOUR_MICROS >> random.nextInt(16);
           node.setLargeClockError(random.nextLong(-boundMicros, boundMicros));
           // Peers remember a clock for seconds, so the error lasts and the minority stays the same.
@@ -163,7 +165,7 @@ final class RandomFaults {
 
   /** Lets the groups suspend running nodes that are cut off or paused for a second. */
   private void reportFalseRefusals() {
-    for (SimulatedNode node : cluster.getNodes()) {
+    for (SimulatedNode node : cluster.listAllNodes()) {
       cluster.listGroup(node).forEach(peer -> node.reportRefusedConnection(peer.getIndex()));
     }
   }
@@ -174,10 +176,10 @@ final class RandomFaults {
   }
 
   /** The outage lasts long enough for the other shards to defer attempts and release their logs. */
-  private void crashMajority(int shard) {
-    Topology topology = cluster.getTopology();
+  private void crashMajority(SimulatedNode member) {
+    Topology topology = member.getGeneration().getTopology();
     if (topology.getShardCount() == 1
-        || !cluster.getNodes().stream().allMatch(SimulatedNode::isServing)) {
+        || !cluster.listAllNodes().stream().allMatch(SimulatedNode::isServing)) {
       return;
     }
     int regionCount = topology.regions().size();
@@ -186,7 +188,7 @@ final class RandomFaults {
             .ints(0, regionCount)
             .distinct()
             .limit(regionCount / 2 + 1)
-            .mapToObj(region -> cluster.getNodes().get(topology.getNodeIndex(shard, region)))
+            .mapToObj(cluster.listGroup(member)::get)
             .toList();
     nodes.forEach(SimulatedNode::crashNode);
     scheduleRepair(
@@ -195,15 +197,15 @@ final class RandomFaults {
   }
 
   private void rollBackDisk(SimulatedNode node, Fault fault) {
-    SimulatedDisk oldDisk = oldDiskByNode.get(node.getIndex());
+    SimulatedDisk oldDisk = oldDiskByNode.get(node);
     if (oldDisk != null) {
       SimulatedDisk logSource = fault == Fault.OLD_STORE ? node.getDisk() : oldDisk;
       SimulatedDisk storeSource = fault == Fault.OLD_LOG ? node.getDisk() : oldDisk;
       replaceDisk(node, logSource.copyWithStoreOf(storeSource, random));
     }
-    for (SimulatedNode other : cluster.getNodes()) {
-      if (!oldDiskByNode.containsKey(other.getIndex()) || random.nextInt(3) == 0) {
-        oldDiskByNode.put(other.getIndex(), other.getDisk().copyDurableState(random));
+    for (SimulatedNode other : cluster.listAllNodes()) {
+      if (!oldDiskByNode.containsKey(other) || random.nextInt(3) == 0) {
+        oldDiskByNode.put(other, other.getDisk().copyDurableState(random));
       }
     }
   }
@@ -238,7 +240,10 @@ final class RandomFaults {
     if (process != null) {
       long durationMicros = drawDuration();
       stallEndMicros = Math.max(stallEndMicros, loop.getNowMicros() + durationMicros);
-      List<SimulatedThread> threads = process.listThreads();
+      List<SimulatedThread> threads =
+          node.getMachine().getNodes().stream()
+              .flatMap(member -> Objects.requireNonNull(member.getProcess()).listThreads().stream())
+              .toList();
       (isWholeProcess ? threads : List.of(threads.get(random.nextInt(threads.size()))))
           .forEach(thread -> thread.stallFor(durationMicros));
     }
@@ -249,7 +254,8 @@ final class RandomFaults {
     boolean isByRegion = random.nextInt(4) != 0;
     long sides = random.nextLong();
     IntPredicate isOnFirstSide =
-        node -> (sides >>> (isByRegion ? cluster.getTopology().getRegion(node) : node) & 1) == 1;
+        node ->
+            (sides >>> (isByRegion ? cluster.getMachines().get(node).getRegion() : node) & 1) == 1;
     cutLinks((sender, receiver) ->
         isOnFirstSide.test(sender) != isOnFirstSide.test(receiver)
             && (!isOneWay || isOnFirstSide.test(sender)));
@@ -257,8 +263,8 @@ final class RandomFaults {
 
   private void cutLinks(BiFunction<Integer, Integer, Boolean> isCut) {
     List<int[]> links = new ArrayList<>();
-    for (int sender = 0; sender < cluster.getNodes().size(); sender++) {
-      for (int receiver = 0; receiver < cluster.getNodes().size(); receiver++) {
+    for (int sender = 0; sender < cluster.getMachines().size(); sender++) {
+      for (int receiver = 0; receiver < cluster.getMachines().size(); receiver++) {
         if (isCut.apply(sender, receiver)) {
           links.add(new int[] {sender, receiver});
         }
@@ -291,6 +297,6 @@ final class RandomFaults {
   }
 
   private int getRegion(SimulatedNode node) {
-    return cluster.getTopology().getRegion(node.getIndex());
+    return node.getMachine().getRegion();
   }
 }

@@ -28,7 +28,7 @@ final class RandomPlans {
   private static final long SLOT_SECONDS = 60;
 
   private final SimulatedCluster cluster;
-  private final SmallAirspace airspace;
+
   private final SplittableRandom random;
   private final int slotCount;
   private final double remoteShare;
@@ -39,7 +39,7 @@ final class RandomPlans {
 
   RandomPlans(SimulatedCluster cluster) {
     this.cluster = cluster;
-    airspace = cluster.getAirspace();
+
     random = cluster.getRandom();
     creationSeconds = cluster.getUnixMicros() / 1_000_000;
     slotCount = random.nextInt(2, 16);
@@ -88,7 +88,7 @@ final class RandomPlans {
             constraints,
             replaces);
     plan = plan.withOptions(new Plan.Options(RuleVersion.CURRENT, chooseExit(plan), null, false));
-    planById.put(PlanCodec.encodePlan(plan, airspace.getAirspace()).id(), plan);
+    planById.put(PlanCodec.encodePlan(plan, cluster.getAirspace().getAirspace()).id(), plan);
     return plan;
   }
 
@@ -117,7 +117,9 @@ final class RandomPlans {
     return CellSet.of(
         LongStream.range(0, random.nextInt(1, 3))
             .map(_ ->
-                airspace.getCell(pickMetro(region), random.nextInt(SmallAirspace.CELLS_PER_METRO)))
+                cluster
+                    .getAirspace()
+                    .getCell(pickMetro(region), random.nextInt(SmallAirspace.CELLS_PER_METRO)))
             .toArray());
   }
 
@@ -194,10 +196,10 @@ final class RandomPlans {
       case 1 -> new Constraint.NoiseCap(terms, createCells(region), 61);
       case 2 -> new Constraint.Freeze(terms, createCells(region), random.nextInt(1, 4));
       default -> {
-        int network = pickMetro(region) % SmallAirspace.NETWORK_COUNT;
+        int network = pickMetro(region) % cluster.getAirspace().getNetworkCount();
         List<String> corridors =
             random
-                .ints(random.nextInt(1, 4), 0, SmallAirspace.CORRIDORS_PER_NETWORK)
+                .ints(random.nextInt(1, 4), 0, cluster.getAirspace().getCorridorsPerNetwork())
                 .distinct()
                 .mapToObj(index -> SmallAirspace.getCorridorName(network, index))
                 .toList();

@@ -40,7 +40,7 @@ final class RecoveryScenarios {
     random = cluster.getRandom();
     oldDisks =
         cluster.getNodes().stream().map(node -> node.getDisk().copyDurableState(random)).toList();
-    regionCount = cluster.getConfig().regionCount();
+    regionCount = cluster.getTopology().regions().size();
     majority = regionCount / 2 + 1;
   }
 

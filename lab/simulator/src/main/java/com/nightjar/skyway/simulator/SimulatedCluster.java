@@ -1,12 +1,13 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.checker.Violation;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.replica.MessageCategory;
-import com.nightjar.skyway.replica.ReplicaConfig;
-import com.nightjar.skyway.replication.RecoveryConfig;
+import com.nightjar.skyway.replica.Generation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
@@ -20,11 +21,16 @@ final class SimulatedCluster {
   private final SimulationConfig config;
   private final EventLoop loop = new EventLoop();
   private final SplittableRandom random;
-  private final SmallAirspace airspace;
-  private final Topology topology;
   private final SimulatedNetwork network;
-  private final List<SimulatedNode> nodes = new ArrayList<>();
-  private final DurabilityChecker durability;
+  private final List<SimulatedMachine> machines = new ArrayList<>();
+
+  /** Every generation so far, including the deleted ones. */
+  private final List<SimulatedGeneration> generations = new ArrayList<>();
+
+  /** The {@link PlanId#hashHigh} of each plan that was sent. */
+  private final Set<Long> sentHashes = new HashSet<>();
+
+  private SimulatedGeneration generation;
   private long skippedMicros;
   private long skippedWallMicros;
   private boolean hasMajorityClockError;
@@ -32,13 +38,49 @@ final class SimulatedCluster {
   SimulatedCluster(SimulationConfig config) {
     this.config = config;
     random = new SplittableRandom(~config.seed());
-    airspace = new SmallAirspace(config.shardCount(), config.partitionsPerShard());
-    topology = createTopology(config);
-    durability = new DurabilityChecker(config.regionCount());
-    network = new SimulatedNetwork(loop, random, topology, this::deliverMessage);
-    for (int index = 0; index < topology.nodes().size(); index++) {
-      nodes.add(new SimulatedNode(this, index));
+    network = new SimulatedNetwork(loop, random);
+    for (int index = 0; index < config.shardCount() * config.regionCount(); index++) {
+      addMachine(index % config.regionCount());
     }
+    generation =
+        addGeneration(
+            Generation.createFirst("generation-0"),
+            new SmallAirspace(config.shardCount(), config.partitionsPerShard(), 0),
+            machines);
+  }
+
+  SimulatedMachine addMachine(int region) {
+    network.addRegion(region);
+    machines.add(new SimulatedMachine(machines.size(), region));
+    return machines.getLast();
+  }
+
+  SimulatedGeneration addGeneration(
+      Generation identity, SmallAirspace airspace, List<SimulatedMachine> members) {
+    generations.add(new SimulatedGeneration(this, identity, airspace, members));
+    return generations.getLast();
+  }
+
+  /** Returns the oldest generation that is not deleted. */
+  SimulatedGeneration getGeneration() {
+    return generation;
+  }
+
+  void setGeneration(SimulatedGeneration successor) {
+    generation = successor;
+  }
+
+  List<SimulatedGeneration> getGenerations() {
+    return generations;
+  }
+
+  List<SimulatedMachine> getMachines() {
+    return machines;
+  }
+
+  /** Returns the nodes of the current generation and of its successor. */
+  List<SimulatedNode> listAllNodes() {
+    return machines.stream().flatMap(machine -> machine.getNodes().stream()).toList();
   }
 
   SimulationConfig getConfig() {
@@ -85,56 +127,47 @@ final class SimulatedCluster {
   }
 
   SmallAirspace getAirspace() {
-    return airspace;
+    return generation.getAirspace();
   }
 
   Topology getTopology() {
-    return topology;
+    return generation.getTopology();
+  }
+
+  void addSentPlan(PlanId id) {
+    sentHashes.add(id.hashHigh());
+  }
+
+  Set<Long> getSentHashes() {
+    return sentHashes;
   }
 
   SimulatedNetwork getNetwork() {
     return network;
   }
 
-  DurabilityChecker getDurability() {
-    return durability;
-  }
-
   List<SimulatedNode> getNodes() {
-    return nodes;
+    return generation.getNodes();
   }
 
   /** Returns the shard group of {@code node}. */
   List<SimulatedNode> listGroup(SimulatedNode node) {
-    int shard = topology.getShard(node.getIndex());
-    return nodes.stream().filter(other -> topology.getShard(other.getIndex()) == shard).toList();
+    return node.getGeneration()
+        .listGroup(node.getGeneration().getTopology().getShard(node.getIndex()));
   }
 
   SimulatedNode pickNode() {
+    List<SimulatedNode> nodes = listAllNodes();
     return nodes.get(random.nextInt(nodes.size()));
-  }
-
-  ReplicaConfig createReplicaConfig(
-      int nodeIndex, int threadCount, boolean isRecoveryForced, long indexLimitBytes) {
-    return new ReplicaConfig(
-        topology,
-        airspace.getAirspace(),
-        airspace.getShardMap(),
-        nodeIndex,
-        random.nextLong(),
-        config.flushIntervalMicros(),
-        threadCount,
-        new RecoveryConfig(isRecoveryForced, 0),
-        indexLimitBytes);
   }
 
   /** Starts every stopped node, and requires all to vote and serve. */
   void startAllNodes(long timeoutMicros) {
-    nodes.forEach(SimulatedNode::startNode);
+    listAllNodes().forEach(SimulatedNode::startNode);
     requireProgress(
         "all nodes to serve",
         timeoutMicros,
-        () -> nodes.stream().allMatch(node -> node.isServing() && node.isVoting()));
+        () -> getNodes().stream().allMatch(node -> node.isServing() && node.isVoting()));
   }
 
   void requireProgress(String description, long timeoutMicros, BooleanSupplier condition) {
@@ -146,36 +179,17 @@ final class SimulatedCluster {
 
   String describeNodes() {
     StringBuilder text = new StringBuilder();
-    for (SimulatedNode node : nodes) {
+    for (SimulatedNode node : listAllNodes()) {
       SimulatedProcess process = node.getProcess();
       text.append(
-          "%n  node %d: %s"
-              .formatted(node.getIndex(), process == null ? "down" : process.getStatus()));
+          "%n  node %d of %s: %s"
+              .formatted(
+                  node.getIndex(),
+                  node.getGeneration().getId(),
+                  process == null
+                      ? "down"
+                      : process.getRegistry().getGenerationStatus() + " " + process.getStatus()));
     }
     return text.toString();
-  }
-
-  private void deliverMessage(int sender, int receiver, MessageCategory category, byte[] message) {
-    SimulatedProcess process = nodes.get(receiver).getProcess();
-    if (process != null) {
-      process.deliverMessage(sender, category, message);
-    } else if (category == MessageCategory.LIVE) {
-      nodes.get(sender).reportRefusedConnection(receiver);
-    }
-  }
-
-  private static Topology createTopology(SimulationConfig config) {
-    List<Topology.Region> regions = new ArrayList<>();
-    List<Topology.Node> nodes = new ArrayList<>();
-    for (int region = 0; region < config.regionCount(); region++) {
-      String name = "region-" + region;
-      regions.add(new Topology.Region(name, 30 + region % 3 * 7, -120 + 4 * region));
-      for (int shard = 0; shard < config.shardCount(); shard++) {
-        nodes.add(
-            new Topology.Node(
-                name + "-" + shard, name, shard, name, 7000 + shard, 8000 + shard, 0));
-      }
-    }
-    return new Topology(regions, nodes);
   }
 }

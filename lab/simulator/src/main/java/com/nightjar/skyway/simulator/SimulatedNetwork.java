@@ -1,35 +1,36 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.model.ReferenceNetwork;
-import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MessageCategory;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
-/** Delays, loses, duplicates, reorders and blocks messages between nodes. */
+/** Delays, loses, duplicates, reorders and blocks messages between machines. */
 final class SimulatedNetwork {
   /** Lets a scripted test drop chosen messages. */
   interface MessageFilter {
     boolean isDropped(int sender, int receiver, MessageCategory category);
   }
 
-  /** Takes a message to its receiver. */
-  interface Receiver {
-    void deliverMessage(int sender, int receiver, MessageCategory category, byte[] message);
-  }
+  private record Link(int sender, int target) {}
 
   private static final long LOCAL_DELAY_MICROS = 200;
 
   private final EventLoop loop;
   private final SplittableRandom random;
-  private final Topology topology;
-  private final Receiver receiver;
-  private final long[][] delayMicrosByRegions;
+
+  /** Row r has the delays between region r and the regions up to r. */
+  private final List<long[]> delayRows = new ArrayList<>();
 
   /** For each directed link, the number of faults that block it. */
-  private final int[][] cutCounts;
+  private final Map<Link, Integer> cutCountByLink = new HashMap<>();
 
   private final Map<MessageCategory, Long> extraDelayMicrosByCategory =
       new EnumMap<>(MessageCategory.class);
@@ -37,24 +38,31 @@ final class SimulatedNetwork {
   private double reorderShare;
   private MessageFilter filter = (_, _, _) -> false;
 
-  SimulatedNetwork(EventLoop loop, SplittableRandom random, Topology topology, Receiver receiver) {
+  SimulatedNetwork(EventLoop loop, SplittableRandom random) {
     this.loop = loop;
     this.random = random;
-    this.topology = topology;
-    this.receiver = receiver;
-    int regionCount = topology.regions().size();
-    delayMicrosByRegions = new long[regionCount][regionCount];
-    for (int first = 0; first < regionCount; first++) {
-      delayMicrosByRegions[first][first] = LOCAL_DELAY_MICROS;
-      for (int second = 0; second < first; second++) {
-        delayMicrosByRegions[first][second] = random.nextLong(20_000, 60_001);
-        delayMicrosByRegions[second][first] = delayMicrosByRegions[first][second];
-      }
-    }
-    cutCounts = new int[topology.nodes().size()][topology.nodes().size()];
   }
 
-  void sendMessage(int sender, int target, MessageCategory category, ByteBuffer message) {
+  /** Draws the delays of {@code region}, unless it has some. */
+  void addRegion(int region) {
+    while (delayRows.size() <= region) {
+      long[] row = new long[delayRows.size() + 1];
+      Arrays.setAll(
+          row,
+          other ->
+              other == delayRows.size() ? LOCAL_DELAY_MICROS : random.nextLong(20_000, 60_001));
+      delayRows.add(row);
+    }
+  }
+
+  void sendMessage(
+      SimulatedMachine source,
+      SimulatedMachine destination,
+      MessageCategory category,
+      ByteBuffer message,
+      Consumer<byte[]> receiver) {
+    int sender = source.getIndex();
+    int target = destination.getIndex();
     if (message.remaining() > MessageCategory.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
           "a message has %d bytes, limit is %d"
@@ -71,7 +79,7 @@ final class SimulatedNetwork {
     int copyCount = mayDuplicate && random.nextDouble() < reorderShare ? 2 : 1;
     for (int copy = 0; copy < copyCount; copy++) {
       long delayMicros =
-          delayMicrosByRegions[topology.getRegion(sender)][topology.getRegion(target)]
+          getDelayMicros(source.getRegion(), destination.getRegion())
               + extraDelayMicrosByCategory.getOrDefault(category, 0L);
       if (random.nextDouble() < reorderShare) {
         delayMicros += random.nextLong(random.nextInt(20) == 0 ? 3_000_000 : 40_000);
@@ -80,7 +88,7 @@ final class SimulatedNetwork {
           delayMicros,
           () -> {
             if (!isBlocked(sender, target)) {
-              receiver.deliverMessage(sender, target, category, bytes);
+              receiver.accept(bytes);
             }
           });
     }
@@ -88,7 +96,10 @@ final class SimulatedNetwork {
 
   /** Adds {@code change}, 1 or -1, to the faults that block the directed link. */
   void changeCut(int sender, int target, int change) {
-    cutCounts[sender][target] += change;
+    cutCountByLink.merge(
+        new Link(sender, target),
+        change,
+        (first, second) -> first + second == 0 ? null : first + second);
   }
 
   void setQuality(double newLossShare, double newReorderShare) {
@@ -98,9 +109,9 @@ final class SimulatedNetwork {
 
   /** Replaces the random delays by those of {@link ReferenceNetwork}. */
   void useReferenceDelays() {
-    for (int first = 0; first < delayMicrosByRegions.length; first++) {
-      for (int second = 0; second < delayMicrosByRegions.length; second++) {
-        delayMicrosByRegions[first][second] =
+    for (int first = 0; first < delayRows.size(); first++) {
+      for (int second = 0; second <= first; second++) {
+        delayRows.get(first)[second] =
             Math.max(
                 LOCAL_DELAY_MICROS,
                 500L * ReferenceNetwork.ROUND_TRIP_MILLIS.get(first).get(second));
@@ -117,6 +128,10 @@ final class SimulatedNetwork {
   }
 
   private boolean isBlocked(int sender, int target) {
-    return cutCounts[sender][target] > 0;
+    return cutCountByLink.containsKey(new Link(sender, target));
+  }
+
+  private long getDelayMicros(int firstRegion, int secondRegion) {
+    return delayRows.get(Math.max(firstRegion, secondRegion))[Math.min(firstRegion, secondRegion)];
   }
 }

@@ -1,32 +1,48 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.replication.RecoveryStatus;
 import org.jspecify.annotations.Nullable;
 
-/** One machine: its disk, its clock, and its process while one runs. */
+/** One member of a generation: its disk, and its process while one runs. */
 final class SimulatedNode {
   private final SimulatedCluster cluster;
+  private final SimulatedGeneration generation;
+  private final SimulatedMachine machine;
   private final int index;
   private SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
   private int threadCount;
-  private long clockErrorMicros;
-  private long largeClockErrorMicros;
+
   private boolean hasDamagedDisk;
   private boolean hasLostData;
   private long indexLimitBytes = 1L << 30;
 
-  SimulatedNode(SimulatedCluster cluster, int index) {
+  SimulatedNode(
+      SimulatedCluster cluster,
+      SimulatedGeneration generation,
+      SimulatedMachine machine,
+      int index) {
+    this.generation = generation;
+    this.machine = machine;
     this.cluster = cluster;
     this.index = index;
-    threadCount = cluster.getConfig().partitionsPerShard();
+    threadCount = generation.getAirspace().getShardMap().listShardPartitions(0).length;
     disk = createEmptyDisk();
   }
 
   int getIndex() {
     return index;
+  }
+
+  SimulatedGeneration getGeneration() {
+    return generation;
+  }
+
+  SimulatedMachine getMachine() {
+    return machine;
   }
 
   SimulatedDisk getDisk() {
@@ -35,7 +51,7 @@ final class SimulatedNode {
 
   SimulatedDisk createEmptyDisk() {
     return new SimulatedDisk(
-        cluster.createReplicaConfig(index, threadCount, false, indexLimitBytes));
+        generation.createReplicaConfig(index, threadCount, false, indexLimitBytes));
   }
 
   @Nullable SimulatedProcess getProcess() {
@@ -43,20 +59,20 @@ final class SimulatedNode {
   }
 
   long getWallClockMicros() {
-    return cluster.getUnixMicros() + clockErrorMicros + largeClockErrorMicros;
+    return cluster.getUnixMicros() + machine.getClockErrorMicros();
   }
 
   void setClockError(long errorMicros) {
-    clockErrorMicros = errorMicros;
+    machine.setClockError(errorMicros);
   }
 
   /** Sets an error of minutes or days, which adds to that of {@link #setClockError}. */
   void setLargeClockError(long errorMicros) {
-    largeClockErrorMicros = errorMicros;
+    machine.setLargeClockError(errorMicros);
   }
 
   boolean hasLargeClockError() {
-    return largeClockErrorMicros != 0;
+    return machine.hasLargeClockError();
   }
 
   /** Sets the most deciding threads of the next start. */
@@ -83,7 +99,7 @@ final class SimulatedNode {
 
   void submitStatement(OperatorStatement statement) {
     if (process != null) {
-      process.postToSequencer(new SequencerMessage.SubmitStatement(statement));
+      process.getService().submitStatement(statement);
     }
   }
 
@@ -113,14 +129,18 @@ final class SimulatedNode {
   }
 
   void startNode(boolean isRecoveryForced) {
-    if (process == null) {
-      process =
-          new SimulatedProcess(
-              this,
-              cluster,
-              cluster.createReplicaConfig(index, threadCount, isRecoveryForced, indexLimitBytes));
-      process.startProcess();
-    }
+    machine.startMachine(isRecoveryForced);
+  }
+
+  /** Starts this node alone. Only its machine calls it. */
+  ReplicaService startReplica(boolean isRecoveryForced) {
+    process =
+        new SimulatedProcess(
+            this,
+            cluster,
+            generation.createReplicaConfig(index, threadCount, isRecoveryForced, indexLimitBytes));
+    process.startProcess();
+    return process.getService();
   }
 
   void restartNode() {
@@ -129,6 +149,11 @@ final class SimulatedNode {
   }
 
   void crashNode() {
+    machine.crashMachine();
+  }
+
+  /** Crashes this node alone. Only its machine calls it. */
+  void stopReplica() {
     if (process != null) {
       hasDamagedDisk = hasDamagedDisk();
       process.stopProcess();

@@ -4,6 +4,7 @@ import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.coordinator.WorkerSelector;
 import com.nightjar.skyway.replica.message.SequencerMessage;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a node, from its start to its crash, wired as the server's runtime wires it. */
 final class SimulatedProcess implements SequencerEnvironment {
@@ -108,6 +110,10 @@ final class SimulatedProcess implements SequencerEnvironment {
     return Stream.concat(Stream.of(protocolThread, diskThread), workerThreads.stream()).toList();
   }
 
+  ReplicaService getService() {
+    return new SimulatedService(this);
+  }
+
   StatusRegistry getRegistry() {
     return registry;
   }
@@ -143,7 +149,7 @@ final class SimulatedProcess implements SequencerEnvironment {
 
   @Override
   public void sendMessage(int nodeIndex, MessageCategory category, ByteBuffer message) {
-    cluster.getNetwork().sendMessage(node.getIndex(), nodeIndex, category, message);
+    node.getGeneration().sendMessage(node.getIndex(), nodeIndex, category, message);
   }
 
   @Override
@@ -164,6 +170,11 @@ final class SimulatedProcess implements SequencerEnvironment {
   @Override
   public void postToSequencer(SequencerMessage message) {
     protocolThread.postTask(() -> sequencer.handleMessage(message));
+  }
+
+  @Override
+  public @Nullable ReplicaService findPredecessor() {
+    return node.getMachine().findPredecessor(node);
   }
 
   private void flushSequencer() {
@@ -193,11 +204,11 @@ final class SimulatedProcess implements SequencerEnvironment {
   }
 
   private void recordSync(long sequence) {
-    int region = cluster.getTopology().getRegion(node.getIndex());
+    int region = node.getGeneration().getTopology().getRegion(node.getIndex());
     disk.visitRecords(
         syncedSequence,
         sequence,
-        record -> cluster.getDurability().addSyncedRecord(region, record));
+        record -> node.getGeneration().getDurability().addSyncedRecord(region, record));
     syncedSequence = sequence;
   }
 

@@ -16,16 +16,19 @@ import java.util.stream.IntStream;
 final class SmallAirspace {
   static final int METRO_COUNT = 4;
   static final int CELLS_PER_METRO = 3;
-  static final int CORRIDORS_PER_NETWORK = 5;
+  private static final int CORRIDORS_PER_NETWORK = 5;
 
   /** The first metros have a corridor network each. */
   static final int NETWORK_COUNT = 2;
 
   private final long[][] cellsByMetro = new long[METRO_COUNT][];
+  private final int extensionCount;
   private final Airspace airspace;
   private final ShardMap shardMap;
 
-  SmallAirspace(int shardCount, int partitionsPerShard) {
+  /** Each extension adds a corridor to every network, and a network while a metro has none. */
+  SmallAirspace(int shardCount, int partitionsPerShard, int extensionCount) {
+    this.extensionCount = extensionCount;
     Map<Integer, Double> weightByZone = new TreeMap<>();
     List<AirspaceConfig.CorridorNetwork> networks = new ArrayList<>();
     for (int metro = 0; metro < METRO_COUNT; metro++) {
@@ -35,7 +38,7 @@ final class SmallAirspace {
       cellsByMetro[metro] = new long[] {center, neighbor, suburb};
       weightByZone.put(Zones.getCellZone(center), 2.0);
       weightByZone.put(Zones.getCellZone(suburb), 1.0);
-      if (metro < NETWORK_COUNT) {
+      if (metro < getNetworkCount()) {
         networks.add(createNetwork(metro));
       }
     }
@@ -63,6 +66,18 @@ final class SmallAirspace {
     return shardMap;
   }
 
+  int getExtensionCount() {
+    return extensionCount;
+  }
+
+  int getNetworkCount() {
+    return Math.min(METRO_COUNT, NETWORK_COUNT + extensionCount);
+  }
+
+  int getCorridorsPerNetwork() {
+    return CORRIDORS_PER_NETWORK + extensionCount;
+  }
+
   long getCell(int metro, int index) {
     return cellsByMetro[metro][index];
   }
@@ -74,7 +89,7 @@ final class SmallAirspace {
   private AirspaceConfig.CorridorNetwork createNetwork(int metro) {
     return new AirspaceConfig.CorridorNetwork(
         "network-" + metro,
-        IntStream.range(0, CORRIDORS_PER_NETWORK)
+        IntStream.range(0, getCorridorsPerNetwork())
             .mapToObj(index ->
                 new AirspaceConfig.Corridor(
                     getCorridorName(metro, index), CellSet.of(cellsByMetro[metro][1 + index % 2])))

@@ -1,0 +1,101 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.replica.GenerationRouter;
+import com.nightjar.skyway.replica.ReplicaService;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A clock, and one node of each generation that the machine belongs to. They crash together. */
+final class SimulatedMachine {
+  private final int index;
+  private final int region;
+
+  /** The oldest generation's node is first. */
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+
+  private @Nullable GenerationRouter router;
+  private long clockErrorMicros;
+  private long largeClockErrorMicros;
+
+  SimulatedMachine(int index, int region) {
+    this.index = index;
+    this.region = region;
+  }
+
+  /** Returns the machine's address in the {@link SimulatedNetwork}. */
+  int getIndex() {
+    return index;
+  }
+
+  /** Returns a number that, unlike a topology's region index, no layout change alters. */
+  int getRegion() {
+    return region;
+  }
+
+  List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  /** Returns what the API would call, or null while the machine is down. */
+  @Nullable GenerationRouter getRouter() {
+    return router;
+  }
+
+  long getClockErrorMicros() {
+    return clockErrorMicros + largeClockErrorMicros;
+  }
+
+  void setClockError(long errorMicros) {
+    clockErrorMicros = errorMicros;
+  }
+
+  void setLargeClockError(long errorMicros) {
+    largeClockErrorMicros = errorMicros;
+  }
+
+  boolean hasLargeClockError() {
+    return largeClockErrorMicros != 0;
+  }
+
+  /** Adds the node of a new generation, and starts it if the machine runs. */
+  void addNode(SimulatedNode node) {
+    nodes.add(node);
+    if (router != null) {
+      router.addSuccessor(node.startReplica(false));
+    }
+  }
+
+  /** Stops {@code node} for good. */
+  void removeNode(SimulatedNode node) {
+    node.stopReplica();
+    if (nodes.size() == 1) {
+      router = null;
+    } else if (router != null && node.equals(nodes.getFirst())) {
+      router.removePredecessor();
+    } else if (router != null) {
+      router.removeSuccessor();
+    }
+    nodes.remove(node);
+  }
+
+  void startMachine(boolean isRecoveryForced) {
+    if (router == null && !nodes.isEmpty()) {
+      router = new GenerationRouter(nodes.getFirst().startReplica(isRecoveryForced));
+      if (nodes.size() > 1) {
+        router.addSuccessor(nodes.getLast().startReplica(isRecoveryForced));
+      }
+    }
+  }
+
+  void crashMachine() {
+    nodes.forEach(SimulatedNode::stopReplica);
+    router = null;
+  }
+
+  /** Returns the running replica of the generation before that of {@code node}. */
+  @Nullable ReplicaService findPredecessor(SimulatedNode node) {
+    SimulatedProcess process = nodes.indexOf(node) == 1 ? nodes.getFirst().getProcess() : null;
+    return process == null ? null : process.getService();
+  }
+}

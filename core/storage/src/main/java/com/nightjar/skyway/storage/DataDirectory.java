@@ -26,7 +26,8 @@ public final class DataDirectory implements Closeable {
   /** Set in a directory that began in format 1, whose older files contain no identity. */
   private static final String UPGRADED_KEY = "upgraded_from_format_1";
 
-  private static final String SET_ASIDE_PREFIX = "corrupt-";
+  private static final String STATE_DIRECTORY_NAME = "state";
+private static final String SET_ASIDE_PREFIX = "corrupt-";
 
   private final Path root;
   private final NodeIdentity identity;
@@ -67,7 +68,12 @@ public final class DataDirectory implements Closeable {
     return Files.exists(root.resolve(IDENTITY_FILE_NAME));
   }
 
-  public Path getLogDirectory() {
+  /** Deletes the log and the stores in {@code root}, which no node may have open. */
+public static void deleteState(Path root) throws IOException {
+Directories.deleteTree(root.resolve(STATE_DIRECTORY_NAME));
+}
+
+public Path getLogDirectory() {
     return getStateDirectory().resolve("log");
   }
 
@@ -142,7 +148,7 @@ public final class DataDirectory implements Closeable {
   }
 
   private Path getStateDirectory() {
-    return root.resolve("state");
+    return root.resolve(STATE_DIRECTORY_NAME);
   }
 
   private void acquireLock() throws IOException {

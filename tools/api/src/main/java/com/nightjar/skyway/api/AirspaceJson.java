@@ -57,7 +57,11 @@ public final class AirspaceJson {
             requireNonNullElse(document.corridorNetworks(), defaults.corridorNetworks())));
   }
 
-  /**
+  static void writeAirspace(JsonGenerator generator, Airspace airspace) throws IOException {
+writeAirspace(generator, airspace.getConfig(), true);
+}
+
+/**
    * Writes what a configuration hash covers. Stored hashes lack a default {@code default_noise_db}.
    */
   public static void writeHashedAirspace(JsonGenerator generator, AirspaceConfig config)

@@ -86,7 +86,8 @@ public final class AnswerJson {
     addType(module, CellSet.class, JsonOutput::writeCells, JsonInput::readCells);
     addType(module, Topology.class, TopologyJson::writeTopology, TopologyJson::readTopology);
     addType(module, ShardMap.class, ShardMapJson::writeShardMap, ShardMapJson::readShardMap);
-    return module;
+    addType(module, Airspace.class, AirspaceJson::writeAirspace, AirspaceJson::readAirspace);
+return module;
   }
 
   private static <T> void addType(

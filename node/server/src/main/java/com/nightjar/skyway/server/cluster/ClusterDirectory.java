@@ -1,5 +1,10 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.storage.DurableFiles;
+import java.util.List;
+import java.util.Optional;
+import com.nightjar.skyway.model.Positions;
+import java.util.Set;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.JsonOutput;
 import com.nightjar.skyway.api.ShardMapJson;
@@ -32,40 +37,22 @@ public final class ClusterDirectory {
 
   private final Path path;
   private final ClusterManifest manifest;
-  private final Topology topology;
-  private final Airspace airspace;
-  private final ShardMap shardMap;
+  private final ClusterLayouts layouts;
 
-  private ClusterDirectory(
-      Path path,
-      UUID id,
-      boolean isSecure,
-      ClusterOrigin origin,
-      Topology topology,
-      Airspace airspace,
-      ShardMap shardMap) {
-    for (Topology.Node node : topology.nodes()) {
-      if (!NODE_NAME.matcher(node.name()).matches()) {
-        throw RequestException.createInvalid(
-            "node name \"%s\" does not match %s", node.name(), NODE_NAME);
-      }
-    }
+private ClusterDirectory(Path path, ClusterManifest manifest, ClusterLayouts layouts) {
     this.path = path;
-    this.manifest =
-        new ClusterManifest(id, isSecure, hashConfiguration(topology, airspace, shardMap), origin);
-    this.topology = topology;
-    this.airspace = airspace;
-    this.shardMap = shardMap;
+this.manifest = manifest;
+this.layouts = layouts;
   }
 
   /** Creates a cluster with a new id in {@code path}, which must be absent or empty. */
   public static ClusterDirectory create(
       Path path, Topology topology, Airspace airspace, ShardMap shardMap, boolean isSecure)
       throws IOException, GeneralSecurityException {
-    requireUsableHosts(topology);
-    ClusterDirectory cluster =
-        new ClusterDirectory(
-            path, UUID.randomUUID(), isSecure, ClusterOrigin.EMPTY, topology, airspace, shardMap);
+    requireUsableNodes(topology);
+ClusterLayouts layouts = createFirstLayouts(UUID.randomUUID(), topology, airspace, shardMap);
+ClusterManifest manifest = new ClusterManifest(layouts.clusterId(), isSecure, hashLayout(layouts.current()), ClusterOrigin.EMPTY);
+ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts);
     try (Stream<Path> entries = Files.list(Files.createDirectories(path))) {
       if (entries.findAny().isPresent()) {
         throw new IOException(path + " is not empty; choose a new directory for a new cluster");
@@ -92,42 +79,54 @@ public final class ClusterDirectory {
           "%s has no %s; create it with 'skyway init'".formatted(path, MANIFEST_FILE_NAME));
     }
     ClusterManifest manifest = ClusterManifest.readFile(path.resolve(MANIFEST_FILE_NAME));
-    ClusterDirectory cluster =
-        new ClusterDirectory(
-            path,
-            manifest.clusterId(),
-            manifest.isSecure(),
-            manifest.origin(),
-            TopologyJson.readFile(path.resolve(TOPOLOGY_FILE_NAME)),
-            AirspaceJson.readFile(path.resolve(AIRSPACE_FILE_NAME)),
-            ShardMapJson.readFile(path.resolve(SHARD_MAP_FILE_NAME)));
-    if (!cluster.manifest.equals(manifest)) {
+    Topology topology = TopologyJson.readFile(path.resolve(TOPOLOGY_FILE_NAME));
+Optional<ClusterLayouts> changed = LayoutFile.readLayouts(path, manifest.clusterId());
+if (changed.isPresent()) {
+return new ClusterDirectory(path, manifest, changed.get().withAddresses(topology));
+}
+ClusterLayouts layouts = createFirstLayouts(manifest.clusterId(), topology, AirspaceJson.readFile(path.resolve(AIRSPACE_FILE_NAME)), ShardMapJson.readFile(path.resolve(SHARD_MAP_FILE_NAME)));
+if (hashLayout(layouts.current()) != manifest.configurationHash()) {
       throw new IOException(
           "the airspace, shard map, regions or node names in %s were edited, which could change verdicts; restore the files"
               .formatted(path));
-    }
-    return cluster;
+}
+return new ClusterDirectory(path, manifest, layouts);
   }
 
-  /** Stores other settings under the same id. The caller has checked that no verdict changes. */
-  public ClusterDirectory replaceConfiguration(
-      Topology newTopology, Airspace newAirspace, ShardMap newShardMap) throws IOException {
-    ClusterDirectory cluster =
-        new ClusterDirectory(
-            path, getClusterId(), isSecure(), getOrigin(), newTopology, newAirspace, newShardMap);
-    cluster.writeConfiguration();
-    return cluster;
-  }
+  /** Stores the hosts and ports of {@code source}. */
+public ClusterDirectory replaceAddresses(Topology source) throws IOException {
+ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts.withAddresses(source));
+cluster.writeConfiguration();
+return cluster;
+}
 
-  /** Records the history of a cluster that has not started yet. */
+/** Records the history of a cluster that has not started yet. */
   public void writeOrigin(ClusterOrigin origin) throws IOException {
-    new ClusterManifest(getClusterId(), isSecure(), getConfigurationHash(), origin)
+    new ClusterManifest(getClusterId(), isSecure(), manifest.configurationHash(), origin)
         .writeFile(path.resolve(MANIFEST_FILE_NAME));
   }
 
-  /** Refuses a host that cannot be part of a URL or of a certificate. */
-  public static void requireUsableHosts(Topology topology) {
-    for (Topology.Node node : topology.nodes()) {
+  /**
+ * Records the state of a layout change in one atomic write. From then on the airspace and shard map files are only copies, and the topology file supplies only addresses.
+ */
+public ClusterDirectory writeLayouts(ClusterLayouts newLayouts) throws IOException {
+LayoutFile.writeLayouts(path, newLayouts);
+ClusterDirectory cluster = new ClusterDirectory(path, manifest, newLayouts);
+cluster.writeConfiguration();
+return cluster;
+}
+
+/** Returns {@code other} with this directory's addresses, unless the directory is outdated. */
+public ClusterLayouts applyAddresses(ClusterLayouts other) {
+return layouts.current().generation() < other.current().generation() ? other : other.withAddresses(getTopology());
+}
+
+/** Refuses a name or a host that cannot be part of a path, a URL or a certificate. */
+public static void requireUsableNodes(Topology topology) {
+for (Topology.Node node : topology.nodes()) {
+if (!NODE_NAME.matcher(node.name()).matches()) {
+throw RequestException.createInvalid("node name \"%s\" does not match %s", node.name(), NODE_NAME);
+}
       if (!isUsableHost(node.host())) {
         throw RequestException.createInvalid(
             "node %s has host \"%s\", expected an IP address without brackets, or a DNS name of letters, digits, hyphens and dots",
@@ -140,7 +139,14 @@ public final class ClusterDirectory {
     return manifest.origin();
   }
 
-  public Path getPath() {
+  /** Returns the origin of a generation. A successor copies its history instead. */
+public ClusterOrigin getOrigin(Layout layout) {
+return layout.generation() == 0 ? getOrigin() : new ClusterOrigin(Positions.ORIGIN, List.of(), getOrigin().lostRanges());
+}
+
+public ClusterLayouts getLayouts() { return layouts; }
+
+public Path getPath() {
     return path;
   }
 
@@ -152,29 +158,29 @@ public final class ClusterDirectory {
     return manifest.isSecure();
   }
 
-  /**
-   * Returns a hash of the settings that must be equal on all nodes. Addresses are not among them.
-   */
-  public long getConfigurationHash() {
-    return manifest.configurationHash();
-  }
+  
 
   public Topology getTopology() {
-    return topology;
+    return layouts.current().topology();
   }
 
   public Airspace getAirspace() {
-    return airspace;
+    return layouts.current().airspace();
   }
 
   public ShardMap getShardMap() {
-    return shardMap;
+    return layouts.current().shardMap();
   }
 
   /** Returns what the data directory of {@code node} must belong to. */
   public NodeIdentity createIdentity(Topology.Node node) {
-    return new NodeIdentity(getClusterId(), node.name(), node.shard(), shardMap);
-  }
+    return createIdentity(layouts.current(), node);
+}
+
+/** Returns what the data directory of {@code node} in one generation must belong to. */
+public static NodeIdentity createIdentity(Layout layout, Topology.Node node) {
+return new NodeIdentity(layout.id(), node.name(), node.shard(), layout.shardMap());
+}
 
   /** Returns the locations of the keys, which exist if {@link #isSecure}. */
   public SecurityFiles getSecurityFiles() {
@@ -191,18 +197,33 @@ public final class ClusterDirectory {
   }
 
   private void writeConfiguration() throws IOException {
-    TopologyJson.writeFile(path.resolve(TOPOLOGY_FILE_NAME), topology);
-    AirspaceJson.writeFile(path.resolve(AIRSPACE_FILE_NAME), airspace.getConfig());
-    ShardMapJson.writeFile(path.resolve(SHARD_MAP_FILE_NAME), shardMap);
+    replaceFile(TOPOLOGY_FILE_NAME, file -> TopologyJson.writeFile(file, getTopology()));
+replaceFile(AIRSPACE_FILE_NAME, file -> AirspaceJson.writeFile(file, getAirspace().getConfig()));
+replaceFile(SHARD_MAP_FILE_NAME, file -> ShardMapJson.writeFile(file, getShardMap()));
     manifest.writeFile(path.resolve(MANIFEST_FILE_NAME));
   }
 
-  private static long hashConfiguration(Topology topology, Airspace airspace, ShardMap shardMap) {
+  private interface ContentWriter { void writeContent(Path file) throws IOException; }
+
+private void replaceFile(String name, ContentWriter writer) throws IOException {
+Path temporaryFile = path.resolve(name + ".tmp");
+writer.writeContent(temporaryFile);
+DurableFiles.syncPath(temporaryFile);
+DurableFiles.renameFile(temporaryFile, path.resolve(name));
+}
+
+private static ClusterLayouts createFirstLayouts(UUID id, Topology topology, Airspace airspace, ShardMap shardMap) {
+return new ClusterLayouts(id, new Layout(0, id, null, List.of(), topology, shardMap, airspace), null, Set.of());
+}
+
+/** Returns a hash of the settings that must be equal on all nodes. Addresses are not among them. */
+public static long hashLayout(Layout layout) {
+Topology topology = layout.topology();
     CRC32C hash = new CRC32C();
     hash.update(
         JsonOutput.formatDocument(generator -> {
-          AirspaceJson.writeHashedAirspace(generator, airspace.getConfig());
-          ShardMapJson.writeShardMap(generator, shardMap);
+          AirspaceJson.writeHashedAirspace(generator, layout.airspace().getConfig());
+          ShardMapJson.writeShardMap(generator, layout.shardMap());
           for (Topology.Region region : topology.regions()) {
             generator.writeString(region.name());
             generator.writeNumber(region.latitude());

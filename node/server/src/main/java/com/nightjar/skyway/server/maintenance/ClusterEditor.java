@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.maintenance;
 
+import java.util.Objects;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
@@ -17,12 +18,12 @@ public final class ClusterEditor {
   /** Adopts the addresses of {@code topology}, and issues certificates for the new hosts. */
   public static ClusterDirectory moveNodes(ClusterDirectory cluster, Topology topology)
       throws IOException, GeneralSecurityException {
-    ClusterDirectory.requireUsableHosts(topology);
+    ClusterDirectory.requireUsableNodes(topology);
     Topology oldTopology = cluster.getTopology();
     if (!topology.regions().equals(oldTopology.regions())
         || !listNodeNames(topology).equals(listNodeNames(oldTopology))) {
       throw RequestException.createInvalid(
-          "the topology has other regions, shards or node names; only hosts and ports can change here, use 'skyway reshard' for the rest");
+          "the topology has other regions, shards or node names; only hosts and ports can change here, use 'skyway layout change' for the rest");
     }
     for (int index = 0; index < topology.nodes().size(); index++) {
       Topology.Node node = topology.nodes().get(index);
@@ -30,10 +31,21 @@ public final class ClusterEditor {
         CertificateAuthority.load(cluster.getSecurityFiles()).issueNodeCertificate(topology, index);
       }
     }
-    return cluster.replaceConfiguration(topology, cluster.getAirspace(), cluster.getShardMap());
+    return cluster.replaceAddresses(topology);
   }
 
-  /** Gives every node a new key and certificate from the same CA. */
+  /** Issues certificates to the nodes that the successor adds, and then records {@code layouts}. */
+public static ClusterDirectory recordSuccessor(ClusterDirectory cluster, ClusterLayouts layouts) throws IOException, GeneralSecurityException {
+Topology topology = Objects.requireNonNull(layouts.successor()).topology();
+for (int index = 0; index < topology.nodes().size(); index++) {
+if (cluster.isSecure() && !layouts.current().hasNode(topology.nodes().get(index).name())) {
+CertificateAuthority.load(cluster.getSecurityFiles()).issueNodeCertificate(topology, index);
+}
+}
+return cluster.writeLayouts(layouts);
+}
+
+/** Gives every node a new key and certificate from the same CA. */
   public static void renewCertificates(ClusterDirectory cluster)
       throws IOException, GeneralSecurityException {
     CertificateAuthority.load(cluster.getSecurityFiles())

@@ -85,7 +85,7 @@ public final class StoppedCluster implements History, Closeable {
 
   private void openShard(int shard) throws IOException {
     List<DataDirectory> directories = lockDirectories(shard);
-    long requiredPosition = cluster.getOrigin().position();
+    long requiredPosition = cluster.getOrigin(cluster.getLayouts().current()).position();
     List<LogInspector> logs = new ArrayList<>();
     for (DataDirectory directory : directories) {
       logs.add(inspectLog(directory));
@@ -134,10 +134,11 @@ public final class StoppedCluster implements History, Closeable {
       if (node.shard() != shard) {
         continue;
       }
-      Path root = dataRoot.resolve(node.name());
-      if (DataDirectory.isInitialized(root)) {
-        directories.add(
-            resources.addResource(DataDirectory.open(root, cluster.createIdentity(node))));
+      NodeDirectory directory = new NodeDirectory(dataRoot.resolve(node.name()));
+requireCurrentLayout(directory);
+Path root = directory.getGenerationPath(cluster.getLayouts().current());
+if (DataDirectory.isInitialized(root)) {
+directories.add(resources.addResource(DataDirectory.open(root, cluster.createIdentity(node))));
       } else {
         missingNames.add(node.name());
       }
@@ -151,7 +152,16 @@ public final class StoppedCluster implements History, Closeable {
     return directories;
   }
 
-  /** The disks that were not emptied must meet every majority. */
+  /** A later generation may hold plans that the cluster directory's generation lacks. */
+private void requireCurrentLayout(NodeDirectory directory) throws IOException {
+int generation = directory.readLayouts(cluster).listLayouts().getLast().generation();
+int expected = cluster.getLayouts().current().generation();
+if (generation != expected) {
+throw new IOException("acknowledged plans may be missing: %s knows of layout generation %d, expected %d. Start the cluster, and repeat or abort 'skyway layout change'".formatted(directory.root(), generation, expected));
+}
+}
+
+/** The disks that were not emptied must meet every majority. */
   private void requireWitnesses(int shard, List<LogInspector> logs) throws IOException {
     long witnessCount = logs.stream().filter(LogInspector::isWitness).count();
     int requiredCount = Math.ceilDiv(cluster.getTopology().regions().size(), 2);

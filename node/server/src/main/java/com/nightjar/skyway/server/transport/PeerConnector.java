@@ -83,7 +83,7 @@ final class PeerConnector {
           .closeFuture()
           .addListener(_ -> {
             openChannel = null;
-            reportFailure(TransportContext.getCloseReason(channel));
+            reportFailure(TransportMonitor.getCloseReason(channel));
           });
       // Deferred until Netty has announced the channel as active, which TLS must see only once.
       channel.eventLoop().execute(() -> initializeOpenChannel(channel));

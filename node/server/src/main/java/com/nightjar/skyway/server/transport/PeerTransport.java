@@ -26,11 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class PeerTransport {
   private final TransportContext context;
   private final Map<TrafficClass, TrafficEndpoint> endpoints = new EnumMap<>(TrafficClass.class);
-  private @Nullable Channel listener;
+  private final PeerListener listener;
 
-  public PeerTransport(TransportConfig config) {
-    this.context = new TransportContext(config);
-  }
+public PeerTransport(TransportConfig config, PeerListener listener) {
+this.context = new TransportContext(config, listener.getMonitor());
+this.listener = listener;
+}
 
   /** Assigns the thread and handler of a class. All classes are opened before any other call. */
   public void openEndpoint(TrafficClass trafficClass, EventLoop eventLoop, MessageHandler handler) {
@@ -46,67 +47,21 @@ public final class PeerTransport {
     getEndpoint(TrafficClass.classifyCategory(category)).sendMessage(targetNode, category, payload);
   }
 
-  /** Binds this node's peer port. Connections are accepted on the thread of bulk traffic. */
-  public void startListening() throws IOException {
-    TransportConfig config = context.getConfig();
-    PeerAddress address = config.peers().get(config.nodeIndex());
-    InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
-    if (socketAddress.isUnresolved()) {
-      throw new UnknownHostException(
-          "this node's host %s does not resolve; correct the name, or set --listen-address"
-              .formatted(address.host()));
-    }
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(getEndpoint(TrafficClass.BULK).getEventLoop())
-            .channel(EpollServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.RECVBUF_ALLOCATOR, TrafficEndpoint.createReceiveAllocator())
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    channel
-                        .pipeline()
-                        .addLast(new PreambleHandler(context, PeerTransport.this::getEndpoint));
-                  }
-                })
-            .bind(socketAddress)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new IOException(
-          "cannot listen for peers on %s:%d: %s"
-              .formatted(address.host(), address.port(), binding.cause()),
-          binding.cause());
-    }
-    listener = binding.channel();
-    config
-        .logger()
-        .atInfo()
-        .addKeyValue(
-            "address",
-            NetUtil.toSocketAddressString(
-                socketAddress.getAddress().getHostAddress(), address.port()))
-        .log("listening for peers");
-  }
+  /** Starts to take this transport's connections from the listener. */
+public void startAccepting() {
+listener.addTransport(context.getConfig().transportId(), this);
+}
 
   /** Sets what receives, on any thread, each node at whose address no process listens. */
   public void setRefusalListener(IntConsumer listener) {
     context.setRefusalListener(listener);
   }
 
-  public void stopListening() {
-    if (listener != null) {
-      listener.close().awaitUninterruptibly();
-    }
-  }
+  public void stopAccepting() {
+listener.removeTransport(context.getConfig().transportId());
+}
 
-  /** Returns the total of {@code counter} over all traffic classes. */
-  public long getCount(TransportCounter counter) {
-    return context.getCounter(counter).sum();
-  }
-
-  private TrafficEndpoint getEndpoint(TrafficClass trafficClass) {
+TrafficEndpoint getEndpoint(TrafficClass trafficClass) {
     return Objects.requireNonNull(endpoints.get(trafficClass), trafficClass::name);
   }
 }

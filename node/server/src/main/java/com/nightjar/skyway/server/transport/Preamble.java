@@ -6,18 +6,18 @@ import io.netty.handler.codec.CorruptedFrameException;
 
 /**
  * The first bytes that the connecting node sends. They precede TLS, so that the listener can move
- * the connection to the thread of its traffic class before it has any state.
+ * the connection to the thread of its transport and traffic class before it has any state.
  */
-record Preamble(TrafficClass trafficClass, boolean isSecure) {
-  static final int BYTES = 8;
+record Preamble(long transportId, TrafficClass trafficClass, boolean isSecure) {
+  static final int BYTES = 16;
 
   private static final int MAGIC = 0x534b5957; // "SKYW"
-  private static final int WIRE_VERSION = 1;
+  private static final int WIRE_VERSION = 2;
 
   ByteBuf encode() {
     return Unpooled.buffer(BYTES)
         .writeInt(MAGIC)
-        .writeShort(WIRE_VERSION)
+        .writeShort(WIRE_VERSION).writeLong(transportId)
         .writeByte(trafficClass.ordinal())
         .writeBoolean(isSecure);
   }
@@ -31,10 +31,11 @@ record Preamble(TrafficClass trafficClass, boolean isSecure) {
       throw new CorruptedFrameException(
           "the peer has wire version " + version + ", expected " + WIRE_VERSION);
     }
-    int classCode = input.readUnsignedByte();
+    long transportId = input.readLong();
+int classCode = input.readUnsignedByte();
     if (classCode >= TrafficClass.values().length) {
       throw new CorruptedFrameException("unknown traffic class " + classCode);
     }
-    return new Preamble(TrafficClass.values()[classCode], input.readBoolean());
+    return new Preamble(transportId, TrafficClass.values()[classCode], input.readBoolean());
   }
 }

@@ -17,16 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class PreambleHandler extends ChannelInboundHandlerAdapter {
   private static final int MAX_EARLY_BYTES = 16 << 10;
 
-  private final TransportContext transport;
-  private final Function<TrafficClass, TrafficEndpoint> endpoints;
+  private final PeerListener listener;
   private final ByteBuf received = Unpooled.wrappedBuffer(new byte[MAX_EARLY_BYTES]).clear();
   private @Nullable Future<?> timeout;
   private boolean isMoving;
 
-  PreambleHandler(TransportContext transport, Function<TrafficClass, TrafficEndpoint> endpoints) {
-    this.transport = transport;
-    this.endpoints = endpoints;
-  }
+  PreambleHandler(PeerListener listener) {
+this.listener = listener;
+}
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
@@ -51,7 +49,7 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
       return;
     }
     Preamble preamble = Preamble.decode(received);
-    if (preamble.isSecure() != transport.isSecure()) {
+    if (preamble.isSecure() != listener.isSecure()) {
       throw new ProtocolException(
           "TLS is " + (preamble.isSecure() ? "on" : "off") + " at the peer, unlike at this node");
     }
@@ -59,12 +57,24 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
     if (timeout != null) {
       timeout.cancel(false);
     }
-    moveChannel(context.channel(), endpoints.apply(preamble.trafficClass()));
+    Channel channel = context.channel();
+if (preamble.transportId() == LayoutQuery.TRANSPORT_ID) {
+channel.pipeline().remove(this);
+listener.answerLayoutQuery(channel);
+channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
+return;
+}
+PeerTransport transport = listener.findTransport(preamble.transportId());
+if (transport == null) {
+var _ = channel.close();
+} else {
+moveChannel(channel, transport.getEndpoint(preamble.trafficClass()));
+}
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    transport.reportConnectionError(context.channel(), error);
+    listener.getMonitor().reportConnectionError(context.channel(), error);
     var _ = context.close();
   }
 

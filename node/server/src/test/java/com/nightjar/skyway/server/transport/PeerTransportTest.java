@@ -73,7 +73,7 @@ final class PeerTransportTest {
     }
     receiver.sendText(category, 0, "reply");
     assertThat(sender.takeMessage().text()).isEqualTo("reply");
-    assertThat(receiver.transport.getCount(TransportCounter.OPENED_CONNECTIONS)).isEqualTo(1);
+    assertThat(receiver.listener.getCount(TransportCounter.OPENED_CONNECTIONS)).isEqualTo(1);
   }
 
   @Test
@@ -134,20 +134,20 @@ final class PeerTransportTest {
     }
     waitForCount(sender, TransportCounter.DROPPED_MESSAGES);
     resumption.complete(null);
-    assertThat(sender.transport.getCount(TransportCounter.SENT_BYTES)).isLessThan(200L << 20);
+    assertThat(sender.listener.getCount(TransportCounter.SENT_BYTES)).isLessThan(200L << 20);
   }
 
   @Test
   void rejectsNodeWithAnotherClusterId() throws Exception {
     assertRejected(
-        startNode(new TransportConfig(new UUID(9, 9), 0, 0, 1, peers, null, NOP_LOGGER)),
+        startNode(new TransportConfig(new UUID(9, 9), 0, 0, 0, 1, peers, null, NOP_LOGGER)),
         startNode(1, null));
   }
 
   @Test
   void rejectsNodeWithAnotherConfiguration() throws Exception {
     assertRejected(
-        startNode(new TransportConfig(CLUSTER_ID, 7, 0, 1, peers, null, NOP_LOGGER)),
+        startNode(new TransportConfig(CLUSTER_ID, 0, 7, 0, 1, peers, null, NOP_LOGGER)),
         startNode(1, null));
   }
 
@@ -215,7 +215,7 @@ final class PeerTransportTest {
     do {
       sender.sendText(MessageCategory.LIVE, 1, "probe");
     } while (receiver.messages.poll(20, TimeUnit.MILLISECONDS) == null);
-    assertThat(sender.transport.getCount(TransportCounter.OPENED_CONNECTIONS)).isEqualTo(2);
+    assertThat(sender.listener.getCount(TransportCounter.OPENED_CONNECTIONS)).isEqualTo(2);
   }
 
   /** The handshake of a dead process can be read after that of its successor. */
@@ -253,7 +253,7 @@ final class PeerTransportTest {
   /** Returns all that node 1 sends on a live connection to node 0, with sequences from 1. */
   private static byte[] encodeConnection(long startNonce, int pathIndex, String... texts) {
     List<ByteBuf> parts = new ArrayList<>();
-    parts.add(new Preamble(TrafficClass.LIVE, false).encode());
+    parts.add(new Preamble(0, TrafficClass.LIVE, false).encode());
     parts.add(
         Frames.encodeFrame(
             MessageCategory.LIVE,
@@ -286,7 +286,7 @@ final class PeerTransportTest {
   }
 
   private static void waitForCount(TestNode node, TransportCounter counter) throws Exception {
-    while (node.transport.getCount(counter) == 0) {
+    while (node.listener.getCount(counter) == 0) {
       Thread.sleep(10);
     }
   }
@@ -308,7 +308,7 @@ final class PeerTransportTest {
 
   private TestNode startNode(int nodeIndex, PeerTls tls) throws IOException {
     return startNode(
-        new TransportConfig(CLUSTER_ID, 0, nodeIndex, nodes.size() + 1, peers, tls, NOP_LOGGER));
+        new TransportConfig(CLUSTER_ID, 0, 0, nodeIndex, nodes.size() + 1, peers, tls, NOP_LOGGER));
   }
 
   private TestNode startNode(TransportConfig config) throws IOException {

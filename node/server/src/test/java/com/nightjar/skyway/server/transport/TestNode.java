@@ -20,19 +20,23 @@ final class TestNode implements AutoCloseable {
   record Message(
       MessageCategory category, int sourceNode, String text, boolean isOnExpectedThread) {}
 
-  final PeerTransport transport;
+  final PeerListener listener;
+final PeerTransport transport;
   final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
   final Map<TrafficClass, EventLoop> eventLoops = new EnumMap<>(TrafficClass.class);
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(TrafficClass.values().length, EpollIoHandler.newFactory());
 
   TestNode(TransportConfig config) throws IOException {
-    transport = new PeerTransport(config);
+    listener = new PeerListener(config.tls(), config.logger());
+transport = new PeerTransport(config, listener);
     for (TrafficClass trafficClass : TrafficClass.values()) {
       eventLoops.put(trafficClass, group.next());
       transport.openEndpoint(trafficClass, eventLoops.get(trafficClass), this::recordMessage);
     }
-    transport.startListening();
+    transport.startAccepting();
+PeerAddress address = config.peers().get(config.nodeIndex());
+listener.startListening(address.host(), address.port());
   }
 
   void sendText(MessageCategory category, int targetNode, String text) {
@@ -45,9 +49,7 @@ final class TestNode implements AutoCloseable {
 
   @Override
   public void close() {
-    if (!group.isShuttingDown()) {
-      transport.stopListening();
-    }
+    listener.close();
     group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
   }
 

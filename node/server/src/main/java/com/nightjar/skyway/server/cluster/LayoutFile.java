@@ -1,0 +1,66 @@
+package com.nightjar.skyway.server.cluster;
+
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.storage.DurableFiles;
+import java.nio.file.Files;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.nightjar.skyway.model.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/** The {@code layout.json} that a cluster or data directory has from its first layout change on. */
+final class LayoutFile {
+  private static final String FILE_NAME = "layout.json";
+
+  /** {@code checksum} covers the JSON of {@code layouts}. */
+  private record Document(int checksum, @Nullable JsonNode layouts) {}
+
+  private LayoutFile() {}
+
+  /** Reads the file in {@code directory}, and refuses it unless it is of {@code clusterId}. */
+  static Optional<ClusterLayouts> readLayouts(Path directory, UUID clusterId) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    ClusterLayouts layouts;
+    try {
+      layouts = parseLayouts(Files.readAllBytes(file));
+    } catch (JsonProcessingException | MalformedDataException error) {
+      throw new IOException(
+          file + " is damaged or was edited; replace it with that of any node's data directory",
+          error);
+    }
+    if (!layouts.clusterId().equals(clusterId)) {
+      throw new IOException(
+          "%s belongs to another cluster: its cluster_id is \"%s\", expected \"%s\""
+              .formatted(file, layouts.clusterId(), clusterId));
+    }
+    return Optional.of(layouts);
+  }
+
+  static void writeLayouts(Path directory, ClusterLayouts layouts) throws IOException {
+    JsonNode json = AnswerJson.MAPPER.readTree(AnswerJson.formatAnswer(layouts));
+    DurableFiles.createDirectory(directory);
+    DurableFiles.replaceFile(
+        directory.resolve(FILE_NAME),
+        AnswerJson.formatAnswer(new Document(computeChecksum(json), json)));
+  }
+
+  private static ClusterLayouts parseLayouts(byte[] content) throws IOException {
+    Document document = AnswerJson.parseAnswer(content, Document.class);
+    JsonNode json = document.layouts();
+    if (json == null || computeChecksum(json) != document.checksum()) {
+      throw new MalformedDataException("the checksum does not match");
+    }
+    return AnswerJson.parseAnswer(AnswerJson.formatAnswer(json), ClusterLayouts.class);
+  }
+
+  private static int computeChecksum(JsonNode json) {
+    return DurableFiles.computeChecksum(AnswerJson.formatAnswer(json));
+  }
+}

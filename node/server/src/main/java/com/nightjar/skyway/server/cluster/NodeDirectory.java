@@ -1,0 +1,64 @@
+package com.nightjar.skyway.server.cluster;
+
+import com.nightjar.skyway.storage.DataDirectory;
+import com.nightjar.skyway.storage.Directories;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/**
+ * A node's {@code --data} directory. It is itself the {@link DataDirectory} of generation 0, and
+ * holds one for each later generation.
+ */
+public record NodeDirectory(Path root) {
+  private static final String GENERATION_PREFIX = "generation-";
+
+  /** Returns whether a node has run in this directory. */
+  public boolean isInitialized() throws IOException {
+    return DataDirectory.isInitialized(root) || !listGenerationPaths().isEmpty();
+  }
+
+  /** Returns what this directory and {@code cluster} together know of the layouts. */
+  public ClusterLayouts readLayouts(ClusterDirectory cluster) throws IOException {
+    ClusterLayouts known = cluster.getLayouts();
+    Optional<ClusterLayouts> stored = LayoutFile.readLayouts(root, known.clusterId());
+if (stored.isEmpty() && !listGenerationPaths().isEmpty()) {
+// The node could otherwise start a deleted generation again, and delete the current one.
+throw new IOException("data directory %s has lost its layout.json; copy that of another node or of the cluster directory".formatted(root));
+}
+return stored.map(layouts -> cluster.applyAddresses(layouts.mergeLayouts(known))).orElse(known);
+  }
+
+  public void writeLayouts(ClusterLayouts layouts) throws IOException {
+    LayoutFile.writeLayouts(root, layouts);
+  }
+
+  public Path getGenerationPath(Layout layout) {
+    return layout.generation() == 0
+        ? root
+        : root.resolve(GENERATION_PREFIX + layout.generation() + "-" + layout.id());
+  }
+
+  /** Deletes the closed data of every generation that is not in the stored {@code layouts}. */
+  public void deleteOtherGenerations(ClusterLayouts layouts) throws IOException {
+    List<Path> neededPaths = layouts.listLayouts().stream().map(this::getGenerationPath).toList();
+    if (!neededPaths.contains(root)) {
+      DataDirectory.deleteState(root);
+    }
+    for (Path path : listGenerationPaths()) {
+      if (!neededPaths.contains(path)) {
+        Directories.deleteTree(path);
+      }
+    }
+  }
+
+  private List<Path> listGenerationPaths() throws IOException {
+if (!Files.isDirectory(root)) { return List.of(); }
+try (Stream<Path> paths = Files.list(root)) {
+return paths.filter(path -> root.relativize(path).toString().startsWith(GENERATION_PREFIX)).toList();
+}
+}
+}

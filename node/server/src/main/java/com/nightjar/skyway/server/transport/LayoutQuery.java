@@ -1,0 +1,145 @@
+package com.nightjar.skyway.server.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import com.nightjar.skyway.replica.MessageCategory;
+import org.jspecify.annotations.Nullable;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.TimeUnit;
+import java.net.UnknownHostException;
+import io.netty.buffer.Unpooled;
+
+/**
+ * A connection on which the accepting node sends one document, with its length first, and closes.
+ * In a secure cluster both sides present their node certificates.
+ */
+final class LayoutQuery {
+  /** The transport id in the preamble of such a connection. No transport has a negative id. */
+  static final long TRANSPORT_ID = -1;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int CONNECT_TIMEOUT_MILLIS = 900;
+
+  private final EventLoop eventLoop;
+  private final @Nullable PeerTls tls;
+  private final TransportMonitor monitor;
+
+  LayoutQuery(EventLoop eventLoop, @Nullable PeerTls tls, TransportMonitor monitor) {
+    this.eventLoop = eventLoop;
+    this.tls = tls;
+    this.monitor = monitor;
+  }
+
+  CompletableFuture<byte[]> sendQuery(PeerAddress peer) {
+    return CompletableFuture.supplyAsync(
+            () -> new InetSocketAddress(peer.host(), peer.port()), Thread::startVirtualThread)
+        .thenCompose(address -> connectSocket(address, peer.name()));
+  }
+
+  /** Answers on {@code channel}, whose preamble has been read. */
+  void answerQuery(Channel channel, byte[] document) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.createHandler(false, Thread::startVirtualThread));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+                monitor.reportConnectionError(channel, error);
+                var _ = channel.close();
+              }
+            });
+    var _ = eventLoop.schedule(() -> channel.close(), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    // TLS holds the write back until it has verified the client's certificate.
+    channel
+        .writeAndFlush(
+            Unpooled.wrappedBuffer(
+                Unpooled.copyInt(document.length), Unpooled.wrappedBuffer(document)))
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private CompletableFuture<byte[]> connectSocket(InetSocketAddress address, String peerName) {
+    if (address.isUnresolved()) {
+      return CompletableFuture.failedFuture(new UnknownHostException(address.getHostString()));
+    }
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    ChannelFuture attempt =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(new AnswerHandler(peerName, answer))
+            .connect(address);
+    attempt.addListener(_ -> {
+      if (!attempt.isSuccess()) {
+        answer.completeExceptionally(attempt.cause());
+      }
+    });
+    return answer
+        .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .whenComplete((_, _) -> {
+          var _ = attempt.channel().close();
+        });
+  }
+
+  private final class AnswerHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    private final String peerName;
+    private final CompletableFuture<byte[]> answer;
+
+    AnswerHandler(String peerName, CompletableFuture<byte[]> answer) {
+      this.peerName = peerName;
+      this.answer = answer;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      var _ =
+          context.writeAndFlush(
+              new Preamble(TRANSPORT_ID, TrafficClass.BULK, tls != null).encode());
+      context
+          .pipeline()
+          .addFirst(
+              new LengthFieldBasedFrameDecoder(
+                  MessageCategory.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
+      if (tls != null) {
+        context.pipeline().addFirst(tls.createHandler(true, Thread::startVirtualThread));
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf document)
+        throws IOException {
+      if (tls != null) {
+        PeerTls.verifyPeerName(context.pipeline().get(SslHandler.class), peerName);
+      }
+      answer.complete(ByteBufUtil.getBytes(document));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      answer.completeExceptionally(new IOException(peerName + " closed the connection"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      answer.completeExceptionally(error);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package com.nightjar.skyway.server.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.slf4j.Logger;
+import java.util.Map;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.NetUtil;
+import org.jspecify.annotations.Nullable;
+import io.netty.bootstrap.ServerBootstrap;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.net.UnknownHostException;
+
+/**
+ * A node's peer port. It passes each connection to the transport that its {@link Preamble} names,
+ * so the transports of several generations share one port and one certificate. Thread-safe.
+ */
+public final class PeerListener implements AutoCloseable {
+  private final EventLoop eventLoop =
+      new MultiThreadIoEventLoopGroup(
+              1, new DefaultThreadFactory("peer-accept", true), EpollIoHandler.newFactory())
+          .next();
+  private final Map<Long, PeerTransport> transportsById = new ConcurrentHashMap<>();
+  private final @Nullable PeerTls tls;
+  private final TransportMonitor monitor;
+  private final LayoutQuery layoutQuery;
+  private volatile Supplier<byte[]> layoutSource = () -> new byte[0];
+  private volatile Runnable unknownTransportListener = () -> {};
+
+  /** {@code tls} is null in an insecure cluster. */
+  public PeerListener(@Nullable PeerTls tls, Logger logger) {
+    this.tls = tls;
+    monitor = new TransportMonitor(logger);
+    layoutQuery = new LayoutQuery(eventLoop, tls, monitor);
+  }
+
+  /** Sets the answer to a peer's {@link #queryLayout}. */
+  public void setLayoutSource(Supplier<byte[]> source) {
+    layoutSource = source;
+  }
+
+  /** Sets what runs when a connection, not yet authenticated, names no transport of this node. */
+  public void setUnknownTransportListener(Runnable listener) {
+    unknownTransportListener = listener;
+  }
+
+  /** Binds the port. */
+  public void startListening(String host, int port) throws IOException {
+    InetSocketAddress address = new InetSocketAddress(host, port);
+    if (address.isUnresolved()) {
+      throw new UnknownHostException(
+          "this node's host %s does not resolve; correct the name, or set --listen-address"
+              .formatted(host));
+    }
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, TrafficEndpoint.createReceiveAllocator())
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new PreambleHandler(PeerListener.this));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen for peers on %s:%d: %s".formatted(host, port, binding.cause()),
+          binding.cause());
+    }
+    monitor
+        .getLogger()
+        .atInfo()
+        .addKeyValue(
+            "address", NetUtil.toSocketAddressString(address.getAddress().getHostAddress(), port))
+        .log("listening for peers");
+  }
+
+  /** Asks {@code peer} for its layouts. It needs no transport, so it works across generations. */
+  public CompletableFuture<byte[]> queryLayout(PeerAddress peer) {
+    return layoutQuery.sendQuery(peer);
+  }
+
+  /** Returns the total of {@code counter} over all transports and traffic classes. */
+  public long getCount(TransportCounter counter) {
+    return monitor.getCounter(counter).sum();
+  }
+
+  /** Closes the port. The connections that a transport has taken stay open. */
+  @Override
+  public void close() {
+    eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  void addTransport(long transportId, PeerTransport transport) {
+    transportsById.put(transportId, transport);
+  }
+
+  void removeTransport(long transportId) {
+    transportsById.remove(transportId);
+  }
+
+  @Nullable PeerTransport findTransport(long transportId) {
+    PeerTransport transport = transportsById.get(transportId);
+    if (transport == null) {
+      unknownTransportListener.run();
+    }
+    return transport;
+  }
+
+  void answerLayoutQuery(Channel channel) {
+    layoutQuery.answerQuery(channel, layoutSource.get());
+  }
+
+  boolean isSecure() {
+    return tls != null;
+  }
+
+  TransportMonitor getMonitor() {
+    return monitor;
+  }
+}

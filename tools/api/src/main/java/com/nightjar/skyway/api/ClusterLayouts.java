@@ -1,0 +1,98 @@
+package com.nightjar.skyway.api;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Set;
+import com.nightjar.skyway.model.Topology;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/**
+ * What a node or a cluster directory knows of a cluster's generations. The knowledge only grows, so
+ * any two values can be merged.
+ *
+ * @param clusterId the id of generation 0
+ * @param current the oldest generation whose data is still needed
+ * @param successor the generation that a change in progress leads to. It may already serve
+ * @param abandonedIds the successors of {@code current} that can never serve
+ */
+public record ClusterLayouts(
+    UUID clusterId, Layout current, @Nullable Layout successor, Set<UUID> abandonedIds) {
+
+  /** Returns the layouts whose generations run, oldest first. */
+  public List<Layout> listLayouts() {
+    return successor == null ? List.of(current) : List.of(current, successor);
+  }
+
+  /** Returns those of {@link #listLayouts} that have the node {@code nodeName}. */
+  public List<Layout> listNodeLayouts(String nodeName) {
+    return listLayouts().stream().filter(layout -> layout.hasNode(nodeName)).toList();
+  }
+
+  /** Returns the nodes of all layouts, each name once. */
+  public List<Topology.Node> listNodes() {
+    Map<String, Topology.Node> nodesByName = new LinkedHashMap<>();
+    for (Layout layout : listLayouts()) {
+      layout.topology().nodes().forEach(node -> nodesByName.put(node.name(), node));
+    }
+    return List.copyOf(nodesByName.values());
+  }
+
+  public @Nullable UUID findSuccessorId() {
+    return successor == null ? null : successor.id();
+  }
+
+  /** Returns the value with {@code layout} as its successor, unless that is abandoned. */
+  public ClusterLayouts withSuccessor(@Nullable Layout layout) {
+    boolean isUsable = layout != null && !abandonedIds.contains(layout.id());
+    return new ClusterLayouts(clusterId, current, isUsable ? layout : null, abandonedIds);
+  }
+
+  /** See {@link Layout#withAddresses}. */
+public ClusterLayouts withAddresses(Topology source) {
+return new ClusterLayouts(clusterId, current.withAddresses(source), successor == null ? null : successor.withAddresses(source), abandonedIds);
+}
+
+public ClusterLayouts abandonSuccessors(Set<UUID> ids) {
+    Set<UUID> allIds = new TreeSet<>(abandonedIds);
+    allIds.addAll(ids);
+    return new ClusterLayouts(clusterId, current, null, allIds).withSuccessor(successor);
+  }
+
+  /** Returns the value once the successor no longer needs its predecessor. */
+  public ClusterLayouts completeChange() {
+    return new ClusterLayouts(clusterId, Objects.requireNonNull(successor), null, Set.of());
+  }
+
+  /** Adds what {@code other} knows. Of two successors that may still serve, it keeps its own. */
+  public ClusterLayouts mergeLayouts(ClusterLayouts other) {
+    if (other.current.generation() != current.generation()) {
+      return other.current.generation() > current.generation() ? other : this;
+    }
+    ClusterLayouts merged = abandonSuccessors(other.abandonedIds);
+    return merged.successor == null ? merged.withSuccessor(other.successor) : merged;
+  }
+
+  public Summary createSummary() {
+    return new Summary(clusterId, current.generation(), findSuccessorId(), abandonedIds);
+  }
+
+  /** Identifies a value in a few bytes. */
+  public record Summary(
+      UUID clusterId, int generation, @Nullable UUID successorId, Set<UUID> abandonedIds) {
+
+    /** Returns whether a merge with the value of {@code other} would change this one. */
+    public boolean isBehind(Summary other) {
+      if (other.generation != generation) {
+        return other.generation > generation;
+      }
+      return !abandonedIds.containsAll(other.abandonedIds)
+          || (successorId == null
+              && other.successorId != null
+              && !abandonedIds.contains(other.successorId));
+    }
+  }
+}

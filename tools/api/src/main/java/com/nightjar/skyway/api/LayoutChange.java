@@ -1,0 +1,31 @@
+package com.nightjar.skyway.api;
+
+import com.nightjar.skyway.model.AirspaceConfig;
+import java.util.List;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import java.util.UUID;
+
+/**
+ * What distinguishes the layout {@code id} from its predecessor.
+ *
+ * @param addedCorridors the new corridors, under the name of an existing or a new network
+ */
+public record LayoutChange(
+    UUID id,
+    UUID predecessorId,
+    Topology topology,
+    ShardMap shardMap,
+    List<AirspaceConfig.CorridorNetwork> addedCorridors) {
+
+  /** Returns the change that leads from {@code predecessor} to {@code successor}. */
+  public static LayoutChange compareLayouts(Layout predecessor, Layout successor) {
+    return new LayoutChange(
+        successor.id(),
+        predecessor.id(),
+        successor.topology(),
+        successor.shardMap(),
+        CorridorAdditions.listNewCorridors(
+            predecessor.airspace(), successor.airspace().getConfig().corridorNetworks()));
+  }
+}

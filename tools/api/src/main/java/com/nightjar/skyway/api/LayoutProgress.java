@@ -1,0 +1,28 @@
+package com.nightjar.skyway.api;
+
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in a layout change.
+ *
+ * @param handoverAdmitted the switch to the successor is decided, so it cannot be aborted
+ * @param successor null unless the node runs a replica of the successor
+ */
+public record LayoutProgress(
+    ClusterLayouts.Summary layouts, boolean handoverAdmitted, @Nullable Replica successor) {
+
+  /** The stages of a successor's replica, in order. */
+  public enum Stage {
+    COPYING,
+    /** It votes and has caught up, so it is ready for the handover. */
+    FOLLOWING,
+    /** It knows the switch position. */
+    STARTING,
+    /** Its stores are synced through the switch position. */
+    ACTIVE
+  }
+
+  /** {@code copiedThrough} is the time of the position through which it has the plans. */
+  public record Replica(Stage stage, Instant copiedThrough, RecoveryAnswer recovery) {}
+}

@@ -1,0 +1,50 @@
+package com.nightjar.skyway.api;
+
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import com.nightjar.skyway.model.RequestException;
+import java.util.stream.Stream;
+import java.util.UUID;
+
+/**
+ * The body of {@code POST /v1/cluster/layout}: exactly one step of a layout change. Each step can
+ * be repeated.
+ *
+ * @param prepare stores this successor on the node, and starts its replica
+ * @param start states that the group of the node's successor replica has never run
+ * @param handOver switches the whole cluster to this successor
+ * @param abort makes the whole cluster abandon this successor
+ */
+public record LayoutStep(
+    @Nullable LayoutChange prepare,
+    @Nullable Start start,
+    @Nullable UUID handOver,
+    @Nullable UUID abort) {
+
+  /** {@code incarnation} is that of the replica's {@link RecoveryAnswer}. */
+  public record Start(UUID id, String incarnation) {}
+
+  /** Raises {@link RequestException} unless there is one step. */
+  public LayoutStep {
+    if (Stream.of(prepare, start, handOver, abort).filter(Objects::nonNull).count() != 1) {
+      throw RequestException.createInvalid(
+          "the request needs exactly one of prepare, start, hand_over and abort");
+    }
+  }
+
+  public static LayoutStep createPreparation(LayoutChange change) {
+    return new LayoutStep(change, null, null, null);
+  }
+
+  public static LayoutStep createStart(UUID id, String incarnation) {
+    return new LayoutStep(null, new Start(id, incarnation), null, null);
+  }
+
+  public static LayoutStep createHandover(UUID id) {
+    return new LayoutStep(null, null, id, null);
+  }
+
+  public static LayoutStep createAbort(UUID id) {
+    return new LayoutStep(null, null, null, id);
+  }
+}

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Properties;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
@@ -27,7 +28,7 @@ public final class DataDirectory implements Closeable {
   private static final String UPGRADED_KEY = "upgraded_from_format_1";
 
   private static final String STATE_DIRECTORY_NAME = "state";
-private static final String SET_ASIDE_PREFIX = "corrupt-";
+  private static final String SET_ASIDE_PREFIX = "corrupt-";
 
   private final Path root;
   private final NodeIdentity identity;
@@ -68,12 +69,21 @@ private static final String SET_ASIDE_PREFIX = "corrupt-";
     return Files.exists(root.resolve(IDENTITY_FILE_NAME));
   }
 
-  /** Deletes the log and the stores in {@code root}, which no node may have open. */
-public static void deleteState(Path root) throws IOException {
-Directories.deleteTree(root.resolve(STATE_DIRECTORY_NAME));
-}
+  /** Refuses {@code root} if it belongs to another cluster or node. */
+  public static void requireOwner(Path root, UUID clusterId, String nodeName) throws IOException {
+    if (isInitialized(root)) {
+      Properties properties = readIdentity(root);
+      checkProperty(root, properties, "cluster_id", clusterId.toString(), "cluster");
+      checkProperty(root, properties, "node_name", nodeName, "node");
+    }
+  }
 
-public Path getLogDirectory() {
+  /** Deletes the log and the stores in {@code root}, which no node may have open. */
+  public static void deleteState(Path root) throws IOException {
+    Directories.deleteTree(root.resolve(STATE_DIRECTORY_NAME));
+  }
+
+  public Path getLogDirectory() {
     return getStateDirectory().resolve("log");
   }
 
@@ -154,10 +164,10 @@ public Path getLogDirectory() {
   private void acquireLock() throws IOException {
     try {
       if (lockChannel.tryLock() == null) {
-        throw createRefusal("is in use by another process; stop that node first");
+        throw createRefusal(root, "is in use by another process; stop that node first");
       }
     } catch (OverlappingFileLockException _) {
-      throw createRefusal("is in use by this process");
+      throw createRefusal(root, "is in use by this process");
     }
   }
 
@@ -183,26 +193,32 @@ public Path getLogDirectory() {
         root.resolve(IDENTITY_FILE_NAME), text.toString().getBytes(StandardCharsets.UTF_8));
   }
 
-  private void checkIdentity() throws IOException {
+  private static Properties readIdentity(Path root) throws IOException {
     byte[] content = Files.readAllBytes(root.resolve(IDENTITY_FILE_NAME));
     Properties properties = new Properties();
     properties.load(new StringReader(new String(content, StandardCharsets.UTF_8)));
+    return properties;
+  }
+
+  private void checkIdentity() throws IOException {
+    Properties properties = readIdentity(root);
     String version = properties.getProperty("format_version", "");
     if (!version.matches("[1-9][0-9]{0,8}")) {
       throw createRefusal(
+          root,
           "has no valid format_version in %s; delete that file to start with an empty state"
               .formatted(IDENTITY_FILE_NAME));
     }
     if (Integer.parseInt(version) > FORMAT_VERSION) {
       throw createRefusal(
+          root,
           "has format version %s, newer than version %d of this program; upgrade Skyway"
               .formatted(version, FORMAT_VERSION));
     }
-    checkProperty(properties, "cluster_id", identity.clusterId().toString(), "cluster");
-    checkProperty(properties, "node_name", identity.nodeName(), "node");
+    requireOwner(root, identity.clusterId(), identity.nodeName());
     properties.setProperty(
         "shard_map", convertDigitsToAscii(properties.getProperty("shard_map", "")));
-    checkProperty(properties, "shard_map", identity.formatShardMap(), "shard map");
+    checkProperty(root, properties, "shard_map", identity.formatShardMap(), "shard map");
     isUpgraded = version.equals("1") || Boolean.parseBoolean(properties.getProperty(UPGRADED_KEY));
     if (Integer.parseInt(version) < FORMAT_VERSION) {
       // An older program must refuse the directory, or it would set the newer files aside as
@@ -218,17 +234,19 @@ public Path getLogDirectory() {
         .replaceAll(digit -> Integer.toString(Character.digit(digit.group().codePointAt(0), 10)));
   }
 
-  private void checkProperty(Properties properties, String key, String expected, String owner)
+  private static void checkProperty(
+      Path root, Properties properties, String key, String expected, String owner)
       throws IOException {
     String actual = properties.getProperty(key);
     if (!expected.equals(actual)) {
       throw createRefusal(
+          root,
           "belongs to another %s: its %s is \"%s\", expected \"%s\""
               .formatted(owner, key, actual, expected));
     }
   }
 
-  private IOException createRefusal(String problem) {
+  private static IOException createRefusal(Path root, String problem) {
     return new IOException("data directory " + root + " " + problem);
   }
 }

@@ -93,7 +93,7 @@ final class TemporaryCluster {
             node.name(),
             resourceConfig.directory().resolve(node.name()),
             null,
-            config.flushIntervalMicros(),
+            _ -> config.flushIntervalMicros(),
             resourceConfig.maxDecidingThreadCount(),
             false,
             createLinkDelays(),

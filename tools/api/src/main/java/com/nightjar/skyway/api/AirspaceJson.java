@@ -58,10 +58,10 @@ public final class AirspaceJson {
   }
 
   static void writeAirspace(JsonGenerator generator, Airspace airspace) throws IOException {
-writeAirspace(generator, airspace.getConfig(), true);
-}
+    writeAirspace(generator, airspace.getConfig(), true);
+  }
 
-/**
+  /**
    * Writes what a configuration hash covers. Stored hashes lack a default {@code default_noise_db}.
    */
   public static void writeHashedAirspace(JsonGenerator generator, AirspaceConfig config)

@@ -87,7 +87,7 @@ public final class AnswerJson {
     addType(module, Topology.class, TopologyJson::writeTopology, TopologyJson::readTopology);
     addType(module, ShardMap.class, ShardMapJson::writeShardMap, ShardMapJson::readShardMap);
     addType(module, Airspace.class, AirspaceJson::writeAirspace, AirspaceJson::readAirspace);
-return module;
+    return module;
   }
 
   private static <T> void addType(

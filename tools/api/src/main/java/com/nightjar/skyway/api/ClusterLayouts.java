@@ -1,14 +1,14 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.Topology;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import com.nightjar.skyway.model.Topology;
 import java.util.TreeSet;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node or a cluster directory knows of a cluster's generations. The knowledge only grows, so
@@ -52,11 +52,15 @@ public record ClusterLayouts(
   }
 
   /** See {@link Layout#withAddresses}. */
-public ClusterLayouts withAddresses(Topology source) {
-return new ClusterLayouts(clusterId, current.withAddresses(source), successor == null ? null : successor.withAddresses(source), abandonedIds);
-}
+  public ClusterLayouts withAddresses(Topology source) {
+    return new ClusterLayouts(
+        clusterId,
+        current.withAddresses(source),
+        successor == null ? null : successor.withAddresses(source),
+        abandonedIds);
+  }
 
-public ClusterLayouts abandonSuccessors(Set<UUID> ids) {
+  public ClusterLayouts abandonSuccessors(Set<UUID> ids) {
     Set<UUID> allIds = new TreeSet<>(abandonedIds);
     allIds.addAll(ids);
     return new ClusterLayouts(clusterId, current, null, allIds).withSuccessor(successor);

@@ -2,15 +2,15 @@ package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.AirspaceConfig.Corridor;
+import com.nightjar.skyway.model.AirspaceConfig.CorridorNetwork;
+import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.nightjar.skyway.model.RequestException;
 import java.util.Set;
-import com.nightjar.skyway.model.AirspaceConfig.Corridor;
-import com.nightjar.skyway.model.AirspaceConfig.CorridorNetwork;
+import java.util.stream.Collectors;
 
 /** Adds corridors and networks to an airspace so that the existing ones keep their indexes. */
 public final class CorridorAdditions {

@@ -1,16 +1,16 @@
 package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.Airspace;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import com.nightjar.skyway.model.RequestException;
-import java.util.Set;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is fixed in one generation of a cluster. Each generation has its own groups, logs and

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.AirspaceConfig;
-import java.util.List;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import java.util.List;
 import java.util.UUID;
 
 /**

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.api;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.nightjar.skyway.model.RequestException;
-import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/cluster/layout}: exactly one step of a layout change. Each step can

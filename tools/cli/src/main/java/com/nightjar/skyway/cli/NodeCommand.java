@@ -138,6 +138,9 @@ final class NodeCommand implements Callable<Integer> {
       LoggerFactory.getLogger(NodeCommand.class)
           .warn("--zone-policy and SKYWAY_ZONE_POLICY have no effect; remove them");
     }
+    if (flushIntervalMicros != null) {
+      PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
+    }
     ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
     Topology topology = cluster.getTopology();
     boolean isRejoining = PeerProbe.isMajorityListening(topology, nodeName);
@@ -148,7 +151,7 @@ final class NodeCommand implements Callable<Integer> {
             nodeName,
             dataDirectory,
             listenAddress,
-            selectFlushIntervalMicros(cluster.getTopology().getShardCount()),
+            this::selectFlushIntervalMicros,
             selectDecidingThreadCount(),
             isRecoveryForced,
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
@@ -184,7 +187,7 @@ final class NodeCommand implements Callable<Integer> {
           ? SMALL_MACHINE_FLUSH_INTERVAL_MICROS
           : multiCoreMicros;
     }
-    PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
+
     return flushIntervalMicros;
   }
 

@@ -1,18 +1,17 @@
 package com.nightjar.skyway.server.cluster;
 
-import com.nightjar.skyway.storage.DurableFiles;
-import java.util.List;
-import java.util.Optional;
-import com.nightjar.skyway.model.Positions;
-import java.util.Set;
 import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.JsonOutput;
+import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.ShardMapJson;
 import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.storage.DurableFiles;
 import com.nightjar.skyway.storage.NodeIdentity;
 import java.io.IOException;
 import java.net.URI;
@@ -20,6 +19,9 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -39,10 +41,10 @@ public final class ClusterDirectory {
   private final ClusterManifest manifest;
   private final ClusterLayouts layouts;
 
-private ClusterDirectory(Path path, ClusterManifest manifest, ClusterLayouts layouts) {
+  private ClusterDirectory(Path path, ClusterManifest manifest, ClusterLayouts layouts) {
     this.path = path;
-this.manifest = manifest;
-this.layouts = layouts;
+    this.manifest = manifest;
+    this.layouts = layouts;
   }
 
   /** Creates a cluster with a new id in {@code path}, which must be absent or empty. */
@@ -50,9 +52,11 @@ this.layouts = layouts;
       Path path, Topology topology, Airspace airspace, ShardMap shardMap, boolean isSecure)
       throws IOException, GeneralSecurityException {
     requireUsableNodes(topology);
-ClusterLayouts layouts = createFirstLayouts(UUID.randomUUID(), topology, airspace, shardMap);
-ClusterManifest manifest = new ClusterManifest(layouts.clusterId(), isSecure, hashLayout(layouts.current()), ClusterOrigin.EMPTY);
-ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts);
+    ClusterLayouts layouts = createFirstLayouts(UUID.randomUUID(), topology, airspace, shardMap);
+    ClusterManifest manifest =
+        new ClusterManifest(
+            layouts.clusterId(), isSecure, hashLayout(layouts.current()), ClusterOrigin.EMPTY);
+    ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts);
     try (Stream<Path> entries = Files.list(Files.createDirectories(path))) {
       if (entries.findAny().isPresent()) {
         throw new IOException(path + " is not empty; choose a new directory for a new cluster");
@@ -80,53 +84,62 @@ ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts);
     }
     ClusterManifest manifest = ClusterManifest.readFile(path.resolve(MANIFEST_FILE_NAME));
     Topology topology = TopologyJson.readFile(path.resolve(TOPOLOGY_FILE_NAME));
-Optional<ClusterLayouts> changed = LayoutFile.readLayouts(path, manifest.clusterId());
-if (changed.isPresent()) {
-return new ClusterDirectory(path, manifest, changed.get().withAddresses(topology));
-}
-ClusterLayouts layouts = createFirstLayouts(manifest.clusterId(), topology, AirspaceJson.readFile(path.resolve(AIRSPACE_FILE_NAME)), ShardMapJson.readFile(path.resolve(SHARD_MAP_FILE_NAME)));
-if (hashLayout(layouts.current()) != manifest.configurationHash()) {
+    Optional<ClusterLayouts> changed = LayoutFile.readLayouts(path, manifest.clusterId());
+    if (changed.isPresent()) {
+      return new ClusterDirectory(path, manifest, changed.get().withAddresses(topology));
+    }
+    ClusterLayouts layouts =
+        createFirstLayouts(
+            manifest.clusterId(),
+            topology,
+            AirspaceJson.readFile(path.resolve(AIRSPACE_FILE_NAME)),
+            ShardMapJson.readFile(path.resolve(SHARD_MAP_FILE_NAME)));
+    if (hashLayout(layouts.current()) != manifest.configurationHash()) {
       throw new IOException(
           "the airspace, shard map, regions or node names in %s were edited, which could change verdicts; restore the files"
               .formatted(path));
-}
-return new ClusterDirectory(path, manifest, layouts);
+    }
+    return new ClusterDirectory(path, manifest, layouts);
   }
 
   /** Stores the hosts and ports of {@code source}. */
-public ClusterDirectory replaceAddresses(Topology source) throws IOException {
-ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts.withAddresses(source));
-cluster.writeConfiguration();
-return cluster;
-}
+  public ClusterDirectory replaceAddresses(Topology source) throws IOException {
+    ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts.withAddresses(source));
+    cluster.writeConfiguration();
+    return cluster;
+  }
 
-/** Records the history of a cluster that has not started yet. */
+  /** Records the history of a cluster that has not started yet. */
   public void writeOrigin(ClusterOrigin origin) throws IOException {
     new ClusterManifest(getClusterId(), isSecure(), manifest.configurationHash(), origin)
         .writeFile(path.resolve(MANIFEST_FILE_NAME));
   }
 
   /**
- * Records the state of a layout change in one atomic write. From then on the airspace and shard map files are only copies, and the topology file supplies only addresses.
- */
-public ClusterDirectory writeLayouts(ClusterLayouts newLayouts) throws IOException {
-LayoutFile.writeLayouts(path, newLayouts);
-ClusterDirectory cluster = new ClusterDirectory(path, manifest, newLayouts);
-cluster.writeConfiguration();
-return cluster;
-}
+   * Records the state of a layout change in one atomic write. From then on the airspace and shard
+   * map files are only copies, and the topology file supplies only addresses.
+   */
+  public ClusterDirectory writeLayouts(ClusterLayouts newLayouts) throws IOException {
+    LayoutFile.writeLayouts(path, newLayouts);
+    ClusterDirectory cluster = new ClusterDirectory(path, manifest, newLayouts);
+    cluster.writeConfiguration();
+    return cluster;
+  }
 
-/** Returns {@code other} with this directory's addresses, unless the directory is outdated. */
-public ClusterLayouts applyAddresses(ClusterLayouts other) {
-return layouts.current().generation() < other.current().generation() ? other : other.withAddresses(getTopology());
-}
+  /** Returns {@code other} with this directory's addresses, unless the directory is outdated. */
+  public ClusterLayouts applyAddresses(ClusterLayouts other) {
+    return layouts.current().generation() < other.current().generation()
+        ? other
+        : other.withAddresses(getTopology());
+  }
 
-/** Refuses a name or a host that cannot be part of a path, a URL or a certificate. */
-public static void requireUsableNodes(Topology topology) {
-for (Topology.Node node : topology.nodes()) {
-if (!NODE_NAME.matcher(node.name()).matches()) {
-throw RequestException.createInvalid("node name \"%s\" does not match %s", node.name(), NODE_NAME);
-}
+  /** Refuses a name or a host that cannot be part of a path, a URL or a certificate. */
+  public static void requireUsableNodes(Topology topology) {
+    for (Topology.Node node : topology.nodes()) {
+      if (!NODE_NAME.matcher(node.name()).matches()) {
+        throw RequestException.createInvalid(
+            "node name \"%s\" does not match %s", node.name(), NODE_NAME);
+      }
       if (!isUsableHost(node.host())) {
         throw RequestException.createInvalid(
             "node %s has host \"%s\", expected an IP address without brackets, or a DNS name of letters, digits, hyphens and dots",
@@ -140,13 +153,17 @@ throw RequestException.createInvalid("node name \"%s\" does not match %s", node.
   }
 
   /** Returns the origin of a generation. A successor copies its history instead. */
-public ClusterOrigin getOrigin(Layout layout) {
-return layout.generation() == 0 ? getOrigin() : new ClusterOrigin(Positions.ORIGIN, List.of(), getOrigin().lostRanges());
-}
+  public ClusterOrigin getOrigin(Layout layout) {
+    return layout.generation() == 0
+        ? getOrigin()
+        : new ClusterOrigin(Positions.ORIGIN, List.of(), getOrigin().lostRanges());
+  }
 
-public ClusterLayouts getLayouts() { return layouts; }
+  public ClusterLayouts getLayouts() {
+    return layouts;
+  }
 
-public Path getPath() {
+  public Path getPath() {
     return path;
   }
 
@@ -157,8 +174,6 @@ public Path getPath() {
   public boolean isSecure() {
     return manifest.isSecure();
   }
-
-  
 
   public Topology getTopology() {
     return layouts.current().topology();
@@ -175,12 +190,12 @@ public Path getPath() {
   /** Returns what the data directory of {@code node} must belong to. */
   public NodeIdentity createIdentity(Topology.Node node) {
     return createIdentity(layouts.current(), node);
-}
+  }
 
-/** Returns what the data directory of {@code node} in one generation must belong to. */
-public static NodeIdentity createIdentity(Layout layout, Topology.Node node) {
-return new NodeIdentity(layout.id(), node.name(), node.shard(), layout.shardMap());
-}
+  /** Returns what the data directory of {@code node} in one generation must belong to. */
+  public static NodeIdentity createIdentity(Layout layout, Topology.Node node) {
+    return new NodeIdentity(layout.id(), node.name(), node.shard(), layout.shardMap());
+  }
 
   /** Returns the locations of the keys, which exist if {@link #isSecure}. */
   public SecurityFiles getSecurityFiles() {
@@ -198,27 +213,34 @@ return new NodeIdentity(layout.id(), node.name(), node.shard(), layout.shardMap(
 
   private void writeConfiguration() throws IOException {
     replaceFile(TOPOLOGY_FILE_NAME, file -> TopologyJson.writeFile(file, getTopology()));
-replaceFile(AIRSPACE_FILE_NAME, file -> AirspaceJson.writeFile(file, getAirspace().getConfig()));
-replaceFile(SHARD_MAP_FILE_NAME, file -> ShardMapJson.writeFile(file, getShardMap()));
+    replaceFile(
+        AIRSPACE_FILE_NAME, file -> AirspaceJson.writeFile(file, getAirspace().getConfig()));
+    replaceFile(SHARD_MAP_FILE_NAME, file -> ShardMapJson.writeFile(file, getShardMap()));
     manifest.writeFile(path.resolve(MANIFEST_FILE_NAME));
   }
 
-  private interface ContentWriter { void writeContent(Path file) throws IOException; }
+  private interface ContentWriter {
+    void writeContent(Path file) throws IOException;
+  }
 
-private void replaceFile(String name, ContentWriter writer) throws IOException {
-Path temporaryFile = path.resolve(name + ".tmp");
-writer.writeContent(temporaryFile);
-DurableFiles.syncPath(temporaryFile);
-DurableFiles.renameFile(temporaryFile, path.resolve(name));
-}
+  private void replaceFile(String name, ContentWriter writer) throws IOException {
+    Path temporaryFile = path.resolve(name + ".tmp");
+    writer.writeContent(temporaryFile);
+    DurableFiles.syncPath(temporaryFile);
+    DurableFiles.renameFile(temporaryFile, path.resolve(name));
+  }
 
-private static ClusterLayouts createFirstLayouts(UUID id, Topology topology, Airspace airspace, ShardMap shardMap) {
-return new ClusterLayouts(id, new Layout(0, id, null, List.of(), topology, shardMap, airspace), null, Set.of());
-}
+  private static ClusterLayouts createFirstLayouts(
+      UUID id, Topology topology, Airspace airspace, ShardMap shardMap) {
+    return new ClusterLayouts(
+        id, new Layout(0, id, null, List.of(), topology, shardMap, airspace), null, Set.of());
+  }
 
-/** Returns a hash of the settings that must be equal on all nodes. Addresses are not among them. */
-public static long hashLayout(Layout layout) {
-Topology topology = layout.topology();
+  /**
+   * Returns a hash of the settings that must be equal on all nodes. Addresses are not among them.
+   */
+  public static long hashLayout(Layout layout) {
+    Topology topology = layout.topology();
     CRC32C hash = new CRC32C();
     hash.update(
         JsonOutput.formatDocument(generator -> {

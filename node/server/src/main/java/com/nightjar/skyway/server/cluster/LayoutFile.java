@@ -1,16 +1,17 @@
 package com.nightjar.skyway.server.cluster;
 
-import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.storage.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.model.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import com.nightjar.skyway.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code layout.json} that a cluster or data directory has from its first layout change on. */
 final class LayoutFile {

@@ -1,12 +1,14 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.Directories;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /**
@@ -25,11 +27,13 @@ public record NodeDirectory(Path root) {
   public ClusterLayouts readLayouts(ClusterDirectory cluster) throws IOException {
     ClusterLayouts known = cluster.getLayouts();
     Optional<ClusterLayouts> stored = LayoutFile.readLayouts(root, known.clusterId());
-if (stored.isEmpty() && !listGenerationPaths().isEmpty()) {
-// The node could otherwise start a deleted generation again, and delete the current one.
-throw new IOException("data directory %s has lost its layout.json; copy that of another node or of the cluster directory".formatted(root));
-}
-return stored.map(layouts -> cluster.applyAddresses(layouts.mergeLayouts(known))).orElse(known);
+    if (stored.isEmpty() && !listGenerationPaths().isEmpty()) {
+      // The node could otherwise start a deleted generation again, and delete the current one.
+      throw new IOException(
+          "data directory %s has lost its layout.json; copy that of another node or of the cluster directory"
+              .formatted(root));
+    }
+    return stored.map(layouts -> cluster.applyAddresses(layouts.mergeLayouts(known))).orElse(known);
   }
 
   public void writeLayouts(ClusterLayouts layouts) throws IOException {
@@ -56,9 +60,13 @@ return stored.map(layouts -> cluster.applyAddresses(layouts.mergeLayouts(known))
   }
 
   private List<Path> listGenerationPaths() throws IOException {
-if (!Files.isDirectory(root)) { return List.of(); }
-try (Stream<Path> paths = Files.list(root)) {
-return paths.filter(path -> root.relativize(path).toString().startsWith(GENERATION_PREFIX)).toList();
-}
-}
+    if (!Files.isDirectory(root)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.list(root)) {
+      return paths
+          .filter(path -> root.relativize(path).toString().startsWith(GENERATION_PREFIX))
+          .toList();
+    }
+  }
 }

@@ -1,6 +1,6 @@
 package com.nightjar.skyway.server.maintenance;
 
-import java.util.Objects;
+import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
@@ -8,6 +8,7 @@ import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The changes to a cluster directory that no verdict depends on, and that keep the data as it is.
@@ -35,17 +36,18 @@ public final class ClusterEditor {
   }
 
   /** Issues certificates to the nodes that the successor adds, and then records {@code layouts}. */
-public static ClusterDirectory recordSuccessor(ClusterDirectory cluster, ClusterLayouts layouts) throws IOException, GeneralSecurityException {
-Topology topology = Objects.requireNonNull(layouts.successor()).topology();
-for (int index = 0; index < topology.nodes().size(); index++) {
-if (cluster.isSecure() && !layouts.current().hasNode(topology.nodes().get(index).name())) {
-CertificateAuthority.load(cluster.getSecurityFiles()).issueNodeCertificate(topology, index);
-}
-}
-return cluster.writeLayouts(layouts);
-}
+  public static ClusterDirectory recordSuccessor(ClusterDirectory cluster, ClusterLayouts layouts)
+      throws IOException, GeneralSecurityException {
+    Topology topology = Objects.requireNonNull(layouts.successor()).topology();
+    for (int index = 0; index < topology.nodes().size(); index++) {
+      if (cluster.isSecure() && !layouts.current().hasNode(topology.nodes().get(index).name())) {
+        CertificateAuthority.load(cluster.getSecurityFiles()).issueNodeCertificate(topology, index);
+      }
+    }
+    return cluster.writeLayouts(layouts);
+  }
 
-/** Gives every node a new key and certificate from the same CA. */
+  /** Gives every node a new key and certificate from the same CA. */
   public static void renewCertificates(ClusterDirectory cluster)
       throws IOException, GeneralSecurityException {
     CertificateAuthority.load(cluster.getSecurityFiles())

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replication.LogInspector;
 import com.nightjar.skyway.replication.Replicators;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DiskPlanStore;
 import com.nightjar.skyway.storage.LogReader;
@@ -135,10 +136,11 @@ public final class StoppedCluster implements History, Closeable {
         continue;
       }
       NodeDirectory directory = new NodeDirectory(dataRoot.resolve(node.name()));
-requireCurrentLayout(directory);
-Path root = directory.getGenerationPath(cluster.getLayouts().current());
-if (DataDirectory.isInitialized(root)) {
-directories.add(resources.addResource(DataDirectory.open(root, cluster.createIdentity(node))));
+      requireCurrentLayout(directory);
+      Path root = directory.getGenerationPath(cluster.getLayouts().current());
+      if (DataDirectory.isInitialized(root)) {
+        directories.add(
+            resources.addResource(DataDirectory.open(root, cluster.createIdentity(node))));
       } else {
         missingNames.add(node.name());
       }
@@ -153,15 +155,17 @@ directories.add(resources.addResource(DataDirectory.open(root, cluster.createIde
   }
 
   /** A later generation may hold plans that the cluster directory's generation lacks. */
-private void requireCurrentLayout(NodeDirectory directory) throws IOException {
-int generation = directory.readLayouts(cluster).listLayouts().getLast().generation();
-int expected = cluster.getLayouts().current().generation();
-if (generation != expected) {
-throw new IOException("acknowledged plans may be missing: %s knows of layout generation %d, expected %d. Start the cluster, and repeat or abort 'skyway layout change'".formatted(directory.root(), generation, expected));
-}
-}
+  private void requireCurrentLayout(NodeDirectory directory) throws IOException {
+    int generation = directory.readLayouts(cluster).listLayouts().getLast().generation();
+    int expected = cluster.getLayouts().current().generation();
+    if (generation != expected) {
+      throw new IOException(
+          "acknowledged plans may be missing: %s knows of layout generation %d, expected %d. Start the cluster, and repeat or abort 'skyway layout change'"
+              .formatted(directory.root(), generation, expected));
+    }
+  }
 
-/** The disks that were not emptied must meet every majority. */
+  /** The disks that were not emptied must meet every majority. */
   private void requireWitnesses(int shard, List<LogInspector> logs) throws IOException {
     long witnessCount = logs.stream().filter(LogInspector::isWitness).count();
     int requiredCount = Math.ceilDiv(cluster.getTopology().regions().size(), 2);

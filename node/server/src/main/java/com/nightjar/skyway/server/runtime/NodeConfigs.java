@@ -1,9 +1,11 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replication.RecoveryConfig;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.service.ApiConfig;
@@ -33,33 +35,42 @@ final class NodeConfigs {
 
   private final NodeSettings settings;
   private final ClusterDirectory cluster;
-  private final int nodeIndex;
-  private final Topology.Node node;
-  private final long startNonce = new SecureRandom().nextLong();
+  private final @Nullable PeerTls peerTls;
 
   private final List<Runnable> reloadTasks = new CopyOnWriteArrayList<>();
 
-  NodeConfigs(NodeSettings settings) {
+  NodeConfigs(NodeSettings settings) throws IOException {
     this.settings = settings;
     this.cluster = settings.cluster();
-    this.nodeIndex = cluster.getTopology().findNodeIndex(settings.nodeName());
-    this.node = cluster.getTopology().nodes().get(nodeIndex);
+    this.peerTls = loadPeerTls();
   }
 
-  NodeIdentity createIdentity() {
-    return cluster.createIdentity(node);
+  @Nullable PeerTls getPeerTls() {
+    return peerTls;
   }
 
-  ReplicaConfig createReplicaConfig() {
+  Topology.Node getNode(Layout layout) {
+    return layout.topology().nodes().get(getNodeIndex(layout));
+  }
+
+  ClusterOrigin getOrigin(Layout layout) {
+    return cluster.getOrigin(layout);
+  }
+
+  NodeIdentity createIdentity(Layout layout) {
+    return ClusterDirectory.createIdentity(layout, getNode(layout));
+  }
+
+  ReplicaConfig createReplicaConfig(Layout layout) {
     return new ReplicaConfig(
-        cluster.getTopology(),
-        cluster.getAirspace(),
-        cluster.getShardMap(),
-        nodeIndex,
-        startNonce,
-        settings.flushIntervalMicros(),
+        layout.topology(),
+        layout.airspace(),
+        layout.shardMap(),
+        getNodeIndex(layout),
+        new SecureRandom().nextLong(),
+        settings.flushMicrosByShardCount().applyAsLong(layout.topology().getShardCount()),
         settings.maxDecidingThreadCount(),
-        new RecoveryConfig(settings.isRecoveryForced(), cluster.getOrigin().position()),
+        new RecoveryConfig(settings.isRecoveryForced(), getOrigin(layout).position()),
         computeIndexLimit(
             Runtime.getRuntime().maxMemory(),
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()));
@@ -76,27 +87,28 @@ final class NodeConfigs {
         MAX_INDEX_LIMIT_BYTES, Math.max(heapBytes / 8, heapBytes / 5 * 4 - WORKING_HEAP_BYTES));
   }
 
-  TransportConfig createTransportConfig() throws IOException {
-    List<PeerAddress> peers =
-        cluster.getTopology().nodes().stream().map(this::createPeerAddress).toList();
+  TransportConfig createTransportConfig(Layout layout, ReplicaConfig replica) {
+    Topology.Node node = getNode(layout);
     return new TransportConfig(
-        cluster.getClusterId(),
-        cluster.getConfigurationHash(),
-        nodeIndex,
-        startNonce,
-        peers,
-        loadPeerTls(),
+        layout.id(),
+        // With one id for all first generations, the handshake names a peer's wrong cluster.
+        layout.generation() == 0 ? 0 : layout.id().getLeastSignificantBits() & Long.MAX_VALUE,
+        ClusterDirectory.hashLayout(layout),
+        replica.nodeIndex(),
+        replica.startNonce(),
+        layout.topology().nodes().stream().map(peer -> createPeerAddress(node, peer)).toList(),
+        peerTls,
         settings.logger());
   }
 
-  ApiConfig createApiConfig() throws IOException {
+  ApiConfig createApiConfig(Layout layout) throws IOException {
     return new ApiConfig(
-        cluster.getTopology(),
-        cluster.getAirspace(),
-        cluster.getShardMap(),
+        layout.topology(),
+        layout.airspace(),
+        layout.shardMap(),
         cluster.getOrigin().position(),
-        nodeIndex,
-        getListenHost(),
+        getNodeIndex(layout),
+        getListenHost(getNode(layout)),
         loadApiSecurity());
   }
 
@@ -105,26 +117,26 @@ final class NodeConfigs {
     reloadTasks.forEach(Runnable::run);
   }
 
-  private String getListenHost() {
+  String getListenHost(Topology.Node node) {
     return Objects.requireNonNullElse(settings.listenAddress(), node.host());
   }
 
-  private PeerAddress createPeerAddress(Topology.Node peer) {
+  private int getNodeIndex(Layout layout) {
+    return layout.topology().findNodeIndex(settings.nodeName());
+  }
+
+  private PeerAddress createPeerAddress(Topology.Node node, Topology.Node peer) {
     RoundTripMatrix delays = settings.linkDelays();
     long delayMicros =
         delays == null ? 0 : delays.getOneWayDelayMicros(node.region(), peer.region());
-    return new PeerAddress(
-        peer.name(),
-        peer.equals(node) ? getListenHost() : peer.host(),
-        peer.peerPort(),
-        delayMicros);
+    return new PeerAddress(peer.name(), peer.host(), peer.peerPort(), delayMicros);
   }
 
   private @Nullable ApiSecurity loadApiSecurity() throws IOException {
     if (!cluster.isSecure()) {
       return null;
     }
-    ApiSecurity security = ApiSecurity.load(cluster.getSecurityFiles(), node.name());
+    ApiSecurity security = ApiSecurity.load(cluster.getSecurityFiles(), settings.nodeName());
     reloadTasks.add(security::reloadIfChanged);
     return security;
   }
@@ -137,8 +149,8 @@ final class NodeConfigs {
     PeerTls tls =
         new PeerTls(
             files.getCaCertificate(),
-            files.getNodeCertificate(node.name()),
-            files.getNodeKey(node.name()));
+            files.getNodeCertificate(settings.nodeName()),
+            files.getNodeKey(settings.nodeName()));
     reloadTasks.add(tls::reloadIfChanged);
     return tls;
   }

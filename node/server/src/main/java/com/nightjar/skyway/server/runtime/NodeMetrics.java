@@ -5,22 +5,23 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.NodeStatus;
-import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
-import com.nightjar.skyway.server.transport.PeerTransport;
+import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.TransportCounter;
-import com.nightjar.skyway.storage.WriteAheadLog;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /** Exposes a node's status and counters as meters, which are read when they are scraped. */
@@ -28,16 +29,18 @@ final class NodeMetrics {
   private static final double MICROS_PER_SECOND = 1e6;
 
   private final MeterRegistry registry;
-  private final ReplicaService service;
+  private final Supplier<GenerationRuntime> current;
+  private final List<Meter> streamMeters = new ArrayList<>();
+  private List<Topology.Region> regions = List.of();
   private final Set<String> registeredNames = new HashSet<>();
 
-  NodeMetrics(MeterRegistry registry, ReplicaService service) {
+  NodeMetrics(MeterRegistry registry, Supplier<GenerationRuntime> current) {
     this.registry = registry;
-    this.service = service;
+    this.current = current;
     registry.config().meterFilter(new MetricHelp());
   }
 
-  void registerStatus(Topology topology) {
+  void registerStatus() {
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
@@ -70,28 +73,40 @@ final class NodeMetrics {
     addCounter("certified.plans", status -> status.engine().certifiedCount());
     addCounter("doomed.plans", status -> status.engine().doomedCount());
     addCounter("residue.plans", status -> status.engine().residueCount());
-    for (int index = 0; index < topology.regions().size(); index++) {
-      registerStream(index, topology.regions().get(index).name());
+    addGauge("layout.generation", _ -> current.get().getLayout().generation());
+  }
+
+  /** Keeps the meters of one stream for each region of the current layout. */
+  void updateStreams() {
+    List<Topology.Region> currentRegions = current.get().getLayout().topology().regions();
+    if (currentRegions.equals(regions)) {
+      return;
+    }
+    regions = currentRegions;
+    streamMeters.forEach(registry::remove);
+    streamMeters.clear();
+    for (int index = 0; index < regions.size(); index++) {
+      registerStream(index, regions.get(index).name());
     }
   }
 
-  void registerTransport(PeerTransport transport) {
+  void registerTransport(PeerListener listener) {
     for (TransportCounter counter : TransportCounter.values()) {
       addCounter(
-          "peer." + counter.name().toLowerCase(Locale.ROOT), _ -> transport.getCount(counter));
+          "peer." + counter.name().toLowerCase(Locale.ROOT), _ -> listener.getCount(counter));
     }
   }
 
-  void registerLog(WriteAheadLog log) {
-    addCounter("log.syncs", _ -> log.getStatistics().syncCount());
-    addCounter("log.sync.seconds", _ -> log.getStatistics().syncNanos() / 1e9);
-    addCounter("log.written.bytes", _ -> log.getStatistics().writtenByteCount());
-    addGauge("log.buffered.bytes", _ -> log.getBufferedByteCount());
+  void registerLog() {
+    addCounter("log.syncs", _ -> current.get().getLog().getStatistics().syncCount());
+    addCounter("log.sync.seconds", _ -> current.get().getLog().getStatistics().syncNanos() / 1e9);
+    addCounter("log.written.bytes", _ -> current.get().getLog().getStatistics().writtenByteCount());
+    addGauge("log.buffered.bytes", _ -> current.get().getLog().getBufferedByteCount());
   }
 
   /** Adds meters for the counters and histogram buckets that have appeared since the last call. */
   void registerNewCounters() {
-    for (String name : service.getStatus().counters().keySet()) {
+    for (String name : getStatus().counters().keySet()) {
       if (registeredNames.add(name)) {
         addCounter(name, status -> status.counters().getOrDefault(name, 0L));
       }
@@ -102,7 +117,7 @@ final class NodeMetrics {
 
   private void registerBuckets(
       String name, String boundTag, Function<EngineStatistics, List<Long>> histogram) {
-    List<Long> counts = histogram.apply(service.getStatus().engine());
+    List<Long> counts = histogram.apply(getStatus().engine());
     for (int index = 0; index < counts.size(); index++) {
       int bucket = index;
       if (counts.get(bucket) > 0 && registeredNames.add(name + bucket)) {
@@ -138,25 +153,31 @@ final class NodeMetrics {
 
   private void addStreamGauge(
       String name, int index, String region, ToDoubleFunction<StreamStatus> reader) {
-    addGauge(
-        "stream." + name,
-        status -> {
-          List<StreamStatus> streams = status.replication().streams();
-          return index < streams.size() ? reader.applyAsDouble(streams.get(index)) : Double.NaN;
-        },
-        "stream",
-        region);
+    Gauge gauge =
+        addGauge(
+            "stream." + name,
+            status -> {
+              List<StreamStatus> streams = status.replication().streams();
+              return index < streams.size() ? reader.applyAsDouble(streams.get(index)) : Double.NaN;
+            },
+            "stream",
+            region);
+    streamMeters.add(gauge);
   }
 
-  void addGauge(String name, ToDoubleFunction<NodeStatus> reader, String... tags) {
-    Gauge.builder("skyway." + name, service, source -> reader.applyAsDouble(source.getStatus()))
+  Gauge addGauge(String name, ToDoubleFunction<NodeStatus> reader, String... tags) {
+    return Gauge.builder("skyway." + name, this, source -> reader.applyAsDouble(source.getStatus()))
         .tags(tags)
         .register(registry);
   }
 
+  private NodeStatus getStatus() {
+    return current.get().getService().getStatus();
+  }
+
   private void addCounter(String name, ToDoubleFunction<NodeStatus> reader, String... tags) {
     FunctionCounter.builder(
-            "skyway." + name, service, source -> reader.applyAsDouble(source.getStatus()))
+            "skyway." + name, this, source -> reader.applyAsDouble(source.getStatus()))
         .tags(tags)
         .register(registry);
   }

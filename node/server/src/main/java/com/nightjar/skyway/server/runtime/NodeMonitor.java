@@ -1,22 +1,14 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
-import com.nightjar.skyway.replica.ReplicaConfig;
-import com.nightjar.skyway.replica.ReplicaService;
-import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
-import com.nightjar.skyway.server.transport.PeerTransport;
-import com.nightjar.skyway.storage.DataDirectory;
-import com.nightjar.skyway.storage.WriteAheadLog;
+import com.nightjar.skyway.server.transport.PeerListener;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,8 +16,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.slf4j.event.Level;
 
 /**
@@ -44,20 +34,29 @@ final class NodeMonitor implements AutoCloseable {
 
   private final NodeMetrics metrics;
 
-  NodeMonitor(NodeSettings settings, ReplicaService service, PeerTransport transport) {
-    this.settings = settings;
+  private final Generations generations;
 
-    Topology topology = settings.cluster().getTopology();
-    metrics = new NodeMetrics(registry, service);
-    metrics.registerStatus(topology);
-    metrics.registerTransport(transport);
-    StatusLogger statusLogger = new StatusLogger(topology, settings.logger());
+  NodeMonitor(NodeSettings settings, Generations generations, PeerListener listener) {
+    this.settings = settings;
+    this.generations = generations;
+    metrics = new NodeMetrics(registry, generations::getCurrent);
+    metrics.registerStatus();
+    metrics.registerTransport(listener);
+    metrics.registerLog();
+    metrics.updateStreams();
+    StatusLogger statusLogger = new StatusLogger(settings.logger());
+    repeatCheck(
+        statusThread,
+        StallDetector.POLL_INTERVAL,
+        () -> generations.listReplicas().forEach(GenerationRuntime::checkStalls));
     repeatCheck(
         statusThread,
         StallDetector.POLL_INTERVAL,
         () -> {
+          metrics.updateStreams();
           metrics.registerNewCounters();
-          statusLogger.logChanges(service.getStatus());
+          GenerationRuntime current = generations.getCurrent();
+          statusLogger.logChanges(current.getService().getStatus(), current.getLayout().topology());
         });
   }
 
@@ -69,40 +68,9 @@ final class NodeMonitor implements AutoCloseable {
     return registry;
   }
 
-  /** Fails the health check, and later the node, if {@code log} or one of the threads stalls. */
-  void watchStalls(
-      WriteAheadLog log, CoreThread protocolThread, WorkerThreads workers, FailureLatch failure) {
-    metrics.registerLog(log);
-    List<StallDetector> detectors = new ArrayList<>();
-    detectors.add(
-        new StallDetector(
-            "the log's disk",
-            () -> log.getStatistics().syncCount(),
-            log::isWriting,
-            Duration.ofSeconds(3),
-            Duration.ofSeconds(30)));
-    detectors.add(protocolThread.createStallDetector());
-    detectors.addAll(workers.createStallDetectors());
-    repeatCheck(
-        statusThread,
-        StallDetector.POLL_INTERVAL,
-        () ->
-            workers.setStallDescription(
-                detectors.stream()
-                    .map(detector -> detector.pollStall(failure))
-                    .filter(description -> !description.isEmpty())
-                    .collect(Collectors.joining("; "))));
-  }
-
-  /** Tells the replica which plans the disk has space for. */
-  void watchDisk(ReplicaConfig config, DataDirectory directory, StatusRegistry statusRegistry)
-      throws IOException {
-    List<Path> storeDirectories =
-        IntStream.of(config.shardMap().listShardPartitions(config.getShard()))
-            .mapToObj(directory::getStoreDirectory)
-            .toList();
-    AtomicReference<DiskSpace> latest =
-        new AtomicReference<>(DiskSpace.measureSpace(settings.dataDirectory(), storeDirectories));
+  /** Tells the replicas which plans the disk has space for. */
+  void watchDisk() throws IOException {
+    AtomicReference<DiskSpace> latest = new AtomicReference<>(measureSpace());
     Supplier<DiskSpace> getSpace = () -> Objects.requireNonNull(latest.get());
     metrics.addGauge("disk.free.bytes", _ -> getSpace.get().freeBytes());
     metrics.addGauge("disk.total.bytes", _ -> getSpace.get().totalBytes());
@@ -111,10 +79,13 @@ final class NodeMonitor implements AutoCloseable {
         fileThread,
         DISK_INTERVAL,
         () -> {
-          DiskSpace space = DiskSpace.measureSpace(settings.dataDirectory(), storeDirectories);
+          DiskSpace space = measureSpace();
           latest.set(space);
-          if (space.getLevel() != statusRegistry.getOwnDiskLevel()) {
-            statusRegistry.publishOwnDiskLevel(space.getLevel());
+          MemoryLevel oldLevel = generations.getCurrent().getRegistry().getOwnDiskLevel();
+          for (GenerationRuntime replica : generations.listReplicas()) {
+            replica.getRegistry().publishOwnDiskLevel(space.getLevel());
+          }
+          if (space.getLevel() != oldLevel) {
             boolean hasSpace = space.getLevel() == MemoryLevel.NORMAL;
             settings
                 .logger()
@@ -144,6 +115,14 @@ final class NodeMonitor implements AutoCloseable {
   public void close() {
     statusThread.shutdown();
     fileThread.shutdown();
+  }
+
+  private DiskSpace measureSpace() throws IOException {
+    return DiskSpace.measureSpace(
+        settings.dataDirectory(),
+        generations.listReplicas().stream()
+            .flatMap(replica -> replica.listStoreDirectories().stream())
+            .toList());
   }
 
   private void watchCertificate(String label, Path file) throws IOException {

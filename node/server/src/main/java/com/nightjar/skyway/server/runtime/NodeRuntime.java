@@ -1,26 +1,14 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.replica.MessageCategory;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
-import com.nightjar.skyway.replica.ReplicaConfig;
-import com.nightjar.skyway.replica.message.SequencerMessage;
-import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.server.http.ApiServer;
-import com.nightjar.skyway.server.transport.PeerTransport;
-import com.nightjar.skyway.server.transport.TrafficClass;
-import com.nightjar.skyway.storage.DataDirectory;
-import com.nightjar.skyway.storage.DiskPlanStore;
-import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import com.nightjar.skyway.server.transport.PeerListener;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -47,14 +35,9 @@ public final class NodeRuntime {
 
   private final FailureLatch failure = new FailureLatch();
   private final Logger logger;
-  private final ReplicaConfig config;
-  private final PeerTransport transport;
-  private final DataDirectory dataDirectory;
-  private final LoadedReplica replica;
-  private final WorkerThreads workers;
-  private final ProtocolLoop protocolLoop;
-  private final EventLoop bulkLoop;
-  private final QueuedReplicaService service;
+  private final NodeConfigs configs;
+  private final PeerListener listener;
+  private final Generations generations;
   private final NodeMonitor monitor;
   private final ApiServer apiServer;
 
@@ -62,30 +45,17 @@ public final class NodeRuntime {
       NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining)
       throws IOException {
     logger = settings.logger();
-    NodeConfigs configs = new NodeConfigs(settings);
-    config = configs.createReplicaConfig();
-    transport = new PeerTransport(configs.createTransportConfig());
-    dataDirectory = DataDirectory.open(settings.dataDirectory(), configs.createIdentity());
+    configs = new NodeConfigs(settings);
+    listener = new PeerListener(configs.getPeerTls(), logger);
     AtomicBoolean isRecovering = new AtomicBoolean(isRejoining);
+    CompletableFuture<Boolean> locked = new CompletableFuture<>();
     CompletableFuture<Void> prepared =
-        CompletableFuture.runAsync(
+        locked.thenRunAsync(
             () -> preparation.accept(isRecovering::get), NodeRuntime::startLowPriorityThread);
-    replica = LoadedReplica.load(config, dataDirectory, transport, failure);
-    for (Map.Entry<Integer, DiskPlanStore> entry : replica.storesByPartition().entrySet()) {
-      settings.cluster().getOrigin().checkStore(entry.getKey(), entry.getValue());
-    }
-    workers = new WorkerThreads(config, replica, failure);
-    protocolLoop =
-        new ProtocolLoop(replica, config.flushIntervalMicros(), failure, workers::wakeIfNeeded);
-    bulkLoop =
-        new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory("bulk", true), EpollIoHandler.newFactory())
-            .next();
-    service =
-        new QueuedReplicaService(replica.environment(), workers, settings.cluster().getOrigin());
-    monitor = new NodeMonitor(settings, service, transport);
-    monitor.watchStalls(replica.environment().getLog(), protocolLoop.getThread(), workers, failure);
-    monitor.watchDisk(config, dataDirectory, replica.registry());
+    generations =
+        new Generations(settings, configs, listener, failure, () -> locked.complete(true));
+    monitor = new NodeMonitor(settings, generations, listener);
+    monitor.watchDisk();
     monitor.watchSecurityFiles(configs::reloadSecurityFiles);
     if (isRejoining) {
       startReplica();
@@ -93,8 +63,13 @@ public final class NodeRuntime {
       isRecovering.set(false);
     }
     prepared.join();
-    apiServer = ApiServer.start(configs.createApiConfig(), service, monitor.getRegistry(), logger);
-    workers.setApiWakeup(apiServer::flushAnswers);
+    apiServer =
+        ApiServer.start(
+            configs.createApiConfig(generations.getCurrent().getLayout()),
+            generations.getService(),
+            monitor.getRegistry(),
+            logger);
+    generations.setApiWakeup(apiServer::flushAnswers);
     if (!isRejoining) {
       startReplica();
     }
@@ -130,7 +105,7 @@ public final class NodeRuntime {
   }
 
   public NodeStatus getStatus() {
-    return service.getStatus();
+    return generations.getService().getStatus();
   }
 
   /** Blocks until a core thread or a write fails, and returns the reason. */
@@ -150,16 +125,16 @@ public final class NodeRuntime {
     }
     logger.info("shutting down");
     apiServer.drainConnections();
-    service.startShutdown();
+    List<GenerationRuntime> replicas = generations.listReplicas();
+    replicas.forEach(replica -> replica.getService().startShutdown());
     if (!apiServer.waitForResponses(DRAIN_TIMEOUT)) {
       logger.warn(
           "some requests have no response after {} s; their outcome is unknown",
           DRAIN_TIMEOUT.toSeconds());
     }
-    if (config.getRegionCount() > 1) {
-      replica.environment().postToSequencer(new SequencerMessage.StartHandover());
-      waitUntil(() -> !isHandoverPending(service.getStatus().replication()), HANDOVER_TIMEOUT);
-    }
+    replicas.forEach(GenerationRuntime::startHandover);
+    waitUntil(
+        () -> replicas.stream().noneMatch(GenerationRuntime::isHandoverPending), HANDOVER_TIMEOUT);
     apiServer.refuseNewStreams();
     apiServer.waitForResponses(FINAL_DRAIN_TIMEOUT);
     stopNode();
@@ -168,15 +143,13 @@ public final class NodeRuntime {
   /** Stops the threads and closes the files, without a handover. */
   public void stopNode() throws IOException, InterruptedException {
     monitor.close();
-    transport.stopListening();
-    protocolLoop.getThread().stopThread();
-    workers.stopThreads();
-    apiServer.close();
-    bulkLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
-    if (!failure.hasFailed()) {
-      try (dataDirectory) {
-        replica.closeFiles();
+    listener.close();
+    try (apiServer) {
+      for (GenerationRuntime replica : generations.listReplicas().reversed()) {
+        replica.stopReplica();
       }
+    }
+    if (!failure.hasFailed()) {
       logger.info("stopped");
     }
   }
@@ -193,48 +166,21 @@ public final class NodeRuntime {
   }
 
   private void startReplica() throws IOException {
-    transport.openEndpoint(
-        TrafficClass.LIVE, protocolLoop.getThread().getEventLoop(), protocolLoop::handleMessage);
-    transport.openEndpoint(
-        TrafficClass.WORKER, workers.getNetworkThread().getEventLoop(), workers::handleMessage);
-    transport.openEndpoint(TrafficClass.BULK, bulkLoop, this::handleBulkMessage);
-    transport.startListening();
-    replica.sequencer().startRecovery();
-    workers.startThreads();
-    protocolLoop.getThread().startThread();
+    Topology.Node node = configs.getNode(generations.getCurrent().getLayout());
+    listener.startListening(configs.getListenHost(node), node.peerPort());
+    generations.startReplicas();
   }
 
   /** Waits while the node is catching up with a majority that serves. */
   private void waitForRejoin() throws InterruptedIOException {
     try {
-      if (waitUntil(this::hasVotingMajority, CONTACT_TIMEOUT)) {
-        waitUntil(() -> service.getStatus().isServing() || failure.hasFailed(), REJOIN_TIMEOUT);
+      if (waitUntil(() -> generations.getCurrent().hasVotingMajority(), CONTACT_TIMEOUT)) {
+        waitUntil(() -> getStatus().isServing() || failure.hasFailed(), REJOIN_TIMEOUT);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while catching up");
     }
-  }
-
-  private boolean hasVotingMajority() {
-    return service.getStatus().replication().streams().stream()
-            .filter(ReplicationStatus.StreamStatus::isOwnerTimely)
-            .count()
-        > config.getRegionCount() / 2;
-  }
-
-  private void handleBulkMessage(int sourceNode, MessageCategory category, ByteBuffer payload) {
-    BulkInbox inbox =
-        category.isForSequencer() ? protocolLoop.getCatchUpInbox() : workers.getSnapshotInbox();
-    inbox.offerMessage(sourceNode, payload);
-  }
-
-  /** A peer should take the stream, and the proxies that let this node restart. */
-  private boolean isHandoverPending(ReplicationStatus status) {
-    return status.isVoting()
-        && status.hasMajority()
-        && (status.streams().get(config.getRegion()).leader() == config.getRegion()
-            || status.recovery().isAwaitingProxies());
   }
 
   /** Returns whether the condition became true within {@code timeout}. */

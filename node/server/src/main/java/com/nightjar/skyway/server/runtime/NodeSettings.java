@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import java.nio.file.Path;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -18,7 +19,7 @@ public record NodeSettings(
     String nodeName,
     Path dataDirectory,
     @Nullable String listenAddress,
-    long flushIntervalMicros,
+    IntToLongFunction flushMicrosByShardCount,
     int maxDecidingThreadCount,
     boolean isRecoveryForced,
     @Nullable RoundTripMatrix linkDelays,

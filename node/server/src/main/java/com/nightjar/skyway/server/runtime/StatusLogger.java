@@ -20,25 +20,23 @@ final class StatusLogger {
   private record Condition(
       boolean isServing, boolean hasMajority, String detail, Map<String, String> surrogates) {}
 
-  private final List<Topology.Region> regions;
   private final Logger logger;
   private @Nullable Condition loggedCondition;
   private MemoryLevel loggedMemoryLevel = MemoryLevel.NORMAL;
   private boolean hasServed;
   private boolean hasWarnedOfMemory;
 
-  StatusLogger(Topology topology, Logger logger) {
+  StatusLogger(Logger logger) {
     this.logger = logger;
-    this.regions = topology.regions();
   }
 
-  void logChanges(NodeStatus status) {
+  void logChanges(NodeStatus status, Topology topology) {
     Condition condition =
         new Condition(
             status.isHealthy(),
             status.replication().hasMajority(),
             status.healthProblem(),
-            findSurrogates(status.replication().streams()));
+            findSurrogates(status.replication().streams(), topology.regions()));
     if (!Objects.equals(condition, loggedCondition)) {
       loggedCondition = condition;
       hasServed |= condition.isServing();
@@ -86,7 +84,8 @@ final class StatusLogger {
         .log(message);
   }
 
-  private Map<String, String> findSurrogates(List<StreamStatus> streams) {
+  private Map<String, String> findSurrogates(
+      List<StreamStatus> streams, List<Topology.Region> regions) {
     Map<String, String> surrogates = new TreeMap<>();
     for (int index = 0; index < streams.size(); index++) {
       int leader = streams.get(index).leader();

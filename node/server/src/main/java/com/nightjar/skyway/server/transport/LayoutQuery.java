@@ -1,36 +1,34 @@
 package com.nightjar.skyway.server.transport;
 
+import com.nightjar.skyway.replica.MessageCategory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import com.nightjar.skyway.replica.MessageCategory;
-import org.jspecify.annotations.Nullable;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslHandler;
-import java.util.concurrent.TimeUnit;
 import java.net.UnknownHostException;
-import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection on which the accepting node sends one document, with its length first, and closes.
  * In a secure cluster both sides present their node certificates.
  */
 final class LayoutQuery {
-  /** The transport id in the preamble of such a connection. No transport has a negative id. */
-  static final long TRANSPORT_ID = -1;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int CONNECT_TIMEOUT_MILLIS = 900;
@@ -45,10 +43,10 @@ final class LayoutQuery {
     this.monitor = monitor;
   }
 
-  CompletableFuture<byte[]> sendQuery(PeerAddress peer) {
+  CompletableFuture<byte[]> sendQuery(PeerAddress peer, LayoutDocument kind) {
     return CompletableFuture.supplyAsync(
             () -> new InetSocketAddress(peer.host(), peer.port()), Thread::startVirtualThread)
-        .thenCompose(address -> connectSocket(address, peer.name()));
+        .thenCompose(address -> connectSocket(address, peer.name(), kind));
   }
 
   /** Answers on {@code channel}, whose preamble has been read. */
@@ -75,7 +73,8 @@ final class LayoutQuery {
         .addListener(ChannelFutureListener.CLOSE);
   }
 
-  private CompletableFuture<byte[]> connectSocket(InetSocketAddress address, String peerName) {
+  private CompletableFuture<byte[]> connectSocket(
+      InetSocketAddress address, String peerName, LayoutDocument kind) {
     if (address.isUnresolved()) {
       return CompletableFuture.failedFuture(new UnknownHostException(address.getHostString()));
     }
@@ -85,7 +84,7 @@ final class LayoutQuery {
             .group(eventLoop)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(new AnswerHandler(peerName, answer))
+            .handler(new AnswerHandler(peerName, kind, answer))
             .connect(address);
     attempt.addListener(_ -> {
       if (!attempt.isSuccess()) {
@@ -101,10 +100,12 @@ final class LayoutQuery {
 
   private final class AnswerHandler extends SimpleChannelInboundHandler<ByteBuf> {
     private final String peerName;
+    private final LayoutDocument kind;
     private final CompletableFuture<byte[]> answer;
 
-    AnswerHandler(String peerName, CompletableFuture<byte[]> answer) {
+    AnswerHandler(String peerName, LayoutDocument kind, CompletableFuture<byte[]> answer) {
       this.peerName = peerName;
+      this.kind = kind;
       this.answer = answer;
     }
 
@@ -112,7 +113,7 @@ final class LayoutQuery {
     public void channelActive(ChannelHandlerContext context) {
       var _ =
           context.writeAndFlush(
-              new Preamble(TRANSPORT_ID, TrafficClass.BULK, tls != null).encode());
+              new Preamble(kind.getTransportId(), TrafficClass.BULK, tls != null).encode());
       context
           .pipeline()
           .addFirst(

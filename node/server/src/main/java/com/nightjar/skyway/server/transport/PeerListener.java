@@ -1,26 +1,26 @@
 package com.nightjar.skyway.server.transport;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.EventLoop;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import org.slf4j.Logger;
-import java.util.Map;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.util.NetUtil;
-import org.jspecify.annotations.Nullable;
-import io.netty.bootstrap.ServerBootstrap;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 
 /**
  * A node's peer port. It passes each connection to the transport that its {@link Preamble} names,
@@ -35,7 +35,7 @@ public final class PeerListener implements AutoCloseable {
   private final @Nullable PeerTls tls;
   private final TransportMonitor monitor;
   private final LayoutQuery layoutQuery;
-  private volatile Supplier<byte[]> layoutSource = () -> new byte[0];
+  private volatile Function<LayoutDocument, byte[]> layoutSource = _ -> new byte[0];
   private volatile Runnable unknownTransportListener = () -> {};
 
   /** {@code tls} is null in an insecure cluster. */
@@ -46,7 +46,7 @@ public final class PeerListener implements AutoCloseable {
   }
 
   /** Sets the answer to a peer's {@link #queryLayout}. */
-  public void setLayoutSource(Supplier<byte[]> source) {
+  public void setLayoutSource(Function<LayoutDocument, byte[]> source) {
     layoutSource = source;
   }
 
@@ -92,8 +92,8 @@ public final class PeerListener implements AutoCloseable {
   }
 
   /** Asks {@code peer} for its layouts. It needs no transport, so it works across generations. */
-  public CompletableFuture<byte[]> queryLayout(PeerAddress peer) {
-    return layoutQuery.sendQuery(peer);
+  public CompletableFuture<byte[]> queryLayout(PeerAddress peer, LayoutDocument kind) {
+    return layoutQuery.sendQuery(peer, kind);
   }
 
   /** Returns the total of {@code counter} over all transports and traffic classes. */
@@ -123,8 +123,8 @@ public final class PeerListener implements AutoCloseable {
     return transport;
   }
 
-  void answerLayoutQuery(Channel channel) {
-    layoutQuery.answerQuery(channel, layoutSource.get());
+  void answerLayoutQuery(Channel channel, LayoutDocument kind) {
+    layoutQuery.answerQuery(channel, layoutSource.apply(kind));
   }
 
   boolean isSecure() {

@@ -1,23 +1,12 @@
 package com.nightjar.skyway.server.transport;
 
 import com.nightjar.skyway.replica.MessageCategory;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.util.NetUtil;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's connections to other nodes. Each traffic class runs on an epoll event loop that the
@@ -28,10 +17,10 @@ public final class PeerTransport {
   private final Map<TrafficClass, TrafficEndpoint> endpoints = new EnumMap<>(TrafficClass.class);
   private final PeerListener listener;
 
-public PeerTransport(TransportConfig config, PeerListener listener) {
-this.context = new TransportContext(config, listener.getMonitor());
-this.listener = listener;
-}
+  public PeerTransport(TransportConfig config, PeerListener listener) {
+    this.context = new TransportContext(config, listener.getMonitor());
+    this.listener = listener;
+  }
 
   /** Assigns the thread and handler of a class. All classes are opened before any other call. */
   public void openEndpoint(TrafficClass trafficClass, EventLoop eventLoop, MessageHandler handler) {
@@ -48,9 +37,9 @@ this.listener = listener;
   }
 
   /** Starts to take this transport's connections from the listener. */
-public void startAccepting() {
-listener.addTransport(context.getConfig().transportId(), this);
-}
+  public void startAccepting() {
+    listener.addTransport(context.getConfig().transportId(), this);
+  }
 
   /** Sets what receives, on any thread, each node at whose address no process listens. */
   public void setRefusalListener(IntConsumer listener) {
@@ -58,10 +47,10 @@ listener.addTransport(context.getConfig().transportId(), this);
   }
 
   public void stopAccepting() {
-listener.removeTransport(context.getConfig().transportId());
-}
+    listener.removeTransport(context.getConfig().transportId());
+  }
 
-TrafficEndpoint getEndpoint(TrafficClass trafficClass) {
+  TrafficEndpoint getEndpoint(TrafficClass trafficClass) {
     return Objects.requireNonNull(endpoints.get(trafficClass), trafficClass::name);
   }
 }

@@ -17,7 +17,8 @@ record Preamble(long transportId, TrafficClass trafficClass, boolean isSecure) {
   ByteBuf encode() {
     return Unpooled.buffer(BYTES)
         .writeInt(MAGIC)
-        .writeShort(WIRE_VERSION).writeLong(transportId)
+        .writeShort(WIRE_VERSION)
+        .writeLong(transportId)
         .writeByte(trafficClass.ordinal())
         .writeBoolean(isSecure);
   }
@@ -32,7 +33,7 @@ record Preamble(long transportId, TrafficClass trafficClass, boolean isSecure) {
           "the peer has wire version " + version + ", expected " + WIRE_VERSION);
     }
     long transportId = input.readLong();
-int classCode = input.readUnsignedByte();
+    int classCode = input.readUnsignedByte();
     if (classCode >= TrafficClass.values().length) {
       throw new CorruptedFrameException("unknown traffic class " + classCode);
     }

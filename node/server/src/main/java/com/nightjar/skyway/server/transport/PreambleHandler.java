@@ -10,7 +10,6 @@ import io.netty.util.concurrent.Future;
 import java.net.ProtocolException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the preamble of an accepted connection and moves it to the thread of its traffic class. */
@@ -23,8 +22,8 @@ final class PreambleHandler extends ChannelInboundHandlerAdapter {
   private boolean isMoving;
 
   PreambleHandler(PeerListener listener) {
-this.listener = listener;
-}
+    this.listener = listener;
+  }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
@@ -58,18 +57,20 @@ this.listener = listener;
       timeout.cancel(false);
     }
     Channel channel = context.channel();
-if (preamble.transportId() == LayoutQuery.TRANSPORT_ID) {
-channel.pipeline().remove(this);
-listener.answerLayoutQuery(channel);
-channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
-return;
-}
-PeerTransport transport = listener.findTransport(preamble.transportId());
-if (transport == null) {
-var _ = channel.close();
-} else {
-moveChannel(channel, transport.getEndpoint(preamble.trafficClass()));
-}
+    for (LayoutDocument kind : LayoutDocument.values()) {
+      if (preamble.transportId() == kind.getTransportId()) {
+        channel.pipeline().remove(this);
+        listener.answerLayoutQuery(channel, kind);
+        channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
+        return;
+      }
+    }
+    PeerTransport transport = listener.findTransport(preamble.transportId());
+    if (transport == null) {
+      var _ = channel.close();
+    } else {
+      moveChannel(channel, transport.getEndpoint(preamble.trafficClass()));
+    }
   }
 
   @Override

@@ -109,7 +109,10 @@ final class TrafficEndpoint {
         new WriteBufferWaterMark(
             trafficClass.getMaxQueuedBytes() / 2, trafficClass.getMaxQueuedBytes()));
     if (request != null) {
-      var _ = channel.writeAndFlush(new Preamble(context.getConfig().transportId(), trafficClass, context.isSecure()).encode());
+      var _ =
+          channel.writeAndFlush(
+              new Preamble(context.getConfig().transportId(), trafficClass, context.isSecure())
+                  .encode());
     }
     PeerTls tls = context.getConfig().tls();
     if (tls != null) {

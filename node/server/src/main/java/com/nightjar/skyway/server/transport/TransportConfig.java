@@ -11,11 +11,12 @@ import org.slf4j.Logger;
  * @param transportId tells apart the transports that share a {@link PeerListener}; not negative
  * @param configurationHash a hash of the settings that must be equal on all nodes
  * @param startNonce a value that differs for each start of this node
- * @param peers every node of the cluster, by node index; this one with the host on which it listens
+ * @param peers every node of the cluster, by node index
  * @param tls null in an insecure cluster
  */
 public record TransportConfig(
-    UUID clusterId, long transportId,
+    UUID clusterId,
+    long transportId,
     long configurationHash,
     int nodeIndex,
     long startNonce,

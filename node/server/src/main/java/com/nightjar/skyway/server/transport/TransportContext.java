@@ -1,22 +1,12 @@
 package com.nightjar.skyway.server.transport;
 
 import io.netty.channel.Channel;
-import io.netty.handler.codec.DecoderException;
-import io.netty.util.AttributeKey;
-import java.net.ProtocolException;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
-import javax.net.ssl.SSLException;
 
 /** The state that all traffic classes share. Thread-safe. */
 final class TransportContext {
-  
 
   private final TransportConfig config;
   private final ReachabilityLogger reachability;
@@ -66,6 +56,6 @@ final class TransportContext {
   }
 
   void reportConnectionError(Channel channel, Throwable error) {
-monitor.reportConnectionError(channel, error);
-}
+    monitor.reportConnectionError(channel, error);
+  }
 }

@@ -1,17 +1,17 @@
 package com.nightjar.skyway.server.transport;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.netty.util.AttributeKey;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.util.AttributeKey;
+import java.net.ProtocolException;
 import java.util.EnumMap;
-import org.slf4j.Logger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.Map;
 import java.util.Objects;
-import java.net.ProtocolException;
-import javax.net.ssl.SSLException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
 
 /** The counters and the error log that all transports of a node share. Thread-safe. */
 final class TransportMonitor {

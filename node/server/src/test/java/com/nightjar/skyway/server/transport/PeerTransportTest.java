@@ -23,7 +23,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +138,40 @@ final class PeerTransportTest {
     waitForCount(sender, TransportCounter.DROPPED_MESSAGES);
     resumption.complete(null);
     assertThat(sender.listener.getCount(TransportCounter.SENT_BYTES)).isLessThan(200L << 20);
+  }
+
+  @Test
+  void answersLayoutQueryOnlyBetweenVerifiedNodes() throws Exception {
+    SecurityFiles files = createCertificates("cluster");
+    SecurityFiles foreignFiles = createCertificates("foreign");
+    byte[] document = new byte[300_000];
+    document[document.length - 1] = 7;
+    startNode(1, loadTls(files, files, "node-1"))
+        .listener
+        .setLayoutSource(kind -> kind == LayoutDocument.FULL ? document : new byte[] {1});
+    PeerAddress server = peers.get(1);
+    try (PeerListener client = new PeerListener(loadTls(files, files, "node-0"), NOP_LOGGER);
+        PeerListener foreignClient =
+            new PeerListener(loadTls(files, foreignFiles, "node-0"), NOP_LOGGER)) {
+      assertThat(client.queryLayout(server, LayoutDocument.FULL).join()).isEqualTo(document);
+      assertThat(client.queryLayout(server, LayoutDocument.SUMMARY).join()).containsExactly(1);
+      assertThatThrownBy(foreignClient.queryLayout(server, LayoutDocument.FULL)::join)
+          .isInstanceOf(CompletionException.class);
+      PeerAddress otherName = new PeerAddress("node-7", server.host(), server.port(), 0);
+      assertThatThrownBy(client.queryLayout(otherName, LayoutDocument.FULL)::join)
+          .hasCauseInstanceOf(SSLPeerUnverifiedException.class);
+    }
+  }
+
+  @Test
+  void reportsConnectionOfUnknownTransport() throws Exception {
+    CountDownLatch reports = new CountDownLatch(1);
+    TestNode receiver = startNode(1, null);
+    receiver.listener.setUnknownTransportListener(reports::countDown);
+    startNode(new TransportConfig(CLUSTER_ID, 5, 0, 0, 1, peers, null, NOP_LOGGER))
+        .sendText(MessageCategory.WORKER, 1, "vote");
+    reports.await();
+    assertThat(receiver.messages).isEmpty();
   }
 
   @Test

@@ -21,7 +21,7 @@ final class TestNode implements AutoCloseable {
       MessageCategory category, int sourceNode, String text, boolean isOnExpectedThread) {}
 
   final PeerListener listener;
-final PeerTransport transport;
+  final PeerTransport transport;
   final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
   final Map<TrafficClass, EventLoop> eventLoops = new EnumMap<>(TrafficClass.class);
   private final EventLoopGroup group =
@@ -29,14 +29,14 @@ final PeerTransport transport;
 
   TestNode(TransportConfig config) throws IOException {
     listener = new PeerListener(config.tls(), config.logger());
-transport = new PeerTransport(config, listener);
+    transport = new PeerTransport(config, listener);
     for (TrafficClass trafficClass : TrafficClass.values()) {
       eventLoops.put(trafficClass, group.next());
       transport.openEndpoint(trafficClass, eventLoops.get(trafficClass), this::recordMessage);
     }
     transport.startAccepting();
-PeerAddress address = config.peers().get(config.nodeIndex());
-listener.startListening(address.host(), address.port());
+    PeerAddress address = config.peers().get(config.nodeIndex());
+    listener.startListening(address.host(), address.port());
   }
 
   void sendText(MessageCategory category, int targetNode, String text) {

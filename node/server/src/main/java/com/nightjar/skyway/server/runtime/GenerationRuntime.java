@@ -1,0 +1,169 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.replica.MessageCategory;
+import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.message.SequencerMessage;
+import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.replication.ReplicationStatus;
+import com.nightjar.skyway.server.cluster.ClusterOrigin;
+import com.nightjar.skyway.server.transport.PeerListener;
+import com.nightjar.skyway.server.transport.PeerTransport;
+import com.nightjar.skyway.server.transport.TrafficClass;
+import com.nightjar.skyway.storage.DataDirectory;
+import com.nightjar.skyway.storage.DiskPlanStore;
+import com.nightjar.skyway.storage.WriteAheadLog;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** A node's replica in one generation: its files, threads and peer connections. */
+final class GenerationRuntime {
+  private final Layout layout;
+  private final ReplicaConfig config;
+  private final FailureLatch failure;
+  private final PeerTransport transport;
+  private final DataDirectory dataDirectory;
+  private final LoadedReplica replica;
+  private final WorkerThreads workers;
+  private final ProtocolLoop protocolLoop;
+  private final EventLoop bulkLoop;
+  private final QueuedReplicaService service;
+  private final List<StallDetector> stallDetectors = new ArrayList<>();
+
+  /** Loads the replica from {@code dataDirectory}. */
+  GenerationRuntime(
+      Layout layout,
+      DataDirectory dataDirectory,
+      NodeConfigs configs,
+      PeerListener listener,
+      FailureLatch failure)
+      throws IOException {
+    this.layout = layout;
+    this.dataDirectory = dataDirectory;
+    this.failure = failure;
+    config = configs.createReplicaConfig(layout);
+    transport = new PeerTransport(configs.createTransportConfig(layout, config), listener);
+    replica = LoadedReplica.load(config, dataDirectory, transport, failure);
+    ClusterOrigin origin = configs.getOrigin(layout);
+    for (Map.Entry<Integer, DiskPlanStore> entry : replica.storesByPartition().entrySet()) {
+      origin.checkStore(entry.getKey(), entry.getValue());
+    }
+    workers = new WorkerThreads(config, replica, failure);
+    protocolLoop =
+        new ProtocolLoop(replica, config.flushIntervalMicros(), failure, workers::wakeIfNeeded);
+    bulkLoop =
+        new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory("bulk", true), EpollIoHandler.newFactory())
+            .next();
+    service = new QueuedReplicaService(replica.environment(), workers, origin);
+    WriteAheadLog log = getLog();
+    stallDetectors.add(
+        new StallDetector(
+            "the log's disk",
+            () -> log.getStatistics().syncCount(),
+            log::isWriting,
+            Duration.ofSeconds(3),
+            Duration.ofSeconds(30)));
+    stallDetectors.add(protocolLoop.getThread().createStallDetector());
+    stallDetectors.addAll(workers.createStallDetectors());
+  }
+
+  Layout getLayout() {
+    return layout;
+  }
+
+  QueuedReplicaService getService() {
+    return service;
+  }
+
+  StatusRegistry getRegistry() {
+    return replica.registry();
+  }
+
+  WriteAheadLog getLog() {
+    return replica.environment().getLog();
+  }
+
+  List<Path> listStoreDirectories() {
+    return replica.storesByPartition().keySet().stream()
+        .map(dataDirectory::getStoreDirectory)
+        .toList();
+  }
+
+  /** Starts the threads and the recovery. {@code apiWakeup} runs after each batch of verdicts. */
+  void startReplica(Runnable apiWakeup) {
+    workers.setApiWakeup(apiWakeup);
+    transport.openEndpoint(
+        TrafficClass.LIVE, protocolLoop.getThread().getEventLoop(), protocolLoop::handleMessage);
+    transport.openEndpoint(
+        TrafficClass.WORKER, workers.getNetworkThread().getEventLoop(), workers::handleMessage);
+    transport.openEndpoint(TrafficClass.BULK, bulkLoop, this::handleBulkMessage);
+    transport.startAccepting();
+    replica.sequencer().startRecovery();
+    workers.startThreads();
+    protocolLoop.getThread().startThread();
+  }
+
+  /** Fails the health check, and later the node, if the log or one of the threads stalls. */
+  void checkStalls() {
+    workers.setStallDescription(
+        stallDetectors.stream()
+            .map(detector -> detector.pollStall(failure))
+            .filter(description -> !description.isEmpty())
+            .collect(Collectors.joining("; ")));
+  }
+
+  boolean hasVotingMajority() {
+    return service.getStatus().replication().streams().stream()
+            .filter(ReplicationStatus.StreamStatus::isOwnerTimely)
+            .count()
+        > config.getRegionCount() / 2;
+  }
+
+  /** Asks a peer to take this node's stream. */
+  void startHandover() {
+    if (config.getRegionCount() > 1) {
+      replica.environment().postToSequencer(new SequencerMessage.StartHandover());
+    }
+  }
+
+  /** A peer should take the stream, and the proxies that let this node restart. */
+  boolean isHandoverPending() {
+    ReplicationStatus status = service.getStatus().replication();
+    return config.getRegionCount() > 1
+        && status.isVoting()
+        && status.hasMajority()
+        && (status.streams().get(config.getRegion()).leader() == config.getRegion()
+            || status.recovery().isAwaitingProxies());
+  }
+
+  /** Stops the threads, and closes the files unless the node has failed. */
+  void stopReplica() throws IOException, InterruptedException {
+    transport.stopAccepting();
+    protocolLoop.getThread().stopThread();
+    workers.stopThreads();
+    bulkLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
+    if (!failure.hasFailed()) {
+      try (dataDirectory) {
+        replica.closeFiles();
+      }
+    }
+  }
+
+  private void handleBulkMessage(int sourceNode, MessageCategory category, ByteBuffer payload) {
+    BulkInbox inbox =
+        category.isForSequencer() ? protocolLoop.getCatchUpInbox() : workers.getSnapshotInbox();
+    inbox.offerMessage(sourceNode, payload);
+  }
+}

@@ -89,6 +89,17 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public void disableAutomaticFirstStart() {
+    requireStarted(false, "disableAutomaticFirstStart");
+    member.hasAutomaticFirstStart = false;
+  }
+
+  @Override
+  public void raiseOrigin(long position) {
+    member.originPosition = Math.max(member.originPosition, position);
+  }
+
+  @Override
   public void startRecovery(long storedPosition) {
     requireStarted(false, "startRecovery");
     isStarted = true;

@@ -44,6 +44,8 @@ final class MemberState {
   /** See {@link Replicator#markDataLost}. */
   boolean hasLostData;
 
+  boolean hasAutomaticFirstStart = true;
+
   /** An {@link OperatorStatement} names the current incarnation. */
   boolean isAttested;
 

@@ -34,7 +34,10 @@ final class RecoveryQuorum {
     return hasAttestedQuorum()
         || hasDiskQuorum()
         || hasProxyQuorum()
-        || (!hasPromise && lostDataMask == 0 && getMissingMask() == 0);
+        || (!hasPromise
+            && member.hasAutomaticFirstStart
+            && lostDataMask == 0
+            && getMissingMask() == 0);
   }
 
   boolean hasMajority() {

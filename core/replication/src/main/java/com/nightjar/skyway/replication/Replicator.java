@@ -20,6 +20,11 @@ public interface Replicator {
   void markDataLost();
 
   /**
+   * Makes a first start wait for {@link OperatorStatement.NewGroup}, even if all members answer.
+   */
+  void disableAutomaticFirstStart();
+
+  /**
    * Starts recovery after the replay.
    *
    * @param storedPosition the plan store durably covers every entry at or below this position
@@ -93,6 +98,13 @@ public interface Replicator {
    * that the log may drop them. It also completes {@link ReplicationListener#onSnapshotRequired}.
    */
   void releaseThrough(long storedPosition);
+
+  /**
+   * Reports that the history through {@code position}, which this member's plan store durably
+   * covers, is in no log. Every member that hears from this one then needs a store through it to
+   * recover.
+   */
+  void raiseOrigin(long position);
 
   /**
    * Sets whether this member may take its stream back from a working surrogate. It may by default.

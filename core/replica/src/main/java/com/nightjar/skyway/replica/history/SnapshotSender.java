@@ -110,7 +110,7 @@ public final class SnapshotSender {
           while (!attempts.isEmpty() && attempts.getFirst().position() == plan.position()) {
             attempts.removeFirst();
           }
-          plan.writeTo(output.writeBoolean(false));
+          PartitionMessage.SnapshotChunk.writePlan(plan, output);
           if (output.getByteCount() >= CHUNK_BYTES) {
             lastPosition[0] = plan.position();
           }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.message;
 
 import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.StateSummary;
 import java.util.List;
 
@@ -63,6 +64,10 @@ public sealed interface PartitionMessage extends WireMessage
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
   record SnapshotChunk(long after, long lastPosition, boolean hasMore, byte[] plans)
       implements PartitionMessage {
+    public static void writePlan(DecidedPlan plan, BinaryWriter plans) {
+      plan.writeTo(plans.writeBoolean(false));
+    }
+
     @Override
     public void writeTo(BinaryWriter writer) {
       writer.writeLong(after).writeLong(lastPosition).writeBoolean(hasMore).writeBytes(plans);

@@ -2,7 +2,9 @@ package com.nightjar.skyway.replica.message;
 
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.replica.MemoryLevel;
+import com.nightjar.skyway.replica.PlanPage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one node's workers send to another's. */
 public sealed interface PeerMessage extends WireMessage {
@@ -27,6 +29,13 @@ public sealed interface PeerMessage extends WireMessage {
                   reader -> new Response(reader.readInt(), reader.readLong(), reader.readBytes())),
               new MessageCodec.Type<>(
                   DelayReport.class, reader -> new DelayReport(reader.readInt())),
+              new MessageCodec.Type<>(
+                  HistoryRequest.class, reader -> new HistoryRequest(reader.readLong())),
+              new MessageCodec.Type<>(
+                  HistoryResponse.class,
+                  reader ->
+                      new HistoryResponse(
+                          reader.readLong(), reader.readOptional(PlanPage::readFrom))),
               new MessageCodec.Type<>(Ping.class, reader -> new Ping(reader.readInt())),
               new MessageCodec.Type<>(Pong.class, reader -> new Pong(reader.readInt())),
               new MessageCodec.Type<>(
@@ -67,6 +76,22 @@ public sealed interface PeerMessage extends WireMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
       writer.writeVarint(delayMicros);
+    }
+  }
+
+  /** Asks a gateway for the predecessor's plans above {@code after}. */
+  record HistoryRequest(long after) implements PeerMessage {
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeLong(after);
+    }
+  }
+
+  /** The answer to a {@link HistoryRequest}. {@code page} is null if the gateway's read failed. */
+  record HistoryResponse(long after, @Nullable PlanPage page) implements PeerMessage {
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeLong(after).writeOptional(page, PlanPage::writeTo);
     }
   }
 

@@ -65,6 +65,7 @@ public final class BatchDispatcher {
         yield request.request().getWorker(request.partition(), layout);
       }
       case PeerMessage.Response response -> response.callerWorker();
+      case PeerMessage.HistoryRequest _, PeerMessage.HistoryResponse _ -> layout.getReadWorker();
       case PeerMessage.Pong pong -> pong.callerWorker();
       case PeerMessage.Ping _,
           PeerMessage.MemoryReport _,

@@ -86,8 +86,12 @@ public final class Outbox {
 
   /** Sends at once on {@link MessageCategory#SNAPSHOT}. */
   public void sendSnapshotMessage(int node, int partition, PartitionMessage message) {
+    sendSnapshotMessage(node, new PeerMessage.ForPartition(partition, message));
+  }
+
+  public void sendSnapshotMessage(int node, PeerMessage message) {
     BinaryWriter writer = new BinaryWriter(64);
-    PeerMessage.CODEC.writeMessage(new PeerMessage.ForPartition(partition, message), writer);
+    PeerMessage.CODEC.writeMessage(message, writer);
     environment.sendMessage(node, MessageCategory.SNAPSHOT, prependHealth(writer.toByteArray()));
   }
 

@@ -36,6 +36,12 @@ public final class Sequencer {
   /** Above this many unprocessed events, frames are dropped, and the node later catches up. */
   private static final long MAX_UNPROCESSED_EVENT_COUNT = 1_000_000;
 
+  /**
+   * A member whose store ends below the origin gets no watermarks, so all first get time to sync
+   * theirs.
+   */
+  private static final long ORIGIN_DELAY = Positions.createPosition(2_000_000, 0);
+
   private final ReplicaConfig config;
   private final SequencerEnvironment environment;
   private final Counters counters = new Counters();
@@ -69,6 +75,10 @@ public final class Sequencer {
             new GroupEnvironment(),
             events);
     replicator.setFailbackEnabled(false);
+    if (config.generation().hasPredecessor()) {
+      // A disk from before the layout change is empty in this group.
+      replicator.disableAutomaticFirstStart();
+    }
     batcher =
         new MessageBatcher<>(
             ProposalMessage.CODEC,
@@ -93,6 +103,7 @@ public final class Sequencer {
   /** Starts recovery, once the partitions are loaded and the log is replayed. */
   public void startRecovery() {
     releasedPosition = registry.getMinimum(PartitionProgress::durablePosition);
+    raiseOrigin();
     replicator.startRecovery(releasedPosition);
   }
 
@@ -218,7 +229,26 @@ public final class Sequencer {
     }
   }
 
+  /** Makes the generation's start the group's origin, once the stores are durable beyond it. */
+  private void raiseOrigin() {
+    long startPosition = registry.getGenerationRange().startPosition();
+    if (releasedPosition - ORIGIN_DELAY >= startPosition) {
+      replicator.raiseOrigin(startPosition);
+      if (replicator.isVoting()) {
+        registry.publishDurableStart();
+      }
+    }
+  }
+
   private void exchangeReports() {
+    raiseOrigin();
+    long copiedPosition = registry.getMinimum(PartitionProgress::appendPosition);
+    if (config.generation().hasPredecessor()
+        && copiedPosition <= registry.getGenerationRange().startPosition()) {
+      shardClocks.followPredecessor(
+          Positions.getMicros(copiedPosition), environment.getMonotonicMicros());
+    }
+
     // A node that is catching up does not take its stream back.
     replicator.setFailbackEnabled(!registry.hasPartition(partition -> !partition.isActive()));
     stamper.setBacklogFull(registry.hasPartition(PartitionProgress::isBacklogFull));

@@ -13,6 +13,8 @@ import com.nightjar.skyway.replica.admission.MemoryLimit;
 import com.nightjar.skyway.replica.coordinator.CallServer;
 import com.nightjar.skyway.replica.coordinator.Coordinator;
 import com.nightjar.skyway.replica.history.HistoryReader;
+import com.nightjar.skyway.replica.history.PredecessorFollower;
+import com.nightjar.skyway.replica.history.PredecessorGateway;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PartitionRequest;
@@ -72,6 +74,11 @@ public final class Worker {
   /** Present on {@link WorkerLayout#NETWORK_WORKER} only. */
   private final @Nullable DelayExchange delays;
 
+  private final PredecessorGateway gateway;
+
+  /** Present on the read worker of a successor only. */
+  private final @Nullable PredecessorFollower follower;
+
   /**
    * Creates worker {@code index} of the registry's layout. {@code getStore} maps a partition to its
    * store.
@@ -97,6 +104,11 @@ public final class Worker {
     disk = index == WorkerLayout.NETWORK_WORKER ? new DiskLimit(config, registry, outbox) : null;
     delays =
         index == WorkerLayout.NETWORK_WORKER ? new DelayExchange(config, registry, outbox) : null;
+    gateway = new PredecessorGateway(environment, registry.getLayout().getReadWorker(), outbox);
+    follower =
+        index == registry.getLayout().getReadWorker() && config.generation().hasPredecessor()
+            ? new PredecessorFollower(config, registry, outbox, gateway, getStore)
+            : null;
     for (int id : registry.getLayout().listPartitions()) {
       if (index == registry.getLayout().getReadWorker()) {
         historyByPartition.put(
@@ -178,6 +190,9 @@ public final class Worker {
       history.flushOutput(nowMicros);
     }
     coordinator.runTimers(nowMicros);
+    if (follower != null) {
+      follower.runTimers(nowMicros);
+    }
     if (statisticsTimer.pollExpiry(nowMicros)) {
       publishStatistics();
       if (memory != null) {
@@ -214,6 +229,9 @@ public final class Worker {
         case PeerMessage.Ping(int callerWorker) ->
             outbox.sendToNode(senderNode, new PeerMessage.Pong(callerWorker));
         case PeerMessage.Pong _ -> {}
+        case PeerMessage.HistoryRequest request -> gateway.serveRequest(senderNode, request);
+        case PeerMessage.HistoryResponse response ->
+            Objects.requireNonNull(follower).receiveResponse(response);
         case PeerMessage.DelayReport report ->
             Objects.requireNonNull(delays).receiveReport(senderNode, report);
         case PeerMessage.DiskReport(MemoryLevel level) ->

@@ -1,0 +1,56 @@
+package com.nightjar.skyway.replica.history;
+
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.PlanPage;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.ResponseHandlers;
+import com.nightjar.skyway.replica.message.NodeEnvironment;
+import com.nightjar.skyway.replica.message.PeerMessage;
+import com.nightjar.skyway.replica.message.WorkerMessage;
+import com.nightjar.skyway.replica.peer.Outbox;
+import java.util.function.Consumer;
+
+/** Reads pages of the predecessor's history from its replica in this process. */
+public final class PredecessorGateway {
+  private static final int PAGE_PLAN_COUNT = 4096;
+
+  private final NodeEnvironment environment;
+  private final int readWorker;
+  private final Outbox outbox;
+
+  public PredecessorGateway(NodeEnvironment environment, int readWorker, Outbox outbox) {
+    this.environment = environment;
+    this.readWorker = readWorker;
+    this.outbox = outbox;
+  }
+
+  public void serveRequest(int senderNode, PeerMessage.HistoryRequest request) {
+    readPage(request.after(), response -> outbox.sendSnapshotMessage(senderNode, response));
+  }
+
+  /** Calls {@code onResponse} on the read worker, once the predecessor has passed {@code after}. */
+  void readPage(long after, Consumer<PeerMessage.HistoryResponse> onResponse) {
+    ResponseHandler<PlanPage> handler =
+        ResponseHandlers.createHandler(
+            page -> onResponse.accept(new PeerMessage.HistoryResponse(after, page)),
+            _ -> onResponse.accept(new PeerMessage.HistoryResponse(after, null)));
+    ReplicaService predecessor = environment.findPredecessor();
+    if (predecessor == null) {
+      handler.onError(NodeStatus.createEndedError());
+      return;
+    }
+    predecessor.runQuery(
+        new Query.Listing(after, PAGE_PLAN_COUNT),
+        after + 1,
+        ResponseHandlers.createHandler(
+            result ->
+                environment.postToWorker(
+                    readWorker, new WorkerMessage.CallSucceeded<>(handler, result.value())),
+            error ->
+                environment.postToWorker(
+                    readWorker, new WorkerMessage.CallFailed(handler, error))));
+    predecessor.flushRequests();
+  }
+}

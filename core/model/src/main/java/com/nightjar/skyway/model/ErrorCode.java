@@ -13,7 +13,10 @@ public enum ErrorCode {
   UNAVAILABLE(503),
   OUTCOME_UNKNOWN(504),
   /** The request's session or position covers plans that a restore may have lost. */
-  HISTORY_LOST(503);
+  HISTORY_LOST(503),
+
+  /** The request needs plans that are, or may be, only in an archive. */
+  ARCHIVED(410);
 
   private final int httpStatus;
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.ArchivedRange;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,12 +10,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Reads and checks the blocks of a checkpoint. It is thread-safe. */
 final class BlockReader implements Closeable {
   /** Descriptors are mapped in regions of this many, so that growth maps only the last again. */
   private static final int REGION_DESCRIPTOR_COUNT = 1 << 14;
 
+  private final Supplier<ArchivedRange> getRemovedRange;
   private final Path dataFile;
   private final Path descriptorFile;
   private final FileChannel dataChannel;
@@ -22,7 +25,8 @@ final class BlockReader implements Closeable {
   private final Map<Integer, ByteBuffer> regions = new ConcurrentHashMap<>();
   private volatile long blockCount;
 
-  BlockReader(Path directory) throws IOException {
+  BlockReader(Path directory, Supplier<ArchivedRange> getRemovedRange) throws IOException {
+    this.getRemovedRange = getRemovedRange;
     dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
     descriptorFile = directory.resolve(BlockWriter.DESCRIPTOR_FILE_NAME);
     dataChannel = FileChannel.open(dataFile, StandardOpenOption.READ);
@@ -59,15 +63,30 @@ final class BlockReader implements Closeable {
     return descriptor;
   }
 
+  /** Returns whether a block may have been freed. The one at the end of the range never is. */
+  boolean isBlockRemoved(long index) {
+    ArchivedRange range = getRemovedRange.get();
+    long lastPosition = readDescriptor(index).lastPosition();
+    return lastPosition < range.through()
+        && range
+            .listKeptPositions(
+                index == 0 ? 0 : readDescriptor(index - 1).lastPosition(), lastPosition)
+            .isEmpty();
+  }
+
   PlanBlock readBlock(long index) {
     return readBlock(readDescriptor(index));
   }
 
+  /** Returns an empty block for one that was freed during the caller's read. */
   PlanBlock readBlock(BlockDescriptor descriptor) {
     ByteBuffer buffer = ByteBuffer.allocate(descriptor.byteCount());
     try {
       if (!DurableFiles.readFully(dataChannel, buffer, descriptor.offset())
           || DurableFiles.computeChecksum(buffer, 0, buffer.limit()) != descriptor.checksum()) {
+        if (isBlockRemoved(findBlockIndex(descriptor.lastPosition()))) {
+          return PlanBlock.createEmpty();
+        }
         throw new CorruptDataException(
             dataFile, "checksum mismatch in the block at offset " + descriptor.offset());
       }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Replacement;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A read of damaged data raises {@link CorruptDataException}, and so does every later open.
  */
-public final class DiskPlanStore implements PlanStore, Closeable {
+public final class DiskPlanStore implements PlanStore, PrunableStore, Closeable {
   private static final String CORRUPTION_FILE_NAME = "corruption.txt";
 
   /** A batch of this size starts a checkpoint without {@link #requestCheckpoint}. */
@@ -57,6 +58,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private final BlockWriter blockWriter;
   private final BlockReader blocks;
   private final BackgroundWorker worker;
+  private final Consumer<IOException> failureHandler;
+  private final SpaceReclaimer reclaimer;
   private final RecentOperators recentOperators = new RecentOperators();
   private final LatePlans latePlans;
   private final FilingTimes filingTimes;
@@ -82,6 +85,11 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   /** The batches hold the plans above this position. */
   private long blockThrough;
 
+  private volatile StoreBase base;
+
+  /** The store thread owns it. */
+  private StoreBase durableBase;
+
   private volatile long through;
   private long requestedThrough;
   private volatile long durableThrough;
@@ -103,7 +111,11 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     this.partition = partition;
     this.index = index;
     this.blockWriter = new BlockWriter(directory, checkpoint);
-    this.blocks = new BlockReader(directory);
+    this.failureHandler = failureHandler;
+    base = index.readBase();
+    durableBase = base;
+    this.blocks = new BlockReader(directory, () -> base.range());
+    reclaimer = new SpaceReclaimer(directory, blocks, index);
     this.worker = new BackgroundWorker("store", failureHandler);
     this.openBatch = new PlanBatch(shardMap, partition, checkpoint.through(), checkpoint.summary());
     this.blockSummary = checkpoint.summary();
@@ -225,6 +237,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   @Override
   public @Nullable DecidedPlan findPlanAtPosition(long position) {
+    if (base.range().isRemoved(position)) {
+      return null;
+    }
     DecidedPlan plan = findInBatches(batch -> batch.findPlanAtPosition(position));
     plan = plan != null ? plan : readChecked(() -> findPlanInBlocks(position));
     return plan != null ? plan : latePlans.findPlanAtPosition(position);
@@ -242,7 +257,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       return replacement;
     }
     long position = readChecked(() -> index.findPosition(target));
-    if (position == PlanIndex.NO_POSITION) {
+    if (position == PlanIndex.NO_POSITION || base.range().isRemoved(position)) {
       return null;
     }
     return replacement != null ? replacement : readChecked(() -> index.findReplacement(position));
@@ -250,8 +265,19 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   @Override
   public void scanPlans(long after, long through, Predicate<DecidedPlan> visitor) {
-    latePlans.scanPlans(
-        after, through, merger -> scanOrderedPlans(after, through, merger), visitor);
+    ArchivedRange range = base.range();
+    long start = Math.max(after, range.through());
+    if (range.listKeptPositions(after, through).stream()
+        .allMatch(position -> visitPosition(position, visitor))) {
+      latePlans.scanPlans(
+          start, through, merger -> scanOrderedPlans(start, through, merger), visitor);
+    }
+  }
+
+  /** Visits the plan that was stored at {@code position}, unless it has been removed. */
+  private boolean visitPosition(long position, Predicate<DecidedPlan> visitor) {
+    DecidedPlan plan = findPlanAtPosition(position);
+    return base.range().isRemoved(position) || visitor.test(Objects.requireNonNull(plan));
   }
 
   private void scanOrderedPlans(long after, long through, Predicate<DecidedPlan> visitor) {
@@ -295,8 +321,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     for (long cursor = after; cursor < through; positions.clear()) {
       cursor = addNextCandidates(terms, signatures, cursor, through, positions);
       for (long position : positions) {
-        if (position > through
-            || !visitor.test(Objects.requireNonNull(findPlanAtPosition(position)))) {
+        if (position > through || !visitPosition(position, visitor)) {
           return;
         }
       }
@@ -320,7 +345,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
       List<Consumer<T>> visitors) {
     latePlans.scanLivePlans(
-        this, this::scanOrderedLivePlans, minEndSeconds, createMapper, visitors);
+        this, base.range(), this::scanOrderedLivePlans, minEndSeconds, createMapper, visitors);
   }
 
   private <T> void scanOrderedLivePlans(
@@ -336,7 +361,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
                   plan, replacement != null ? replacement : findRecentReplacement(plan.getId()));
         };
     try {
-      new LivePlanScanner<>(blocks, index, minEndSeconds, createMergingMapper).scanPlans(visitors);
+      new LivePlanScanner<>(blocks, index, base.range(), minEndSeconds, createMergingMapper)
+          .scanPlans(visitors);
     } catch (CorruptDataException exception) {
       throw recordCorruption(exception);
     }
@@ -348,13 +374,39 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   }
 
   @Override
+  public StoreBase getBase() {
+    return base;
+  }
+
+  @Override
+  public void setBase(StoreBase newBase) {
+    base = newBase;
+  }
+
+  @Override
+  public long getFreedThrough() {
+    return reclaimer.getFreedThrough();
+  }
+
+  /** Fails the node, whose next start sets the data aside. */
+  @Override
+  public void discardStore(String reason) {
+    failureHandler.accept(
+        new IOException(recordCorruption(new CorruptDataException(directory, reason))));
+  }
+
+  @Override
   public FilingTimes getFilingTimes() {
     return filingTimes;
   }
 
   @Override
   public StateSummary getSummary(long position) {
-    return getOrderedSummary(position).addSummary(latePlans.getSummary(position));
+    StoreBase startBase = base;
+    StateSummary summary =
+        startBase.getSummary(
+            position, last -> getOrderedSummary(last).addSummary(latePlans.getSummary(last)));
+    return startBase.range().through() == base.range().through() ? summary : getSummary(position);
   }
 
   private StateSummary getOrderedSummary(long position) {
@@ -378,6 +430,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     try (index;
         blocks;
         blockWriter;
+        reclaimer;
         worker) {
       completeCheckpoint(true);
       requestCheckpoint();
@@ -437,8 +490,14 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       List<DeferredAttempt> attempts,
       long batchThrough)
       throws IOException {
+    StoreBase newBase = base;
     Checkpoint checkpoint = blockWriter.writeBatch(batch, batchThrough);
     try {
+      // The base precedes the checkpoint, whose plans may be only the kept ones.
+      if (newBase.range().through() > durableBase.range().through()) {
+        index.writeBase(newBase);
+        durableBase = newBase;
+      }
       Postings postings = collectPostings(batch);
       batchLatePlans.forEach(postings::addPlan);
       OutOfOrderChanges changes =
@@ -454,6 +513,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     durableAttempts = attempts;
     durableThrough = DeferredAttemptSet.getCompletePosition(attempts, batchThrough);
     durableAppendPosition = batchThrough;
+    reclaimer.requestRange(durableBase.range());
     return checkpoint;
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
@@ -41,7 +42,7 @@ final class LatePlans {
   }
 
   /** The positions of about a second have one summary. The mask is part of the stored format. */
-  private static final long INTERVAL_MASK = -1L << (20 + Positions.NODE_BITS);
+  static final long INTERVAL_MASK = -1L << (20 + Positions.NODE_BITS);
 
   private static final int PAGE_SIZE = 64;
 
@@ -142,6 +143,7 @@ final class LatePlans {
   /** Implements {@link PlanStore#scanLivePlans} for {@code history}. */
   <T> void scanLivePlans(
       PlanHistory history,
+      ArchivedRange removedRange,
       LiveScan orderedScan,
       long minEndSeconds,
       Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
@@ -161,6 +163,7 @@ final class LatePlans {
         _ -> {},
         plan ->
             PlanCodec.decodeLatestEndSeconds(plan.plan().content()) < minEndSeconds
+                || removedRange.isRemoved(plan.position())
                 || livePlans.add(mapper.apply(plan, history.findReplacement(plan.getId()))));
     List<MergingVisitor<T>> mergingVisitors =
         visitors.stream()

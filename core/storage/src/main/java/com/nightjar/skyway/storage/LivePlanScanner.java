@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
@@ -28,16 +29,19 @@ final class LivePlanScanner<T> {
 
   private final BlockReader blocks;
   private final PlanIndex index;
+  private final ArchivedRange removedRange;
   private final long minEndSeconds;
   private final Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper;
 
   LivePlanScanner(
       BlockReader blocks,
       PlanIndex index,
+      ArchivedRange removedRange,
       long minEndSeconds,
       Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper) {
     this.blocks = blocks;
     this.index = index;
+    this.removedRange = removedRange;
     this.minEndSeconds = minEndSeconds;
     this.createMapper = createMapper;
   }
@@ -91,7 +95,9 @@ final class LivePlanScanner<T> {
     for (BlockDescriptor descriptor : descriptors) {
       blocks.readBlock(descriptor).scanPlans(Positions.ORIGIN, Long.MAX_VALUE, plans::add);
     }
-    plans.removeIf(plan -> PlanCodec.decodeLatestEndSeconds(plan.plan().content()) < minEndSeconds);
+    plans.removeIf(plan ->
+        removedRange.isRemoved(plan.position())
+            || PlanCodec.decodeLatestEndSeconds(plan.plan().content()) < minEndSeconds);
     if (plans.isEmpty()) {
       return List.of();
     }

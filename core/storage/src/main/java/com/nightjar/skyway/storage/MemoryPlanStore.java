@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A deterministic {@link PlanStore} for simulations, on one thread. The caller completes its
  * checkpoints.
  */
-public final class MemoryPlanStore implements PlanStore {
+public final class MemoryPlanStore implements PlanStore, PrunableStore {
   private final ShardMap shardMap;
   private final int shard;
   private final PlanBatch plans;
@@ -28,6 +28,8 @@ public final class MemoryPlanStore implements PlanStore {
   private final DeferredAttemptSet deferredAttempts = new DeferredAttemptSet();
   private List<DeferredAttempt> requestedAttempts = List.of();
   private List<DeferredAttempt> durableAttempts = List.of();
+  private StoreBase base = StoreBase.NONE;
+  private StoreBase durableBase = StoreBase.NONE;
   private long through = Positions.ORIGIN;
   private long requestedThrough = Positions.ORIGIN;
   private volatile long durableAppendPosition = Positions.ORIGIN;
@@ -49,21 +51,23 @@ public final class MemoryPlanStore implements PlanStore {
   public void completeCheckpoint() {
     durableAppendPosition = requestedThrough;
     durableAttempts = requestedAttempts;
+    durableBase = base;
   }
 
   /** Returns an independent store with what a crash at this moment would keep. */
   public MemoryPlanStore copyDurableState() {
     MemoryPlanStore copy = new MemoryPlanStore(shardMap, shard);
-    scanPlans(
+    copy.setBase(durableBase);
+    scanAppendedPlans(
         Positions.ORIGIN,
         durableAppendPosition,
-        plan -> {
+        durableBase.filterVisitor(plan -> {
           if (durableAttempts.stream()
               .noneMatch(attempt -> attempt.position() == plan.position())) {
             copy.appendPlan(plan);
           }
           return true;
-        });
+        }));
     durableAttempts.forEach(copy.deferredAttempts::addAttempt);
     copy.advanceThrough(durableAppendPosition);
     copy.requestCheckpoint();
@@ -118,13 +122,13 @@ public final class MemoryPlanStore implements PlanStore {
   @Override
   public @Nullable DecidedPlan findPlanById(PlanId id) {
     DecidedPlan plan = plans.findPlanById(id);
-    return plan != null ? plan : latePlans.findRecentPlan(id);
+    return base.filterPlan(plan != null ? plan : latePlans.findRecentPlan(id));
   }
 
   @Override
   public @Nullable DecidedPlan findPlanAtPosition(long position) {
     DecidedPlan plan = plans.findPlanAtPosition(position);
-    return plan != null ? plan : latePlans.findPlanAtPosition(position);
+    return base.filterPlan(plan != null ? plan : latePlans.findPlanAtPosition(position));
   }
 
   @Override
@@ -138,6 +142,10 @@ public final class MemoryPlanStore implements PlanStore {
 
   @Override
   public void scanPlans(long after, long through, Predicate<DecidedPlan> visitor) {
+    scanAppendedPlans(after, through, base.filterVisitor(visitor));
+  }
+
+  private void scanAppendedPlans(long after, long through, Predicate<DecidedPlan> visitor) {
     latePlans.scanPlans(after, through, merger -> plans.scanPlans(after, through, merger), visitor);
   }
 
@@ -147,7 +155,7 @@ public final class MemoryPlanStore implements PlanStore {
       Supplier<BiFunction<DecidedPlan, @Nullable Replacement, T>> createMapper,
       List<Consumer<T>> visitors) {
     latePlans.scanLivePlans(
-        this, this::scanOrderedLivePlans, minEndSeconds, createMapper, visitors);
+        this, base.range(), this::scanOrderedLivePlans, minEndSeconds, createMapper, visitors);
   }
 
   private <T> void scanOrderedLivePlans(
@@ -157,7 +165,12 @@ public final class MemoryPlanStore implements PlanStore {
     Consumer<T> visitor = visitors.stream().reduce(Consumer::andThen).orElseThrow();
     BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
     plans.scanLivePlans(
-        minEndSeconds, plan -> visitor.accept(mapper.apply(plan, findReplacement(plan.getId()))));
+        minEndSeconds,
+        plan -> {
+          if (!base.range().isRemoved(plan.position())) {
+            visitor.accept(mapper.apply(plan, findReplacement(plan.getId())));
+          }
+        });
   }
 
   @Override
@@ -176,12 +189,32 @@ public final class MemoryPlanStore implements PlanStore {
   }
 
   @Override
+  public StoreBase getBase() {
+    return base;
+  }
+
+  @Override
+  public void setBase(StoreBase newBase) {
+    base = newBase;
+  }
+
+  @Override
+  public long getFreedThrough() {
+    return durableBase.range().through();
+  }
+
+  /** Does nothing: a simulation erases its disks itself. */
+  @Override
+  public void discardStore(String reason) {}
+
+  @Override
   public FilingTimes getFilingTimes() {
     return filingTimes;
   }
 
   @Override
   public StateSummary getSummary(long position) {
-    return plans.getSummary(position).addSummary(latePlans.getSummary(position));
+    return base.getSummary(
+        position, last -> plans.getSummary(last).addSummary(latePlans.getSummary(last)));
   }
 }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -29,6 +30,12 @@ final class PlanBlock {
     this.bytes = bytes;
     this.blockOffset = blockOffset;
     endOffset = blockOffset + byteCount;
+  }
+
+  static PlanBlock createEmpty() {
+    BinaryWriter writer = new BinaryWriter(32);
+    StateSummary.EMPTY.writeTo(writer);
+    return new PlanBlock(writer.getBuffer(), 0, writer.getByteCount());
   }
 
   int getByteCount() {

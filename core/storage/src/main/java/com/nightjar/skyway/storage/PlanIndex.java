@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -8,6 +9,7 @@ import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,12 +23,14 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.EnvOptions;
@@ -46,9 +50,10 @@ import org.rocksdb.SstFileWriter;
 /**
  * The RocksDB database of a {@link DiskPlanStore}. Any thread may read, and one writes.
  *
- * <p>Keys: {@code c} holds the {@link Checkpoint} and the {@link StateIdentity}; {@code f} holds
- * the {@link FilingTimes}; {@code i} and an id hold the plan's position; {@code r} and a position
- * hold the {@link Replacement} of the plan there; {@code t}, the key of an {@link IndexTerm} and a
+ * <p>Keys: {@code b} holds the {@link StoreBase}, and {@code p} the position through which it is
+ * freed; {@code c} holds the {@link Checkpoint} and the {@link StateIdentity}; {@code f} holds the
+ * {@link FilingTimes}; {@code i} and an id hold the plan's position; {@code r} and a position hold
+ * the {@link Replacement} of the plan there; {@code t}, the key of an {@link IndexTerm} and a
  * position hold further positions with that term; {@code v} says that every plan has its terms.
  * Under {@code d}, {@code l} and {@code m} are the deferred attempts, the {@link LatePlans} and
  * their summaries, by position. Each checkpoint is one sorted table file that the database ingests,
@@ -59,14 +64,17 @@ final class PlanIndex implements AutoCloseable {
   static final long NO_POSITION = -1;
 
   private static final String INCOMING_FILE_NAME = "incoming.table";
+  private static final String DELETIONS_FILE_NAME = "deletions.table";
+  private static final byte[] BASE_KEY = {'b'};
+  private static final byte[] FREED_KEY = {'p'};
   private static final byte[] CHECKPOINT_KEY = {'c'};
   private static final byte DEFERRED_TAG = 'd';
   private static final byte[] FILING_TIMES_KEY = {'f'};
-  private static final byte ID_TAG = 'i';
-  private static final byte LATE_PLAN_TAG = 'l';
+  static final byte ID_TAG = 'i';
+  static final byte LATE_PLAN_TAG = 'l';
   private static final byte LATE_SUMMARY_TAG = 'm';
-  private static final byte REPLACEMENT_TAG = 'r';
-  private static final byte TERM_TAG = 't';
+  static final byte REPLACEMENT_TAG = 'r';
+  static final byte TERM_TAG = 't';
   private static final byte[] TERMS_COMPLETE_KEY = {'v'};
   private static final int ID_BYTES = 3 * Long.BYTES;
   private static final long CACHE_BYTES = 64 << 20;
@@ -118,6 +126,47 @@ final class PlanIndex implements AutoCloseable {
     Checkpoint checkpoint = Checkpoint.readFrom(reader);
     identity.requireMatch(directory, reader.hasRemaining() ? reader.readString() : null);
     return checkpoint;
+  }
+
+  StoreBase readBase() {
+    byte[] value = findValue(BASE_KEY);
+    return value == null ? StoreBase.NONE : StoreBase.readFrom(new BinaryReader(value));
+  }
+
+  void writeBase(StoreBase base) throws IOException {
+    ingestTable(table -> table.put(BASE_KEY, encodeValue(base::writeTo)));
+  }
+
+  long readFreedThrough() {
+    byte[] value = findValue(FREED_KEY);
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  /** Deletes and compacts the keys of removed plans. It may run beside the thread that writes. */
+  void deleteRemovedKeys(ArchivedRange range, BooleanSupplier isCancelled) throws IOException {
+    try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
+        RocksIterator iterator = database.newIterator(readOptions)) {
+      for (IndexSweeper sweeper = new IndexSweeper(range); !sweeper.isFinished(); ) {
+        if (isCancelled.getAsBoolean()) {
+          throw new InterruptedIOException("the store is closed");
+        }
+        ingestTable(DELETIONS_FILE_NAME, table -> sweeper.writeDeletions(iterator, table));
+      }
+    }
+    try (CompactRangeOptions compaction =
+        new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+      database.compactRange(database.getDefaultColumnFamily(), null, null, compaction);
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+    ingestTable(
+        DELETIONS_FILE_NAME,
+        table -> table.put(FREED_KEY, encodeValue(writer -> writer.writeLong(range.through()))));
+  }
+
+  /** Ends the running compactions, and starts no more. */
+  void cancelCompactions() {
+    database.cancelAllBackgroundWork(/* wait= */ false);
   }
 
   FilingTimes readFilingTimes() {
@@ -284,7 +333,11 @@ final class PlanIndex implements AutoCloseable {
   }
 
   private void ingestTable(TableWriter writer) throws IOException {
-    Path file = directory.resolve(INCOMING_FILE_NAME);
+    ingestTable(INCOMING_FILE_NAME, writer);
+  }
+
+  private void ingestTable(String fileName, TableWriter writer) throws IOException {
+    Path file = directory.resolve(fileName);
     // After a crash the name may still be a link to a file of the database.
     Files.deleteIfExists(file);
     try (EnvOptions environmentOptions = new EnvOptions();

@@ -65,7 +65,10 @@ public final class StoreRewinder {
     return storeDirectory.resolveSibling(storeDirectory.getFileName() + ".rewound");
   }
 
-  private static void copyPrefix(PlanStore source, PlanStore target, long lastPosition) {
+  private static void copyPrefix(DiskPlanStore source, DiskPlanStore target, long lastPosition) {
+    if (lastPosition > Positions.ORIGIN) {
+      target.setBase(source.getBase());
+    }
     source.scanPlans(
         Positions.ORIGIN,
         lastPosition,

@@ -75,14 +75,30 @@ public record ListedPlan(
         new EncodedPlan(
             id,
             PlanCodec.encodeSavedPlan(plan, airspace).content(),
-            ChronoUnit.MICROS.between(Instant.EPOCH, filedAt)
-                - Positions.getMicros(parsedPosition)),
+            getClockOffsetMicros(filedAt, parsedPosition)),
         parsedPosition,
         verdict,
         evidence
             .toEvidence()
             .withDecisionDelay(
                 decidedAt == null ? 0 : ChronoUnit.MILLIS.between(filedAt, decidedAt)));
+  }
+
+  /** Like {@link #toDecidedPlan}, with the replacement. */
+  public PlanRecord toRecord(Airspace airspace) {
+    Replacement replacement = null;
+    if (replacedBy != null && replacedAt != null && replacedPosition != null) {
+      long parsedPosition = Positions.parsePosition("replaced_position", replacedPosition);
+      replacement =
+          new Replacement(
+              replacedBy, parsedPosition, getClockOffsetMicros(replacedAt, parsedPosition));
+    }
+    return new PlanRecord(toDecidedPlan(airspace), replacement);
+  }
+
+  private static long getClockOffsetMicros(Instant filingTime, long filingPosition) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, filingTime)
+        - Positions.getMicros(filingPosition);
   }
 
   public static Instant convertMicros(long unixMicros) {

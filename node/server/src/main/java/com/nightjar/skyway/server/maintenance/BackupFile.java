@@ -5,8 +5,10 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.storage.DurableFiles;
+import com.nightjar.skyway.storage.StoreBase;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -23,25 +25,33 @@ import java.nio.file.StandardOpenOption;
  * A {@link History} in one file, independent of regions and shards.
  *
  * <p>Layout: magic number (8 bytes), version (4), then chunks of length (4), CRC32C (4) and
- * content. The first chunk holds the position and the airspace as JSON. Chunks of plans follow,
- * then an empty chunk, then the {@link StateSummary}.
+ * content. The first chunk holds the position, the airspace as JSON and the base. Chunks of plans
+ * with their replacements follow, then an empty chunk, then the {@link StateSummary}.
  */
 public final class BackupFile implements History {
+  static final String PARTIAL_SUFFIX = ".partial";
+
   private static final long MAGIC = 0x534b59574159424bL;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final Path file;
   private final long through;
   private final Airspace airspace;
+  private final int version;
+  private final StoreBase base;
+  private final boolean isIncremental;
 
   /** Reads the header of {@code file}. */
   public BackupFile(Path file) throws IOException {
     this.file = file;
-    try (DataInputStream input = openInput()) {
+    try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
+      version = readVersion(input);
       BinaryReader header = readChunk(input);
       this.through = header.readLong();
       this.airspace = AirspaceJson.parseAirspace(header.readBytes());
+      base = version == 1 ? StoreBase.NONE : StoreBase.readFrom(header);
+      isIncremental = version > 1 && header.readBoolean();
     }
   }
 
@@ -52,7 +62,7 @@ public final class BackupFile implements History {
     }
     Path directory = file.toAbsolutePath().resolveSibling("");
     DurableFiles.createDirectory(directory);
-    Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
+    Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", PARTIAL_SUFFIX);
     try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
       StateSummary summary =
           writeContent(new DataOutputStream(Channels.newOutputStream(channel)), history);
@@ -75,18 +85,37 @@ public final class BackupFile implements History {
   }
 
   @Override
+  public StoreBase getBase() {
+    return base;
+  }
+
+  @Override
+  public boolean isIncremental() {
+    return isIncremental;
+  }
+
+  @Override
+  public String toString() {
+    return file.toString();
+  }
+
+  @Override
   public boolean mayLackLaterPlans() {
     return true;
   }
 
   @Override
   public StateSummary scanPlans(Visitor visitor) throws IOException {
-    DigestCheck check = new DigestCheck(visitor);
-    try (DataInputStream input = openInput()) {
+    DigestCheck check = new DigestCheck(visitor, base);
+    try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
+      readVersion(input);
       readChunk(input);
       for (BinaryReader plans = readChunk(input); plans.hasRemaining(); plans = readChunk(input)) {
         while (plans.hasRemaining()) {
-          check.visitPlan(DecidedPlan.readFrom(plans));
+          check.visitRecord(
+              version == 1
+                  ? new PlanRecord(DecidedPlan.readFrom(plans), null)
+                  : PlanRecord.readFrom(plans));
         }
       }
       return check.requireDigest(
@@ -101,14 +130,18 @@ public final class BackupFile implements History {
     BinaryWriter chunk = new BinaryWriter(2 * CHUNK_BYTES);
     chunk.writeLong(history.getThrough());
     chunk.writeBytes(AirspaceJson.formatAirspace(history.getAirspace().getConfig()));
+    history.getBase().writeTo(chunk);
+    chunk.writeBoolean(history.isIncremental());
     writeChunk(output, chunk);
     StateSummary summary =
-        history.scanPlans(plan -> {
-          plan.writeTo(chunk);
-          if (chunk.getByteCount() >= CHUNK_BYTES) {
-            writeChunk(output, chunk);
-          }
-        });
+        history.scanPlans(
+            (RecordVisitor)
+                record -> {
+                  record.writeTo(chunk);
+                  if (chunk.getByteCount() >= CHUNK_BYTES) {
+                    writeChunk(output, chunk);
+                  }
+                });
     if (chunk.getByteCount() > 0) {
       writeChunk(output, chunk);
     }
@@ -127,24 +160,18 @@ public final class BackupFile implements History {
     chunk.clear();
   }
 
-  private DataInputStream openInput() throws IOException {
-    DataInputStream input = new DataInputStream(Files.newInputStream(file));
-    try {
-      ByteBuffer start = ByteBuffer.wrap(input.readNBytes(Long.BYTES + Integer.BYTES));
-      if (start.limit() < Long.BYTES + Integer.BYTES || start.getLong() != MAGIC) {
-        throw new IOException(file + " is not a Skyway backup");
-      }
-      int version = start.getInt();
-      if (version != VERSION) {
-        throw new IOException(
-            "%s has format version %d, but this program reads version %d"
-                .formatted(file, version, VERSION));
-      }
-      return input;
-    } catch (IOException exception) {
-      input.close();
-      throw exception;
+  private int readVersion(DataInputStream input) throws IOException {
+    ByteBuffer start = ByteBuffer.wrap(input.readNBytes(Long.BYTES + Integer.BYTES));
+    if (start.limit() < Long.BYTES + Integer.BYTES || start.getLong() != MAGIC) {
+      throw new IOException(file + " is not a Skyway backup");
     }
+    int fileVersion = start.getInt();
+    if (fileVersion < 1 || fileVersion > VERSION) {
+      throw new IOException(
+          "%s has format version %d, but this program reads versions up to %d"
+              .formatted(file, fileVersion, VERSION));
+    }
+    return fileVersion;
   }
 
   private BinaryReader readChunk(DataInputStream input) throws IOException {

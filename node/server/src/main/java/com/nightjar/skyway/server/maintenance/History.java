@@ -2,21 +2,57 @@ package com.nightjar.skyway.server.maintenance;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.storage.StoreBase;
 import java.io.IOException;
 
-/** All decided plans of a cluster through one position. It can be scanned repeatedly. */
+/**
+ * The decided plans of a cluster from a base through one position. It can be scanned repeatedly.
+ */
 public interface History {
   /** Receives plans in position order. */
   @FunctionalInterface
   interface Visitor {
     void visitPlan(DecidedPlan plan) throws IOException;
+
+    /** Receives a plan from a source that may know its replacement. */
+    default void visitRecord(PlanRecord record) throws IOException {
+      visitPlan(record.decided());
+    }
+  }
+
+  /** A {@link Visitor} that needs the replacements. */
+  @FunctionalInterface
+  interface RecordVisitor extends Visitor {
+    @Override
+    default void visitPlan(DecidedPlan plan) throws IOException {
+      visitRecord(new PlanRecord(plan, null));
+    }
+
+    @Override
+    void visitRecord(PlanRecord record) throws IOException;
   }
 
   /** Returns the airspace of the cluster that the plans come from. */
   Airspace getAirspace();
 
   long getThrough();
+
+  /** Returns what the history has instead of the plans that it omits. */
+  default StoreBase getBase() {
+    return StoreBase.NONE;
+  }
+
+  /** Returns the position above which no plan is omitted. */
+  default long getAfter() {
+    return getBase().range().through();
+  }
+
+  /** Returns whether it also omits plans that a cluster needs. */
+  default boolean isIncremental() {
+    return false;
+  }
 
   /** Returns whether the cluster may have acknowledged plans above {@link #getThrough}. */
   default boolean mayLackLaterPlans() {

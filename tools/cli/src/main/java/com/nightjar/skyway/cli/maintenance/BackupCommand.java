@@ -38,15 +38,25 @@ public final class BackupCommand implements Callable<Integer> {
       description = SuccessorOptions.DATA_ROOT_DESCRIPTION + " Needs --cluster.")
   private @Nullable Path dataRoot;
 
+  @Option(
+      names = "--since",
+      paramLabel = "FILE",
+      description = "Writes only the plans after this earlier backup of the running cluster.")
+  private @Nullable Path previousFile;
+
   @Override
   public Integer call() throws IOException {
     if (dataRoot == null) {
       connection.requireReadingAll();
       try (SkywayClient client =
           SkywayClient.connect(connection.createConfig().withSessionFile(null))) {
-        writeBackup(new RunningCluster(client));
+        writeBackup(
+            new RunningCluster(client, previousFile == null ? null : new BackupFile(previousFile)));
       }
       return 0;
+    }
+    if (previousFile != null) {
+      throw new CommandLine.ParameterException(spec.commandLine(), "--since excludes --data-root");
     }
     Path clusterDirectory = spec.findOption("--cluster").getValue();
     if (clusterDirectory == null) {

@@ -1,10 +1,11 @@
 package com.nightjar.skyway.cli.maintenance;
 
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.server.maintenance.BackupChain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,8 +26,8 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--backup",
       required = true,
       paramLabel = "FILE",
-      description = "The output of 'skyway backup'.")
-  private Path backupFile;
+      description = "A full backup. Repeat it for each incremental one, or name their directory.")
+  private List<Path> backupPaths;
 
   @Option(
       names = "--cluster",
@@ -45,7 +46,7 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, GeneralSecurityException {
     successor.buildSuccessor(
         ClusterDirectory.open(clusterDirectory),
-        new BackupFile(backupFile),
+        new BackupChain(backupPaths),
         topologyFile,
         null,
         spec.commandLine().getOut());

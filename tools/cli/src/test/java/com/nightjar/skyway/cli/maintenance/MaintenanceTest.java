@@ -108,6 +108,49 @@ class MaintenanceTest {
   }
 
   @Test
+  void restoresChainOfIncrementalBackupsAndNamesBrokenLinks() throws Exception {
+    Path backups = directory.resolve("backups");
+    List<ListedPlan> plans;
+    String digest;
+    try (TestCluster source = new TestCluster(directory, token)) {
+      submitFlight(source.client, "first-0", 0);
+      runBackup(0, backups.resolve("full"));
+      submitTraffic(source.client);
+      runBackup(0, backups.resolve("second"), "--since=" + backups.resolve("full"));
+      runBackup(0, backups.resolve("last"), "--since=" + backups.resolve("second"));
+      plans = source.listPlans();
+      digest = source.client.readState().digest();
+    }
+    assertThat(Files.size(backups.resolve("last")))
+        .isLessThan(Files.size(backups.resolve("second")) / 2);
+
+    assertThat(
+            buildSuccessor(
+                1,
+                "restore",
+                "--backup=" + backups.resolve("full"),
+                "--backup=" + backups.resolve("last")))
+        .contains(
+            backups.resolve("full") + " ends", backups.resolve("last") + " starts", "missing");
+    buildSuccessor(0, "restore", "--backup=" + backups);
+
+    try (TestCluster target = new TestCluster(successor, token)) {
+      assertSuccessorContinues(target, plans, digest);
+      runCommand(
+          0,
+          "backup",
+          "--cluster=" + successor.resolve("cluster"),
+          "--token=" + token,
+          "--output=" + directory.resolve("foreign"));
+    }
+    try (TestCluster _ = new TestCluster(directory, token)) {
+      assertThat(runBackup(1, backups.resolve("wrong"), "--since=" + directory.resolve("foreign")))
+          .contains(directory.resolve("foreign") + ", which must be a backup of this cluster");
+      assertThat(backups.resolve("wrong")).doesNotExist();
+    }
+  }
+
+  @Test
   void reshardKeepsEverythingAndRefusesRunningOrUnsettledData() throws Exception {
     Path topology = writeTopology(directory.resolve("new.json"), 1, 3);
     Object[] reshard = {"reshard", "--data-root=" + dataRoot, "--topology=" + topology};
@@ -242,6 +285,13 @@ class MaintenanceTest {
     } finally {
       nodes.stopAllNodes();
     }
+  }
+
+  private String runBackup(int expectedExitCode, Path output, Object... options) {
+    Stream<String> arguments =
+        Stream.of(
+            "backup", "--cluster=" + clusterDirectory, "--token=" + token, "--output=" + output);
+    return runCommand(expectedExitCode, Stream.concat(arguments, Stream.of(options)).toArray());
   }
 
   private String signToken() throws IOException {

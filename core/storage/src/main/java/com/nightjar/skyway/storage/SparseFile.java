@@ -1,0 +1,76 @@
+package com.nightjar.skyway.storage;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/**
+ * Deallocates ranges of a file with Linux's fallocate, for which Java has no API. One thread uses
+ * it.
+ */
+final class SparseFile implements Closeable {
+  private static final int O_WRONLY = 1;
+  private static final int FALLOC_FL_KEEP_SIZE = 1;
+  private static final int FALLOC_FL_PUNCH_HOLE = 2;
+
+  private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
+  private static final MethodHandle FALLOCATE =
+      linkFunction("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle FSYNC = linkFunction("fsync", JAVA_INT);
+  private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
+
+  private final Path file;
+  private final int descriptor;
+
+  SparseFile(Path file) throws IOException {
+    this.file = file;
+    try (Arena arena = Arena.ofConfined()) {
+      descriptor = callFunction(OPEN, arena.allocateFrom(file.toString()), O_WRONLY);
+    }
+  }
+
+  /** Durably frees a range, which then reads as zeros. */
+  void punchHole(long offset, long byteCount) throws IOException {
+    callFunction(
+        FALLOCATE, descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, byteCount);
+    callFunction(FSYNC, descriptor);
+  }
+
+  @Override
+  public void close() throws IOException {
+    callFunction(CLOSE, descriptor);
+  }
+
+  private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name),
+        FunctionDescriptor.of(JAVA_INT, parameters),
+        Linker.Option.captureCallState("errno"));
+  }
+
+  private int callFunction(MethodHandle function, Object... arguments) throws IOException {
+    MemorySegment errno = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
+    int result;
+    try {
+      result = (int) function.bindTo(errno).invokeWithArguments(arguments);
+    } catch (Throwable error) {
+      throw new IllegalStateException("a system call could not be made", error);
+    }
+    if (result < 0) {
+      throw new IOException(
+          "cannot punch a hole in %s: errno is %d".formatted(file, errno.get(JAVA_INT, 0)));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,164 @@
+package com.nightjar.skyway.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.StateSummary;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class StorePruningTest {
+  /** Spreads the plans over ten minutes, because one key of the index can cover eight seconds. */
+  private static final long POSITION_FACTOR = 1 << 16;
+
+  private final BlockingQueue<IOException> failures = new LinkedBlockingQueue<>();
+  private final List<DecidedPlan> plans =
+      TestPlans.createHistory(3, 10_000).stream()
+          .map(plan ->
+              TestPlans.decidePlan(plan.plan(), plan.position() * POSITION_FACTOR, plan.verdict()))
+          .toList();
+  @TempDir private Path root;
+
+  @Test
+  void freesDiskAndKeepsOtherPlansAndSummariesAcrossRestarts() throws Exception {
+    List<StateSummary> summaries;
+    Map<Long, Replacement> replacements;
+    try (DiskPlanStore store = openStore("store")) {
+      // Every seventh plan is a late one.
+      plans.stream().filter(plan -> plan.position() % 7 != 0).forEach(store::appendPlan);
+      plans.stream().filter(plan -> plan.position() % 7 == 0).forEach(store::insertLatePlan);
+      store.advanceThrough(plans.getLast().position());
+      summaries = listLastSummaries(store);
+      replacements = store.findReplacements(plans);
+    }
+    long blockKibibytes = measureKibibytes("store/plans.blocks");
+    long indexKibibytes = measureKibibytes("store/index");
+
+    for (int planCount : new int[] {4000, 9500}) {
+      try (DiskPlanStore store = openStore("store")) {
+        pruneStore(store, createBase(store, planCount));
+        assertContent(store, summaries, replacements);
+      }
+    }
+
+    assertThat(measureKibibytes("store/plans.blocks")).isLessThan(blockKibibytes / 5);
+    assertThat(measureKibibytes("store/index")).isLessThan(indexKibibytes / 5);
+    try (DiskPlanStore store = openStore("store");
+        DiskPlanStore copy = openStore("copy")) {
+      assertContent(store, summaries, replacements);
+      copy.setBase(store.getBase());
+      TestPlans.appendPlans(copy, TestPlans.listPlans(store, Positions.ORIGIN, Long.MAX_VALUE));
+      pruneStore(copy, store.getBase());
+      assertThat(listLastSummaries(copy)).isEqualTo(summaries);
+    }
+  }
+
+  @Test
+  void scanThatOverlapsFreeingReportsNoCorruption() throws Exception {
+    try (DiskPlanStore store = openStore("store")) {
+      TestPlans.appendPlans(store, plans);
+    }
+    try (DiskPlanStore store = openStore("store")) {
+      List<DecidedPlan> visited = new ArrayList<>();
+      store.scanPlans(
+          Positions.ORIGIN,
+          Long.MAX_VALUE,
+          plan -> {
+            if (visited.isEmpty()) {
+              pruneStore(store, createBase(store, 9500));
+            }
+            return visited.add(plan);
+          });
+      assertThat(visited).hasSizeLessThan(1000).containsAll(plans.subList(9500, 10_000));
+    }
+  }
+
+  @Test
+  void discardedStoreFailsTheNodeAndItsNextOpen() throws IOException {
+    try (DiskPlanStore store = openStore("store")) {
+      store.discardStore("it is too old");
+    }
+    assertThat(failures).singleElement().asString().contains("it is too old");
+    assertThatThrownBy(() -> openStore("store")).isInstanceOf(CorruptDataException.class);
+  }
+
+  private void assertContent(
+      DiskPlanStore store, List<StateSummary> summaries, Map<Long, Replacement> replacements) {
+    ArchivedRange range = store.getBase().range();
+    List<DecidedPlan> expected =
+        plans.stream().filter(plan -> !range.isRemoved(plan.position())).toList();
+    List<DecidedPlan> candidates = new ArrayList<>();
+    store.scanCandidates(
+        List.of(IndexTerm.ofOperator("acme")), Positions.ORIGIN, Long.MAX_VALUE, candidates::add);
+    List<DecidedPlan> livePlans = new ArrayList<>();
+    store.scanLivePlans(0, (plan, _) -> livePlans.add(plan));
+    assertThat(TestPlans.listPlans(store, Positions.ORIGIN, Long.MAX_VALUE))
+        .isEqualTo(expected)
+        .isEqualTo(candidates)
+        .isEqualTo(livePlans);
+    for (DecidedPlan plan : plans) {
+      boolean isRemoved = range.isRemoved(plan.position());
+      assertThat(store.findPlanById(plan.getId())).isEqualTo(isRemoved ? null : plan);
+      assertThat(store.findReplacement(plan.getId()))
+          .isEqualTo(isRemoved ? null : replacements.get(plan.position()));
+    }
+    assertThat(listLastSummaries(store)).isEqualTo(summaries);
+    assertThatThrownBy(() -> store.getSummary(range.through() - 1)).hasMessageContaining("archive");
+  }
+
+  private List<StateSummary> listLastSummaries(PlanStore store) {
+    return plans.stream().skip(9499).map(plan -> store.getSummary(plan.position())).toList();
+  }
+
+  private StoreBase createBase(PlanStore store, int planCount) {
+    long through = plans.get(planCount - 1).position();
+    List<Long> keptPositions =
+        plans.stream()
+            .limit(planCount)
+            .map(DecidedPlan::position)
+            .filter(position -> position % 997 == 0)
+            .toList();
+    return new StoreBase(
+        new ArchivedRange(through, 0, keptPositions), through, store.getSummary(through));
+  }
+
+  private void pruneStore(DiskPlanStore store, StoreBase base) {
+    store.setBase(base);
+    store.advanceThrough(store.getAppendPosition() + 1);
+    store.requestCheckpoint();
+    while (store.getFreedThrough() < base.range().through()
+        && !Thread.currentThread().isInterrupted()) {
+      assertThat(failures).isEmpty();
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  private long measureKibibytes(String name) throws IOException {
+    Process process = new ProcessBuilder("du", "-sk", root.resolve(name).toString()).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    return Long.parseLong(output.substring(0, output.indexOf('\t')));
+  }
+
+  private DiskPlanStore openStore(String name) throws IOException {
+    return DiskPlanStore.open(
+        root.resolve(name),
+        StateIdentity.createStandalone(TestPlans.SHARD),
+        TestPlans.SHARD_MAP,
+        failures::add);
+  }
+}

@@ -1,0 +1,119 @@
+package com.nightjar.skyway.server.maintenance;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.storage.StoreBase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The {@link History} in backups or archive files, each of which starts where the previous one
+ * ends.
+ */
+public final class BackupChain implements History {
+  private final List<BackupFile> files = new ArrayList<>();
+
+  /** Opens files, and directories of them, in any order. It refuses a gap or an overlap. */
+  public BackupChain(List<Path> paths) throws IOException {
+    for (Path path : paths) {
+      for (Path file : listFiles(path)) {
+        files.add(new BackupFile(file));
+      }
+    }
+    if (files.isEmpty()) {
+      throw new IOException(paths + " has no file");
+    }
+    files.sort(
+        Comparator.comparingLong(BackupFile::getAfter).thenComparingLong(BackupFile::getThrough));
+    if (files.getFirst().isIncremental()) {
+      throw new IOException(
+          "%s is incremental, and the backup that ends at position %s is missing"
+              .formatted(files.getFirst(), Positions.formatPosition(files.getFirst().getAfter())));
+    }
+    for (int index = 1; index < files.size(); index++) {
+      requireAdjacent(files.get(index - 1), files.get(index));
+    }
+  }
+
+  /** Returns the files in position order. */
+  public List<BackupFile> getFiles() {
+    return List.copyOf(files);
+  }
+
+  @Override
+  public Airspace getAirspace() {
+    return files.getLast().getAirspace();
+  }
+
+  @Override
+  public long getThrough() {
+    return files.getLast().getThrough();
+  }
+
+  @Override
+  public StoreBase getBase() {
+    return files.getFirst().getBase();
+  }
+
+  @Override
+  public boolean mayLackLaterPlans() {
+    return true;
+  }
+
+  @Override
+  public StateSummary scanPlans(Visitor visitor) throws IOException {
+    StateSummary summary = files.getFirst().scanPlans(visitor);
+    for (int index = 1; index < files.size(); index++) {
+      BackupFile file = files.get(index);
+      if (!file.getBase().summary().equals(summary)) {
+        throw new IOException(
+            "%s continues a history with digest %s, but %s ends with digest %s"
+                .formatted(
+                    file,
+                    file.getBase().summary().formatDigest(),
+                    files.get(index - 1),
+                    summary.formatDigest()));
+      }
+      summary =
+          file.scanPlans(plan -> {
+            if (plan.position() > file.getAfter()) {
+              visitor.visitPlan(plan);
+            }
+          });
+    }
+    return summary;
+  }
+
+  private static List<Path> listFiles(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of(path);
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries
+          .filter(Files::isRegularFile)
+          .filter(file -> !file.toString().endsWith(BackupFile.PARTIAL_SUFFIX))
+          .toList();
+    }
+  }
+
+  private static void requireAdjacent(BackupFile previous, BackupFile next) throws IOException {
+    if (previous.getThrough() != next.getAfter()) {
+      throw new IOException(
+          "%s ends at position %s, but %s starts at %s: %s"
+              .formatted(
+                  previous,
+                  Positions.formatPosition(previous.getThrough()),
+                  next,
+                  Positions.formatPosition(next.getAfter()),
+                  previous.getThrough() < next.getAfter()
+                      ? "a file between them is missing"
+                      : "they belong to different chains"));
+    }
+  }
+}

@@ -59,7 +59,8 @@ public final class WarmUp {
     try {
       Deadline deadline = new Deadline(duration, isNodeRecovering);
       ClassInitialization.initializeNodeClasses();
-      int shardCount = settings.cluster().getTopology().getShardCount();
+      int shardCount =
+          settings.cluster().getLayouts().listLayouts().getLast().topology().getShardCount();
       Thread pretouch =
           Thread.ofPlatform()
               .name("heap-pretouch")

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,18 @@ public record ClusterLayouts(
   /** Returns those of {@link #listLayouts} that have the node {@code nodeName}. */
   public List<Layout> listNodeLayouts(String nodeName) {
     return listLayouts().stream().filter(layout -> layout.hasNode(nodeName)).toList();
+  }
+
+  /** Returns {@link #listNodeLayouts}, or raises {@link RequestException} if there are none. */
+  public List<Layout> requireNodeLayouts(String nodeName) {
+    List<Layout> layouts = listNodeLayouts(nodeName);
+    if (layouts.isEmpty()) {
+      throw RequestException.createInvalid(
+          "the topology has no node \"%s\"%s",
+          nodeName,
+          current.generation() == 0 ? "" : " in layout generation " + current.generation());
+    }
+    return layouts;
   }
 
   /** Returns the nodes of all layouts, each name once. */
@@ -90,6 +103,10 @@ public record ClusterLayouts(
 
     /** Returns whether a merge with the value of {@code other} would change this one. */
     public boolean isBehind(Summary other) {
+      if (!other.clusterId.equals(clusterId)) {
+        // A restored cluster has the same CA and node names.
+        return false;
+      }
       if (other.generation != generation) {
         return other.generation > generation;
       }

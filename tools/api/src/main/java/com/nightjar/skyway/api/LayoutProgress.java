@@ -10,7 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param successor null unless the node runs a replica of the successor
  */
 public record LayoutProgress(
-    ClusterLayouts.Summary layouts, boolean handoverAdmitted, @Nullable Replica successor) {
+    ClusterLayouts.Summary layouts,
+    boolean handoverAdmitted,
+    Usage usage,
+    @Nullable Replica successor) {
+
+  /** What the serving generation occupies, and what is left for a successor. */
+  public record Usage(long indexBytes, long freeMemoryBytes, long storeBytes, long freeDiskBytes) {}
 
   /** The stages of a successor's replica, in order. */
   public enum Stage {

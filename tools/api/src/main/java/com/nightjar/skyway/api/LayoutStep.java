@@ -12,39 +12,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param prepare stores this successor on the node, and starts its replica
  * @param start states that the group of the node's successor replica has never run
- * @param handOver switches the whole cluster to this successor
- * @param abort makes the whole cluster abandon this successor
+ * @param drain closes the API of a node that this successor lacks
  */
 public record LayoutStep(
-    @Nullable LayoutChange prepare,
-    @Nullable Start start,
-    @Nullable UUID handOver,
-    @Nullable UUID abort) {
+    @Nullable LayoutChange prepare, @Nullable Start start, @Nullable UUID drain) {
+
+  public static final String PATH = "/v1/cluster/layout";
 
   /** {@code incarnation} is that of the replica's {@link RecoveryAnswer}. */
   public record Start(UUID id, String incarnation) {}
 
   /** Raises {@link RequestException} unless there is one step. */
   public LayoutStep {
-    if (Stream.of(prepare, start, handOver, abort).filter(Objects::nonNull).count() != 1) {
+    if (Stream.of(prepare, start, drain).filter(Objects::nonNull).count() != 1) {
       throw RequestException.createInvalid(
-          "the request needs exactly one of prepare, start, hand_over and abort");
+          "the request needs exactly one of prepare, start and drain");
     }
   }
 
   public static LayoutStep createPreparation(LayoutChange change) {
-    return new LayoutStep(change, null, null, null);
+    return new LayoutStep(change, null, null);
   }
 
   public static LayoutStep createStart(UUID id, String incarnation) {
-    return new LayoutStep(null, new Start(id, incarnation), null, null);
+    return new LayoutStep(null, new Start(id, incarnation), null);
   }
 
-  public static LayoutStep createHandover(UUID id) {
-    return new LayoutStep(null, null, id, null);
-  }
-
-  public static LayoutStep createAbort(UUID id) {
-    return new LayoutStep(null, null, null, id);
+  public static LayoutStep createDrain(UUID id) {
+    return new LayoutStep(null, null, id);
   }
 }

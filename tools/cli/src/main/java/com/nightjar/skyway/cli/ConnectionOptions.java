@@ -7,6 +7,7 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenVerifier;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -122,6 +123,14 @@ public final class ConnectionOptions {
       }
       throw error;
     }
+  }
+
+  /** Reads the directory of {@code --cluster}, which must be given. */
+  public ClusterDirectory openClusterDirectory() throws IOException {
+    if (clusterDirectory == null) {
+      throw RequestException.createInvalid("this command needs --cluster or SKYWAY_CLUSTER");
+    }
+    return ClusterDirectory.open(clusterDirectory);
   }
 
   public ClientConfig createConfig() throws IOException {

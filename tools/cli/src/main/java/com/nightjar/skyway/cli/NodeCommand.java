@@ -1,14 +1,15 @@
 package com.nightjar.skyway.cli;
 
+import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.runtime.LinuxScheduler;
 import com.nightjar.skyway.server.runtime.NodeRuntime;
 import com.nightjar.skyway.server.runtime.NodeSettings;
 import com.nightjar.skyway.server.runtime.RoundTripMatrix;
 import com.nightjar.skyway.server.runtime.ThreadPriorities;
-import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.warmup.PeerProbe;
 import com.nightjar.skyway.warmup.WarmUp;
 import java.io.IOException;
@@ -142,12 +143,16 @@ final class NodeCommand implements Callable<Integer> {
       PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
     }
     ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
-    Topology topology = cluster.getTopology();
-    boolean isRejoining = PeerProbe.isMajorityListening(topology, nodeName);
-    Duration warmUpLimit = selectWarmUpLimit(isRejoining);
+    NodeDirectory directory = new NodeDirectory(dataDirectory);
+    ClusterLayouts layouts = directory.readLayouts(cluster);
+    Topology topology = layouts.requireNodeLayouts(nodeName).getFirst().topology();
+    // No client waits for a node that a layout change adds.
+    boolean isRejoining =
+        layouts.current().hasNode(nodeName) && PeerProbe.isMajorityListening(topology, nodeName);
+    Duration warmUpLimit = selectWarmUpLimit(isRejoining || directory.isInitialized());
     NodeSettings settings =
         new NodeSettings(
-            cluster,
+            cluster.withLayouts(layouts),
             nodeName,
             dataDirectory,
             listenAddress,
@@ -171,6 +176,7 @@ final class NodeCommand implements Callable<Integer> {
       ThreadPriorities.startScanning();
     }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
+    node.setRemovalAction(() -> System.exit(0));
     if (stopsOnEndOfInput) {
       Thread.ofPlatform().name("input").daemon().start(NodeCommand::exitAtEndOfInput);
     }
@@ -191,9 +197,9 @@ final class NodeCommand implements Callable<Integer> {
     return flushIntervalMicros;
   }
 
-  private Duration selectWarmUpLimit(boolean isRejoining) {
+  private Duration selectWarmUpLimit(boolean isRestart) {
     if (warmUpSeconds == null) {
-      if (DataDirectory.isInitialized(dataDirectory) || isRejoining) {
+      if (isRestart) {
         return RESTART_WARM_UP_LIMIT;
       }
       return IS_SINGLE_CORE ? SINGLE_CORE_WARM_UP_LIMIT : FIRST_WARM_UP_LIMIT;

@@ -104,7 +104,7 @@ public final class ClusterDirectory {
 
   /** Stores the hosts and ports of {@code source}. */
   public ClusterDirectory replaceAddresses(Topology source) throws IOException {
-    ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts.withAddresses(source));
+    ClusterDirectory cluster = withLayouts(layouts.withAddresses(source));
     cluster.writeConfiguration();
     return cluster;
   }
@@ -121,9 +121,14 @@ public final class ClusterDirectory {
    */
   public ClusterDirectory writeLayouts(ClusterLayouts newLayouts) throws IOException {
     LayoutFile.writeLayouts(path, newLayouts);
-    ClusterDirectory cluster = new ClusterDirectory(path, manifest, newLayouts);
+    ClusterDirectory cluster = withLayouts(newLayouts);
     cluster.writeConfiguration();
     return cluster;
+  }
+
+  /** Returns this directory with later knowledge of the layouts, and writes nothing. */
+  public ClusterDirectory withLayouts(ClusterLayouts newLayouts) {
+    return new ClusterDirectory(path, manifest, newLayouts);
   }
 
   /** Returns {@code other} with this directory's addresses, unless the directory is outdated. */

@@ -36,7 +36,7 @@ public final class ClusterEditor {
   }
 
   /** Issues certificates to the nodes that the successor adds, and then records {@code layouts}. */
-  public static ClusterDirectory recordSuccessor(ClusterDirectory cluster, ClusterLayouts layouts)
+  public static void recordSuccessor(ClusterDirectory cluster, ClusterLayouts layouts)
       throws IOException, GeneralSecurityException {
     Topology topology = Objects.requireNonNull(layouts.successor()).topology();
     for (int index = 0; index < topology.nodes().size(); index++) {
@@ -44,7 +44,7 @@ public final class ClusterEditor {
         CertificateAuthority.load(cluster.getSecurityFiles()).issueNodeCertificate(topology, index);
       }
     }
-    return cluster.writeLayouts(layouts);
+    cluster.writeLayouts(layouts);
   }
 
   /** Gives every node a new key and certificate from the same CA. */

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.replica.MemoryLevel;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -20,14 +21,21 @@ record DiskSpace(long freeBytes, long totalBytes, long reserveBytes) {
   static DiskSpace measureSpace(Path dataDirectory, List<Path> storeDirectories)
       throws IOException {
     FileStore fileSystem = Files.getFileStore(dataDirectory);
-    long indexBytes = 0;
-    for (Path storeDirectory : storeDirectories) {
-      try (Stream<Path> files = Files.list(storeDirectory.resolve("index"))) {
-        // File.length is 0 for a file that a compaction has just deleted.
-        indexBytes += files.mapToLong(file -> file.toFile().length()).sum();
-      }
-    }
+    long indexBytes =
+        storeDirectories.stream()
+            .mapToLong(store -> sumFileSizes(store.resolve("index").toFile()))
+            .sum();
     return create(fileSystem.getUsableSpace(), fileSystem.getTotalSpace(), indexBytes);
+  }
+
+  /**
+   * Returns the size of a directory tree. A file that a compaction has just deleted counts as 0.
+   */
+  static long sumFileSizes(File root) {
+    File[] children = root.listFiles();
+    return children == null
+        ? root.length()
+        : Stream.of(children).mapToLong(DiskSpace::sumFileSizes).sum();
   }
 
   static DiskSpace create(long freeBytes, long totalBytes, long indexBytes) {

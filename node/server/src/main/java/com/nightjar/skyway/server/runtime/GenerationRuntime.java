@@ -1,8 +1,10 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.ReplicationStatus;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A node's replica in one generation: its files, threads and peer connections. */
 final class GenerationRuntime {
@@ -44,6 +47,7 @@ final class GenerationRuntime {
   /** Loads the replica from {@code dataDirectory}. */
   GenerationRuntime(
       Layout layout,
+      ReplicaConfig config,
       DataDirectory dataDirectory,
       NodeConfigs configs,
       PeerListener listener,
@@ -52,7 +56,7 @@ final class GenerationRuntime {
     this.layout = layout;
     this.dataDirectory = dataDirectory;
     this.failure = failure;
-    config = configs.createReplicaConfig(layout);
+    this.config = config;
     transport = new PeerTransport(configs.createTransportConfig(layout, config), listener);
     replica = LoadedReplica.load(config, dataDirectory, transport, failure);
     ClusterOrigin origin = configs.getOrigin(layout);
@@ -93,6 +97,21 @@ final class GenerationRuntime {
 
   WriteAheadLog getLog() {
     return replica.environment().getLog();
+  }
+
+  /** Sets the replica in this process from which this one copies, or null once that stops. */
+  void setPredecessor(@Nullable ReplicaService predecessor) {
+    replica.environment().setPredecessor(predecessor);
+  }
+
+  LayoutProgress.Stage getStage() {
+    return switch (service.getGenerationStatus().phase()) {
+      case COPYING, ABANDONED -> LayoutProgress.Stage.COPYING;
+      case FOLLOWING -> LayoutProgress.Stage.FOLLOWING;
+      // A known end says nothing of the stores.
+      case STARTING, STARTED, ENDING, ENDED -> LayoutProgress.Stage.STARTING;
+      case ACTIVE -> LayoutProgress.Stage.ACTIVE;
+    };
   }
 
   List<Path> listStoreDirectories() {

@@ -1,51 +1,155 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.replica.GenerationRouter;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.storage.DataDirectory;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** The replicas of a node: one, or two during a layout change. */
+/**
+ * The replicas of a node: one, or two during a layout change. One thread changes them, and any
+ * thread may read them.
+ */
 final class Generations {
-  private final List<GenerationRuntime> replicas;
-  private volatile Runnable apiWakeup = () -> {};
+  /** Lets the requests finish that a replica received just before its removal. */
+  private static final Duration STOP_DELAY = Duration.ofSeconds(1);
 
-  /** Loads the replicas. {@code lockListener} runs once their directories are locked. */
+  private final NodeSettings settings;
+  private final NodeConfigs configs;
+  private final PeerListener listener;
+  private final FailureLatch failure;
+  private final Runnable apiWakeup;
+  private final GenerationRouter router;
+
+  /** Oldest first. */
+  private volatile List<GenerationRuntime> replicas;
+
+  /** Loads a replica of each layout. {@code lockListener} runs once a directory is locked. */
   Generations(
+      List<Layout> layouts,
       NodeSettings settings,
       NodeConfigs configs,
       PeerListener listener,
       FailureLatch failure,
+      Runnable apiWakeup,
       Runnable lockListener)
       throws IOException {
-    Layout layout = settings.cluster().getLayouts().current();
-    DataDirectory directory =
-        DataDirectory.open(settings.dataDirectory(), configs.createIdentity(layout));
-    lockListener.run();
-    replicas = List.of(new GenerationRuntime(layout, directory, configs, listener, failure));
+    this.settings = settings;
+    this.configs = configs;
+    this.listener = listener;
+    this.failure = failure;
+    this.apiWakeup = apiWakeup;
+    List<GenerationRuntime> loaded = new ArrayList<>();
+    for (Layout layout : layouts) {
+      loaded.add(loadReplica(layout, settings.isRecoveryForced(), lockListener));
+    }
+    replicas = List.copyOf(loaded);
+    router = new GenerationRouter(loaded.getFirst().getService());
+    if (loaded.size() > 1) {
+      connectSuccessor(loaded.getLast());
+    }
   }
 
   /** Returns what the APIs call. */
   ReplicaService getService() {
-    return getCurrent().getService();
+    return router;
   }
 
   /** Returns the replica that takes requests. */
   GenerationRuntime getCurrent() {
-    return replicas.getFirst();
+    List<GenerationRuntime> running = replicas;
+    return running.size() == 1 || running.getFirst().getService().equals(router.getCurrent())
+        ? running.getFirst()
+        : running.getLast();
   }
 
   List<GenerationRuntime> listReplicas() {
     return replicas;
   }
 
-  void setApiWakeup(Runnable wakeup) {
-    apiWakeup = wakeup;
+  Optional<GenerationRuntime> findReplica(@Nullable UUID layoutId) {
+    return replicas.stream()
+        .filter(replica -> replica.getLayout().id().equals(layoutId))
+        .findFirst();
+  }
+
+  DiskSpace measureDiskSpace() throws IOException {
+    return DiskSpace.measureSpace(
+        settings.dataDirectory(),
+        replicas.stream().flatMap(replica -> replica.listStoreDirectories().stream()).toList());
   }
 
   void startReplicas() {
-    replicas.forEach(replica -> replica.startReplica(() -> apiWakeup.run()));
+    replicas.forEach(replica -> replica.startReplica(apiWakeup));
+  }
+
+  /** Starts and stops replicas so that those of {@code layouts}, one or two, run. */
+  void applyLayouts(List<Layout> layouts) throws IOException, InterruptedException {
+    Set<UUID> neededIds = layouts.stream().map(Layout::id).collect(Collectors.toSet());
+    removeUnneededReplica(neededIds);
+    for (Layout layout : layouts) {
+      if (findReplica(layout.id()).isEmpty()) {
+        GenerationRuntime successor = loadReplica(layout, /* isRecoveryForced= */ false, () -> {});
+        connectSuccessor(successor);
+        successor.startReplica(apiWakeup);
+        removeUnneededReplica(neededIds);
+      }
+    }
+  }
+
+  private GenerationRuntime loadReplica(
+      Layout layout, boolean isRecoveryForced, Runnable lockListener) throws IOException {
+    DataDirectory directory =
+        DataDirectory.open(
+            new NodeDirectory(settings.dataDirectory()).getGenerationPath(layout),
+            configs.createIdentity(layout));
+    lockListener.run();
+    return new GenerationRuntime(
+        layout,
+        configs.createReplicaConfig(layout, isRecoveryForced),
+        directory,
+        configs,
+        listener,
+        failure);
+  }
+
+  private void connectSuccessor(GenerationRuntime successor) {
+    GenerationRuntime oldest = replicas.getFirst();
+    // A node that was cut off can skip generations.
+    if (oldest.getLayout().id().equals(successor.getLayout().predecessorId())) {
+      successor.setPredecessor(oldest.getService());
+    }
+    replicas = List.of(oldest, successor);
+    router.addSuccessor(successor.getService());
+  }
+
+  /** The router needs a replica, so a single one stays until the next has started. */
+  private void removeUnneededReplica(Set<UUID> neededIds) throws IOException, InterruptedException {
+    if (replicas.size() == 1) {
+      return;
+    }
+    GenerationRuntime oldest = replicas.getFirst();
+    GenerationRuntime successor = replicas.getLast();
+    if (!neededIds.contains(oldest.getLayout().id())) {
+      successor.setPredecessor(null);
+      replicas = List.of(successor);
+      router.removePredecessor();
+      Thread.sleep(STOP_DELAY);
+      oldest.stopReplica();
+    } else if (!neededIds.contains(successor.getLayout().id())) {
+      router.removeSuccessor();
+      replicas = List.of(oldest);
+      successor.stopReplica();
+    }
   }
 }

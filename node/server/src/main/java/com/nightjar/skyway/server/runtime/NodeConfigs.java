@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replication.RecoveryConfig;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
@@ -61,7 +62,7 @@ final class NodeConfigs {
     return ClusterDirectory.createIdentity(layout, getNode(layout));
   }
 
-  ReplicaConfig createReplicaConfig(Layout layout) {
+  ReplicaConfig createReplicaConfig(Layout layout, boolean isRecoveryForced) {
     return new ReplicaConfig(
         layout.topology(),
         layout.airspace(),
@@ -70,10 +71,14 @@ final class NodeConfigs {
         new SecureRandom().nextLong(),
         settings.flushMicrosByShardCount().applyAsLong(layout.topology().getShardCount()),
         settings.maxDecidingThreadCount(),
-        new RecoveryConfig(settings.isRecoveryForced(), getOrigin(layout).position()),
+        new RecoveryConfig(isRecoveryForced, getOrigin(layout).position()),
         computeIndexLimit(
             Runtime.getRuntime().maxMemory(),
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()));
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()),
+        new Generation(
+            layout.id().toString(),
+            Objects.toString(layout.predecessorId(), null),
+            layout.gatewayNodes()));
   }
 
   /**

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.runtime;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.server.http.ApiServer;
+import com.nightjar.skyway.server.service.ApiConfig;
 import com.nightjar.skyway.server.transport.PeerListener;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -16,12 +17,6 @@ import org.slf4j.Logger;
 
 /** One running node. If its start fails, or it reports a failure, the process must exit. */
 public final class NodeRuntime {
-
-  /** Exceeds a submission's default wait, after which the node answers it in any case. */
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
-
-  /** For the refusals of the requests that arrived during the handover. */
-  private static final Duration FINAL_DRAIN_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
 
@@ -39,7 +34,8 @@ public final class NodeRuntime {
   private final PeerListener listener;
   private final Generations generations;
   private final NodeMonitor monitor;
-  private final ApiServer apiServer;
+  private final NodeApi api;
+  private final LayoutManager layoutManager;
 
   private NodeRuntime(
       NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining)
@@ -52,8 +48,10 @@ public final class NodeRuntime {
     CompletableFuture<Void> prepared =
         locked.thenRunAsync(
             () -> preparation.accept(isRecovering::get), NodeRuntime::startLowPriorityThread);
-    generations =
-        new Generations(settings, configs, listener, failure, () -> locked.complete(true));
+    api = new NodeApi(logger);
+    layoutManager =
+        new LayoutManager(settings, configs, listener, failure, api, () -> locked.complete(true));
+    generations = layoutManager.getGenerations();
     monitor = new NodeMonitor(settings, generations, listener);
     monitor.watchDisk();
     monitor.watchSecurityFiles(configs::reloadSecurityFiles);
@@ -63,13 +61,9 @@ public final class NodeRuntime {
       isRecovering.set(false);
     }
     prepared.join();
-    apiServer =
-        ApiServer.start(
-            configs.createApiConfig(generations.getCurrent().getLayout()),
-            generations.getService(),
-            monitor.getRegistry(),
-            logger);
-    generations.setApiWakeup(apiServer::flushAnswers);
+    ApiConfig apiConfig = configs.createApiConfig(generations.getCurrent().getLayout());
+    api.startServer(
+        () -> ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger));
     if (!isRejoining) {
       startReplica();
     }
@@ -108,6 +102,12 @@ public final class NodeRuntime {
     return generations.getService().getStatus();
   }
 
+  /** Runs {@code action} on a new thread once a layout change has removed this node. */
+  public void setRemovalAction(Runnable action) {
+    var _ =
+        layoutManager.getRemoval().thenRunAsync(action, Thread.ofPlatform().name("removal")::start);
+  }
+
   /** Blocks until a core thread or a write fails, and returns the reason. */
   public RuntimeException waitForFailure() {
     RuntimeException error = failure.waitForFailure();
@@ -124,19 +124,16 @@ public final class NodeRuntime {
       return;
     }
     logger.info("shutting down");
-    apiServer.drainConnections();
+    layoutManager.stopChanges();
     List<GenerationRuntime> replicas = generations.listReplicas();
-    replicas.forEach(replica -> replica.getService().startShutdown());
-    if (!apiServer.waitForResponses(DRAIN_TIMEOUT)) {
-      logger.warn(
-          "some requests have no response after {} s; their outcome is unknown",
-          DRAIN_TIMEOUT.toSeconds());
-    }
-    replicas.forEach(GenerationRuntime::startHandover);
-    waitUntil(
-        () -> replicas.stream().noneMatch(GenerationRuntime::isHandoverPending), HANDOVER_TIMEOUT);
-    apiServer.refuseNewStreams();
-    apiServer.waitForResponses(FINAL_DRAIN_TIMEOUT);
+    api.drainConnections(
+        () -> replicas.forEach(replica -> replica.getService().startShutdown()),
+        () -> {
+          replicas.forEach(GenerationRuntime::startHandover);
+          waitUntil(
+              () -> replicas.stream().noneMatch(GenerationRuntime::isHandoverPending),
+              HANDOVER_TIMEOUT);
+        });
     stopNode();
   }
 
@@ -144,11 +141,9 @@ public final class NodeRuntime {
   public void stopNode() throws IOException, InterruptedException {
     monitor.close();
     listener.close();
-    try (apiServer) {
-      for (GenerationRuntime replica : generations.listReplicas().reversed()) {
-        replica.stopReplica();
-      }
-    }
+    layoutManager.stopChanges();
+    api.stopServer();
+    layoutManager.stopReplicas();
     if (!failure.hasFailed()) {
       logger.info("stopped");
     }
@@ -168,7 +163,7 @@ public final class NodeRuntime {
   private void startReplica() throws IOException {
     Topology.Node node = configs.getNode(generations.getCurrent().getLayout());
     listener.startListening(configs.getListenHost(node), node.peerPort());
-    generations.startReplicas();
+    layoutManager.startReplicas();
   }
 
   /** Waits while the node is catching up with a majority that serves. */

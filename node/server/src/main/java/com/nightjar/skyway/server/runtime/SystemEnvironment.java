@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.replica.MessageCategory;
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.sequencer.SequencerEnvironment;
@@ -30,6 +31,7 @@ final class SystemEnvironment implements SequencerEnvironment {
   private final List<Queue<WorkerMessage>> workerQueues;
   private final long startNanos = System.nanoTime();
   private @Nullable WriteAheadLog log;
+  private volatile @Nullable ReplicaService predecessor;
   private volatile Runnable sequencerWakeup = () -> {};
 
   SystemEnvironment(PeerTransport transport, int workerCount) {
@@ -50,6 +52,15 @@ final class SystemEnvironment implements SequencerEnvironment {
   /** Sets what runs after each proposal is queued. */
   void setSequencerWakeup(Runnable wakeup) {
     sequencerWakeup = wakeup;
+  }
+
+  void setPredecessor(@Nullable ReplicaService service) {
+    predecessor = service;
+  }
+
+  @Override
+  public @Nullable ReplicaService findPredecessor() {
+    return predecessor;
   }
 
   Queue<SequencerMessage> getSequencerQueue() {

@@ -38,6 +38,12 @@ public final class RecoveryService {
   /** Passes the statement on, and returns the state before its effect. */
   public RecoveryAnswer submitStatement(Caller caller, RecoveryStatement request) {
     caller.authorizeAdministration();
+    submitStatement(request);
+    return getRecovery();
+  }
+
+  /** Passes on the statement of an authorized caller. */
+  public void submitStatement(RecoveryStatement request) {
     OperatorStatement statement =
         switch (request) {
           case RecoveryStatement.CurrentDisk(String incarnation) ->
@@ -54,7 +60,6 @@ public final class RecoveryService {
       throw RequestException.createInvalid("the node refuses the statement: %s", contradiction);
     }
     replica.submitStatement(statement);
-    return getRecovery();
   }
 
   private static long parseIncarnation(String text) {

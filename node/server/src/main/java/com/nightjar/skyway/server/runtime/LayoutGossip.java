@@ -1,0 +1,129 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.LayoutProgress.Stage;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.transport.LayoutDocument;
+import com.nightjar.skyway.server.transport.PeerAddress;
+import com.nightjar.skyway.server.transport.PeerListener;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges layouts, and the stages of a successor's replicas, with random peers. Each answer
+ * includes what its sender has heard, so a report spreads in a few rounds. Thread-safe.
+ */
+final class LayoutGossip {
+  /** A node's disk can be erased after its report, so reports expire. */
+  private static final Duration MAX_REPORT_AGE = Duration.ofSeconds(10);
+
+  /** {@code reports} concern the successor in {@code layouts}, and are keyed by node name. */
+  private record Summary(ClusterLayouts.Summary layouts, Map<String, AgedStage> reports) {}
+
+  private record AgedStage(Stage stage, long ageNanos) {}
+
+  private record Report(UUID successorId, Stage stage, long timeNanos) {}
+
+  private final PeerListener listener;
+  private final String nodeName;
+  private final Supplier<ClusterLayouts> ownLayouts;
+  private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
+
+  LayoutGossip(PeerListener listener, String nodeName, Supplier<ClusterLayouts> ownLayouts) {
+    this.listener = listener;
+    this.nodeName = nodeName;
+    this.ownLayouts = ownLayouts;
+    listener.setLayoutSource(kind ->
+        AnswerJson.formatAnswer(kind == LayoutDocument.FULL ? ownLayouts.get() : createSummary()));
+  }
+
+  /**
+   * Asks up to {@code peerCount} peers, and passes the layouts of each that knows more to {@code
+   * receiver}. The result completes when all have answered or failed.
+   */
+  CompletableFuture<Void> pollPeers(int peerCount, Consumer<ClusterLayouts> receiver) {
+    List<Topology.Node> peers = new ArrayList<>(ownLayouts.get().listNodes());
+    Collections.shuffle(peers);
+    return CompletableFuture.allOf(
+        peers.stream()
+            .filter(peer -> !peer.name().equals(nodeName))
+            .limit(peerCount)
+            .map(peer -> new PeerAddress(peer.name(), peer.host(), peer.peerPort(), 0))
+            .map(peer ->
+                CompletableFuture.runAsync(
+                    () -> pollPeer(peer, receiver), Thread::startVirtualThread))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  void reportOwnStage(UUID successorId, Stage stage) {
+    reportsByNode.put(nodeName, new Report(successorId, stage, System.nanoTime()));
+  }
+
+  /** Returns the nodes whose replica of {@code successorId} has recently reached {@code stage}. */
+  Set<String> listNodes(UUID successorId, Stage stage) {
+    Map<String, AgedStage> reports = listReports(successorId);
+    reports.values().removeIf(report -> report.stage().compareTo(stage) < 0);
+    return reports.keySet();
+  }
+
+  private Map<String, AgedStage> listReports(@Nullable UUID successorId) {
+    Map<String, AgedStage> reports = new HashMap<>();
+    reportsByNode.forEach((name, report) -> {
+      long ageNanos = System.nanoTime() - report.timeNanos();
+      if (report.successorId().equals(successorId) && ageNanos < MAX_REPORT_AGE.toNanos()) {
+        reports.put(name, new AgedStage(report.stage(), ageNanos));
+      }
+    });
+    return reports;
+  }
+
+  private Summary createSummary() {
+    ClusterLayouts.Summary layouts = ownLayouts.get().createSummary();
+    return new Summary(layouts, listReports(layouts.successorId()));
+  }
+
+  private void pollPeer(PeerAddress peer, Consumer<ClusterLayouts> receiver) {
+    try {
+      long startNanos = System.nanoTime();
+      Summary summary = queryPeer(peer, LayoutDocument.SUMMARY, Summary.class);
+      ClusterLayouts.Summary own = ownLayouts.get().createSummary();
+
+      if (own.isBehind(summary.layouts())) {
+        receiver.accept(queryPeer(peer, LayoutDocument.FULL, ClusterLayouts.class));
+      }
+      UUID successorId = own.successorId();
+      if (successorId != null && successorId.equals(summary.layouts().successorId())) {
+        summary
+            .reports()
+            .forEach((name, report) ->
+                mergeReport(
+                    name, new Report(successorId, report.stage(), startNanos - report.ageNanos())));
+      }
+    } catch (IOException | CompletionException _) {
+      // The transports log unreachable peers, and the next round asks others.
+    }
+  }
+
+  private void mergeReport(String name, Report report) {
+    reportsByNode.merge(
+        name, report, (known, _) -> report.timeNanos() - known.timeNanos() > 0 ? report : known);
+  }
+
+  private <T> T queryPeer(PeerAddress peer, LayoutDocument kind, Class<T> type) throws IOException {
+    return AnswerJson.parseAnswer(listener.queryLayout(peer, kind).join(), type);
+  }
+}

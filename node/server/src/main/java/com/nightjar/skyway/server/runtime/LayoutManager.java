@@ -1,0 +1,248 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutProgress.Stage;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.GenerationStatus;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.transport.PeerListener;
+import com.nightjar.skyway.storage.DataDirectory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node's layouts up to date, and its replicas in step with them. It stores a change before
+ * it starts or deletes a replica. See journal/successor-groups.md.
+ */
+final class LayoutManager {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int POLLED_PEER_COUNT = 2;
+  private static final int DISCOVERY_PEER_COUNT = 32;
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
+
+  /** How long the predecessor is kept for a minority that answers, but still copies from it. */
+  private static final Duration MINORITY_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Work on the manager's thread. */
+  interface Task {
+    void runTask() throws IOException, InterruptedException;
+  }
+
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("layout").daemon().factory());
+  private final NodeSettings settings;
+  private final NodeDirectory directory;
+  private final FailureLatch failure;
+  private final NodeApi api;
+  private final CompletableFuture<ClusterLayouts> removal = new CompletableFuture<>();
+  private final LayoutGossip gossip;
+  private final Generations generations;
+  private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
+  private volatile ClusterLayouts layouts;
+  private @Nullable UUID drainingSuccessorId;
+  private long lastIncompleteNanos = System.nanoTime();
+
+  /** Finds the node's layouts, and loads their replicas. */
+  LayoutManager(
+      NodeSettings settings,
+      NodeConfigs configs,
+      PeerListener listener,
+      FailureLatch failure,
+      NodeApi api,
+      Runnable lockListener)
+      throws IOException {
+    this.settings = settings;
+    this.failure = failure;
+    this.api = api;
+    directory = new NodeDirectory(settings.dataDirectory());
+    DataDirectory.requireOwner(
+        directory.root(), settings.cluster().getClusterId(), settings.nodeName());
+    layouts = directory.readLayouts(settings.cluster());
+    gossip = new LayoutGossip(listener, settings.nodeName(), this::getLayouts);
+    listener.setUnknownTransportListener(this::requestPoll);
+    if (!directory.isInitialized()) {
+      discoverLayouts();
+    }
+    List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
+    if (layouts.listLayouts().getLast().generation() > 0) {
+      directory.writeLayouts(layouts);
+    }
+    generations =
+        new Generations(
+            ownLayouts, settings, configs, listener, failure, api::flushAnswers, lockListener);
+    directory.deleteOtherGenerations(layouts);
+  }
+
+  ClusterLayouts getLayouts() {
+    return layouts;
+  }
+
+  Generations getGenerations() {
+    return generations;
+  }
+
+  /** Completes with the first layouts that lack this node. */
+  CompletionStage<ClusterLayouts> getRemoval() {
+    return removal;
+  }
+
+  /** Starts the replicas and the manager's thread. */
+  void startReplicas() {
+    generations.startReplicas();
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> runGuarded(this::checkLayouts),
+            0,
+            POLL_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** Makes the node ask its peers for their layouts soon. */
+  void requestPoll() {
+    isPollRequested.set(true);
+  }
+
+  /** Returns whether a majority of each group of {@code successor} has reached {@code stage}. */
+  boolean hasMajorities(Layout successor, Stage stage) {
+    return successor.hasMajorities(gossip.listNodes(successor.id(), stage));
+  }
+
+  /** Runs {@code task}. Any exception but a {@link RequestException} stops the node. */
+  CompletableFuture<Void> submitTask(Task task) {
+    return CompletableFuture.runAsync(() -> runGuarded(task), thread);
+  }
+
+  /** Makes the next check close the API, for as long as {@code successorId} is the successor. */
+  void requestDrain(UUID successorId) {
+    drainingSuccessorId = successorId;
+  }
+
+  /** Stores {@code newLayouts} and acts on them. Only a {@link Task} may call it. */
+  void adoptLayouts(ClusterLayouts newLayouts) throws IOException, InterruptedException {
+    if (newLayouts.createSummary().equals(layouts.createSummary()) || isRemoved()) {
+      return;
+    }
+    directory.writeLayouts(newLayouts);
+    layouts = newLayouts;
+    settings
+        .logger()
+        .atInfo()
+        .addKeyValue("generation", newLayouts.current().generation())
+        .addKeyValue("successor", newLayouts.findSuccessorId())
+        .log(isRemoved() ? "a layout change has removed this node" : "the layouts have changed");
+    if (isRemoved()) {
+      removal.complete(newLayouts);
+    } else {
+      generations.applyLayouts(newLayouts.listNodeLayouts(settings.nodeName()));
+      directory.deleteOtherGenerations(newLayouts);
+    }
+  }
+
+  /** Waits for the running task. The set of replicas does not change afterwards. */
+  void stopChanges() {
+    thread.close();
+  }
+
+  /**
+   * Stops the replicas after {@link #stopChanges}, and deletes their data if the node has been
+   * removed.
+   */
+  void stopReplicas() throws IOException, InterruptedException {
+    for (GenerationRuntime replica : generations.listReplicas().reversed()) {
+      replica.stopReplica();
+    }
+    if (isRemoved() && !failure.hasFailed()) {
+      directory.deleteOtherGenerations(layouts);
+    }
+  }
+
+  private boolean isRemoved() {
+    return layouts.listNodeLayouts(settings.nodeName()).isEmpty();
+  }
+
+  /** With an empty disk and an outdated cluster directory, only peers know the layouts. */
+  private void discoverLayouts() {
+    Queue<ClusterLayouts> answers = new ConcurrentLinkedQueue<>();
+    gossip
+        .pollPeers(DISCOVERY_PEER_COUNT, answers::add)
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, DISCOVERY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    layouts = answers.stream().reduce(layouts, ClusterLayouts::mergeLayouts);
+  }
+
+  private void checkLayouts() throws IOException, InterruptedException {
+    Layout successor = layouts.successor();
+    if (successor != null) {
+      checkSuccessor(successor);
+    }
+    // A healthy node without a change in progress asks nobody.
+    if (isPollRequested.getAndSet(false)
+        || successor != null
+        || generations.getService().getGenerationStatus().hasKnownEnd()
+        || !generations.getService().getStatus().replication().hasMajority()) {
+      var _ = gossip.pollPeers(POLLED_PEER_COUNT, this::receiveLayouts);
+    }
+    api.setOpen(!isLeaving());
+  }
+
+  private void receiveLayouts(ClusterLayouts other) {
+    var _ = submitTask(() -> adoptLayouts(layouts.mergeLayouts(other)));
+  }
+
+  private void checkSuccessor(Layout successor) throws IOException, InterruptedException {
+    generations
+        .findReplica(successor.id())
+        .ifPresent(replica -> gossip.reportOwnStage(successor.id(), replica.getStage()));
+    Set<String> activeNodes = gossip.listNodes(successor.id(), Stage.ACTIVE);
+    if (generations
+        .findReplica(successor.id())
+        .filter(replica ->
+            replica.getService().getGenerationStatus().phase() == GenerationStatus.Phase.ABANDONED)
+        .isPresent()) {
+      adoptLayouts(layouts.abandonSuccessors(Set.of(successor.id())));
+    } else if (!successor.hasMajorities(activeNodes)) {
+      lastIncompleteNanos = System.nanoTime();
+    } else if (activeNodes.containsAll(gossip.listNodes(successor.id(), Stage.COPYING))
+        || System.nanoTime() - lastIncompleteNanos > MINORITY_TIMEOUT.toNanos()) {
+      adoptLayouts(layouts.completeChange());
+    }
+  }
+
+  /** Returns whether the switch to a successor without this node is imminent or past. */
+  private boolean isLeaving() {
+    Layout successor = layouts.successor();
+    if (successor == null) {
+      return isRemoved();
+    }
+    return !successor.hasNode(settings.nodeName())
+        && (successor.id().equals(drainingSuccessorId)
+            || generations.getService().getGenerationStatus().hasKnownEnd());
+  }
+
+  private void runGuarded(Task task) {
+    try {
+      if (!failure.hasFailed()) {
+        task.runTask();
+      }
+    } catch (RequestException refusal) {
+      throw refusal;
+    } catch (IOException | InterruptedException | RuntimeException error) {
+      failure.reportFailure("cannot change the layout", error);
+    }
+  }
+}

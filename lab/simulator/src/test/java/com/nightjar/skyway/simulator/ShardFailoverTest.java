@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.OccupancyEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
@@ -89,6 +90,33 @@ final class ShardFailoverTest {
           new Query.Occupancy(CellSet.of(script.getCell(0), remoteCell), ScriptedCluster.WINDOW);
       assertThat(script.awaitResult(script.sendQuery(reader, area)).value().entries()).hasSize(2);
     }
+    script.checkPromises();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsAreaWithoutSessionAfterHealthyShardHasDiscardedCommonPosition(boolean isRestarted) {
+    long localCell = script.getCell(0);
+    Acknowledgement crossing = script.submitPlan(node, script.createFlight(1, localCell, remoteCell));
+    Acknowledgement local = script.submitPlan(node, script.createFlight(2, localCell));
+    for (int region = 1; region < REGION_COUNT; region++) {
+      script.getNode(1, region).crashNode();
+    }
+    script.loop.runFor(2 * ScriptedCluster.SECOND_MICROS);
+    script.submitPlan(node, script.createCancellation(local.id()));
+    script.loop.runFor(12 * ScriptedCluster.SECOND_MICROS);
+    if (isRestarted) {
+      node.restartNode();
+      script.loop.runUntil(node::isServing, 10 * ScriptedCluster.SECOND_MICROS);
+    }
+
+    CellSet cells = CellSet.of(localCell, remoteCell);
+    var occupancy = script.awaitResult(script.sendQuery(node, new Query.Occupancy(cells, ScriptedCluster.WINDOW)));
+    var active = script.awaitResult(script.sendQuery(node, new Query.ActivePlans(cells, ScriptedCluster.WINDOW, false)));
+
+    assertThat(occupancy.value().entries()).extracting(OccupancyEntry::units).containsExactlyInAnyOrder(3L, 1L);
+    assertThat(active.value()).containsExactly(crossing.position(), local.position());
+    assertThat(active.isStale()).isTrue();
     script.checkPromises();
   }
 

@@ -14,10 +14,6 @@ record Deadline(long limitNanos, BooleanSupplier isExtended) {
   }
 
   boolean hasTimeLeft() {
-    return hasTimeFor(Duration.ZERO);
-  }
-
-  boolean hasTimeFor(Duration duration) {
-    return limitNanos - System.nanoTime() > duration.toNanos() || isExtended.getAsBoolean();
+    return limitNanos - System.nanoTime() > 0 || isExtended.getAsBoolean();
   }
 }

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.client;
 
+import java.nio.charset.StandardCharsets;
+import java.net.URLEncoder;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,4 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param isWrite whether an attempt without an answer may have saved a plan
  */
 @SuppressWarnings("ArrayRecordComponent") // Requests are never compared.
-record ApiRequest(String target, byte @Nullable [] body, String sessionToken, boolean isWrite) {}
+record ApiRequest(String target, byte @Nullable [] body, String sessionToken, boolean isWrite) {
+  /** Extends the query of a path by alternating names and values, without the null values. */
+  static String createTarget(String path, @Nullable Object... namesAndValues) {
+    StringJoiner query =
+        new StringJoiner("&", path.contains("?") ? "&" : "?", "").setEmptyValue("");
+    for (int index = 0; index < namesAndValues.length; index += 2) {
+      Object value = namesAndValues[index + 1];
+      if (value != null) {
+        query.add(
+            namesAndValues[index]
+                + "="
+                + URLEncoder.encode(value.toString(), StandardCharsets.UTF_8));
+      }
+    }
+    return path + query;
+  }
+
+}

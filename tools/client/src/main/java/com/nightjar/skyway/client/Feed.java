@@ -137,7 +137,7 @@ public final class Feed implements AutoCloseable {
         sender.openStream(
             endpoints,
             new ApiRequest(
-                SkywayClient.createTarget("/v1/feed", "after", after, "consistency", consistency),
+                ApiRequest.createTarget("/v1/feed", "after", after, "consistency", consistency),
                 null,
                 "",
                 false));
@@ -161,7 +161,7 @@ public final class Feed implements AutoCloseable {
         } else if (line.startsWith(DATA_PREFIX)) {
           data.append(line, DATA_PREFIX.length(), line.length());
         } else if (line.isEmpty() && !data.isEmpty()) {
-          return SkywayClient.parseAnswer(
+          return RequestSender.parseAnswer(
               data.toString().getBytes(StandardCharsets.UTF_8), FeedEvent.class);
         }
       }

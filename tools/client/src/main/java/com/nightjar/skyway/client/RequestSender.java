@@ -87,6 +87,22 @@ final class RequestSender {
         (long) (delay.toNanos() * ThreadLocalRandom.current().nextDouble(1, 1.5)));
   }
 
+  static <T> T parseAnswer(byte[] body, Class<T> type) {
+    try {
+      return AnswerJson.parseAnswer(body, type);
+    } catch (IOException error) {
+      throw new RequestException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the answer is not a %s; check the endpoint (%.200s)"
+              .formatted(type.getSimpleName(), error.getMessage()));
+    }
+  }
+
+  static RequestException createInterruption() {
+    Thread.currentThread().interrupt();
+    return new RequestException(ErrorCode.UNAVAILABLE, "the request was interrupted");
+  }
+
   static RequestException parseError(int statusCode, byte[] body) {
     try {
       ErrorAnswer answer = AnswerJson.parseAnswer(body, ErrorAnswer.class);

@@ -50,6 +50,22 @@ final class QueryRouter {
       handler.onError(error);
       return;
     }
+    routeQuery(query, bound, StoredAreaRead.canAnswer(query, bound) ? addStoreFallback(query, bound, handler) : handler);
+  }
+
+  private <T> ResponseHandler<ReadResult<T>> addStoreFallback(Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
+    return ResponseHandlers.createHandler(
+        handler::onResult,
+        error -> {
+          if (error.getCode() == ErrorCode.UNAVAILABLE) {
+            StoredAreaRead.runQuery(this, config.airspace(), query, bound, handler);
+          } else {
+            handler.onError(error);
+          }
+        });
+  }
+
+  private <T> void routeQuery(Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
     int[] partitions = listPartitions(query, config);
     switch (bound.mode()) {
       case AT_LEAST -> readAtLeast(query, partitions, bound.position(), handler);

@@ -66,10 +66,16 @@ final class PartitionHealth {
     return getClockMicros() + report.replication().clockLagMicros() > expiryMicros;
   }
 
-  /** Returns the latest time of the position clock at which such a plan can have an attempt. */
-  long getLastAttemptMicros(long expiryMicros) {
-    return Math.clamp(
-        lagSettledMicros, expiryMicros - report.replication().clockLagMicros(), expiryMicros);
+  /**
+   * Returns whether every attempt of a plan with this deadline is at or below {@code position}.
+   * Another node may stamp with a smaller lag, so this node's counts only beyond the settling time.
+   * A position ahead of this node's clock shows such a node.
+   */
+  boolean coversAllAttempts(long position, long expiryMicros) {
+    long positionMicros = Positions.getMicros(position);
+    long laggedExpiryMicros = expiryMicros - report.replication().clockLagMicros();
+    return positionMicros > expiryMicros
+        || Math.min(positionMicros, getClockMicros()) > Math.max(lagSettledMicros, laggedExpiryMicros + LAG_SETTLING_MICROS);
   }
 
   SequencerReport getReport() {
@@ -80,10 +86,9 @@ final class PartitionHealth {
     if (!hasOutage()) {
       outageStartMicros = getMonotonicMicros();
     }
-    boolean hasLagRisen =
-        newReport.replication().clockLagMicros() > report.replication().clockLagMicros();
+    boolean hasLagChanged = newReport.replication().clockLagMicros() != report.replication().clockLagMicros();
     report = newReport;
-    if (hasLagRisen) {
+    if (hasLagChanged) {
       lagSettledMicros = getClockMicros() + LAG_SETTLING_MICROS;
     }
     if (hasMajority() && isCurrent()) {

@@ -54,7 +54,7 @@ final class SubmissionGate {
     boolean isExpired = health.isExpired(submit.expiryMicros());
     // An expired plan is invalid only if no attempt of it can still be decided.
     if (isExpired
-        && Positions.getMicros(appliedPosition) > health.getLastAttemptMicros(submit.expiryMicros())
+        && health.coversAllAttempts(appliedPosition, submit.expiryMicros())
         && !engine.hasUndecidedAttempt(submit.plan().id())) {
       throw RequestException.createInvalid("the filing deadline of the plan has passed");
     }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.partition;
 
+import com.nightjar.skyway.replication.RecoveryStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.Positions;
@@ -40,6 +41,39 @@ final class PartitionHealthTest {
     reportProgress(/* hasMajority= */ true, 5_000_000);
     reportProgress(/* hasMajority= */ true, 1_000_000);
     assertThat(health.isHealthy()).isTrue();
+  }
+
+  @Test
+  void expectsAttemptsUntilDeadlineWhenFractionalLagIsRoundedUp() {
+    settleClockLag(1_000_000);
+    long expiryMicros = nowMicros + 900_000;
+
+    assertThat(health.isExpired(expiryMicros)).isTrue();
+    assertThat(coversAllAttempts(nowMicros, expiryMicros)).isFalse();
+    assertThat(coversAllAttempts(expiryMicros + 1, expiryMicros)).isTrue();
+  }
+
+  @Test
+  void expectsAttemptsFromNodesWithSmallerLagForTenSeconds() {
+    settleClockLag(3_600_000_000L);
+    long expiryMicros = nowMicros + 3_599_000_000L;
+
+    assertThat(coversAllAttempts(nowMicros, expiryMicros)).isFalse();
+    // Other nodes have removed their lag, and this node's clock has not followed yet.
+    assertThat(coversAllAttempts(expiryMicros - 1, expiryMicros)).isFalse();
+    nowMicros += 10_000_000;
+    assertThat(coversAllAttempts(nowMicros, expiryMicros)).isTrue();
+  }
+
+  private boolean coversAllAttempts(long positionMicros, long expiryMicros) {
+    return health.coversAllAttempts(Positions.createPosition(positionMicros, 0), expiryMicros);
+  }
+
+  private void settleClockLag(long lagMicros) {
+    health.updateReport(
+        new SequencerReport(
+            new ReplicationStatus(true, true, 1, "", List.of(), RecoveryStatus.UNKNOWN, nowMicros + lagMicros, lagMicros, 0), 0, Map.of()));
+    nowMicros += 60_000_000;
   }
 
   private void reportProgress(boolean hasMajority, long lagMicros) {

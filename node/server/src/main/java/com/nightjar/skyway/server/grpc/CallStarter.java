@@ -36,8 +36,8 @@ final class CallStarter {
    * is in the future.
    */
   <T> CompletableFuture<T> startOperation(
-      Message request, String session, Function<RequestContext, CompletableFuture<T>> operation) {
-    CompletableFuture<T> result = admitOperation(request, session, operation);
+      Message request, Function<RequestContext, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = admitOperation(request, operation);
     services.openRequests().recordRequest();
     // whenComplete would wrap each refusal in an exception with a stack trace.
     var _ =
@@ -49,13 +49,14 @@ final class CallStarter {
   }
 
   private <T> CompletableFuture<T> admitOperation(
-      Message request, String session, Function<RequestContext, CompletableFuture<T>> operation) {
-    int byteCount = request.getSerializedSize();
+      Message request, Function<RequestContext, CompletableFuture<T>> operation) {
+    long arrivalNanos = System.nanoTime();
+int byteCount = request.getSerializedSize();
     boolean isInline = byteCount <= ApiServices.MAX_INLINE_REQUEST_BYTES;
     Function<Caller, CompletableFuture<T>> admitter =
         caller -> {
           RequestContext context =
-              new RequestContext(caller, RequestContext.parseSession("session", session), executor);
+              new RequestContext(caller, CommonFields.parseSession(request), executor, arrivalNanos).withConsistency(CommonFields.parseConsistency(request));
           Supplier<CompletableFuture<T>> call =
               () ->
                   isInline

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.server.service.QuarantineService;
+import com.nightjar.skyway.server.service.ListingService;
+import com.nightjar.skyway.server.service.ReadService;
 import com.google.protobuf.Message;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.Consistency;
@@ -30,20 +33,30 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   private static final int OCCUPANCY_MESSAGE_ENTRY_COUNT = 4096;
 
   private final ApiServices services;
+  private final PlanService plans;
+  private final ReadService reads;
+  private final ListingService listings;
+  private final FlightService flights;
+  private final QuarantineService quarantine;
   private final EventLoopGroup eventLoops;
   private final RequestDecoder decoder;
 
   GrpcService(ApiServices services, EventLoopGroup eventLoops) {
     this.services = services;
     this.eventLoops = eventLoops;
-    this.decoder = new RequestDecoder(services.config().airspace());
+    plans = services.plans();
+    reads = services.reads();
+    listings = services.listings();
+    flights = services.flights();
+    quarantine = services.quarantine();
+    decoder = new RequestDecoder(services.config().airspace());
   }
 
   @Override
   public void submitPlan(
       SkywayProto.SubmitRequest request, StreamObserver<SkywayProto.Verdict> observer) {
     answerUnary(
-        request, request.getSession(), observer, context -> startSubmission(request, context));
+        request, observer, context -> startSubmission(request, context));
   }
 
   @Override
@@ -55,7 +68,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         starter,
         request ->
             starter.startOperation(
-                request, request.getSession(), context -> startSubmission(request, context)));
+                request, context -> startSubmission(request, context)));
   }
 
   @Override
@@ -63,13 +76,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       SkywayProto.CheckRequest request, StreamObserver<SkywayProto.CheckResponse> observer) {
     answerUnary(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .plans()
+            plans
                 .checkPlan(
-                    addConsistency(context, request.getConsistency()),
+                    context,
                     decoder.decodePlan(request.getPlan()))
                 .thenApply(AnswerEncoder::encodeCheck));
   }
@@ -79,13 +90,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       SkywayProto.GetPlanRequest request, StreamObserver<SkywayProto.GetPlanResponse> observer) {
     answerUnary(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .reads()
+            reads
                 .getPlan(
-                    addConsistency(context, request.getConsistency()),
+                    context,
                     PlanId.parseId(request.getId()))
                 .thenApply(AnswerEncoder::encodePlanAnswer));
   }
@@ -93,17 +102,14 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   @Override
   public void listPlans(
       SkywayProto.ListPlansRequest request, StreamObserver<SkywayProto.PlanPage> observer) {
-    long limit = request.hasLimit() ? request.getLimit() : PageRequest.DEFAULT_LIMIT;
     answerPage(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .listings()
+            listings
                 .listPlans(
-                    addConsistency(context, request.getConsistency()),
-                    PageRequest.parsePage(request.getAfter(), limit),
+                    context,
+                    CommonFields.parsePage(request),
                     RequestDecoder.decodeCriteria(request),
                     request.getIncludePlan()));
   }
@@ -113,13 +119,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       SkywayProto.FindPlansRequest request, StreamObserver<SkywayProto.PlanPage> observer) {
     answerPage(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .listings()
+            listings
                 .findPlans(
-                    addConsistency(context, request.getConsistency()),
+                    context,
                     request.getOperator(),
                     request.getReference(),
                     PageRequest.parsePage(request.getAfter(), PageRequest.MAX_LIMIT),
@@ -129,18 +133,15 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   @Override
   public void listActivePlans(
       SkywayProto.ListActivePlansRequest request, StreamObserver<SkywayProto.PlanPage> observer) {
-    long limit = request.hasLimit() ? request.getLimit() : PageRequest.DEFAULT_LIMIT;
     answerPage(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .listings()
+            listings
                 .listActivePlans(
-                    addConsistency(context, request.getConsistency()),
+                    context,
                     RequestDecoder.decodeArea(request.getArea()),
-                    PageRequest.parsePage(request.getAfter(), limit),
+                    CommonFields.parsePage(request),
                     request.getConstraintsOnly()));
   }
 
@@ -150,13 +151,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       StreamObserver<SkywayProto.OccupancyResponse> observer) {
     answerStream(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .reads()
+            reads
                 .getOccupancy(
-                    addConsistency(context, request.getConsistency()),
+                    context,
                     RequestDecoder.decodeArea(request.getArea()))
                 .thenApply(answer -> createOccupancySource(context, answer)));
   }
@@ -166,12 +165,10 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       SkywayProto.StateRequest request, StreamObserver<SkywayProto.StateResponse> observer) {
     answerUnary(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .reads()
-                .getState(addConsistency(context, request.getConsistency()))
+            reads
+                .getState(context)
                 .thenApply(AnswerEncoder::encodeState));
   }
 
@@ -180,10 +177,9 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       SkywayProto.RoutingRequest request, StreamObserver<SkywayProto.RoutingResponse> observer) {
     answerUnary(
         request,
-        "",
         observer,
         _ -> {
-          RoutingAnswer answer = services.reads().routeCells(RequestDecoder.decodeRouting(request));
+          RoutingAnswer answer = reads.routeCells(RequestDecoder.decodeRouting(request));
           return CompletableFuture.completedFuture(
               SkywayProto.RoutingResponse.newBuilder().addAllShards(answer.shards()).build());
         });
@@ -194,11 +190,9 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       SkywayProto.FlightRequest request, StreamObserver<SkywayProto.FlightResponse> observer) {
     answerUnary(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .flights()
+            flights
                 .submitFlight(
                     context, decoder.decodeFlight(request), PlanService.DEFAULT_WAIT_MILLIS)
                 .thenApply(AnswerEncoder::encodeFlight));
@@ -209,11 +203,9 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       SkywayProto.FlightRequest request, StreamObserver<SkywayProto.FlightResponse> observer) {
     answerUnary(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .flights()
+            flights
                 .convertFlight(context, decoder.decodeFlight(request))
                 .thenApply(AnswerEncoder::encodeFlight));
   }
@@ -228,13 +220,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
             : FlightService.DEFAULT_MAX_DELAY_SECONDS;
     answerUnary(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .flights()
+            flights
                 .findAlternatives(
-                    addConsistency(context, request.getConsistency()),
+                    context,
                     decoder.decodePlan(request.getPlan()),
                     maxDelaySeconds)
                 .thenApply(AnswerEncoder::encodeAlternatives));
@@ -246,11 +236,9 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       StreamObserver<SkywayProto.ClearanceResponse> observer) {
     answerUnary(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .flights()
+            flights
                 .confirmFlight(context, PlanId.parseId(request.getId()))
                 .thenApply(AnswerEncoder::encodeClearance));
   }
@@ -260,11 +248,9 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       SkywayProto.ReviewRequest request, StreamObserver<SkywayProto.ReviewResponse> observer) {
     answerUnary(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .quarantine()
+            quarantine
                 .reviewPlan(
                     context,
                     PlanId.parseId(request.getId()),
@@ -277,35 +263,29 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   @Override
   public void listAreaHistory(
       SkywayProto.InquiryRequest request, StreamObserver<SkywayProto.PlanPage> observer) {
-    long limit = request.hasLimit() ? request.getLimit() : PageRequest.DEFAULT_LIMIT;
     answerPage(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .listings()
+            listings
                 .listAreaHistory(
-                    addConsistency(context, request.getConsistency()),
+                    context,
                     RequestDecoder.decodeArea(request.getArea()),
-                    PageRequest.parsePage(request.getAfter(), limit),
+                    CommonFields.parsePage(request),
                     request.getHeldOnly()));
   }
 
   @Override
   public void listQuarantine(
       SkywayProto.QuarantineRequest request, StreamObserver<SkywayProto.PlanPage> observer) {
-    long limit = request.hasLimit() ? request.getLimit() : PageRequest.DEFAULT_LIMIT;
     answerPage(
         request,
-        request.getSession(),
         observer,
         context ->
-            services
-                .quarantine()
+            quarantine
                 .listQueue(
-                    addConsistency(context, request.getConsistency()),
-                    PageRequest.parsePage(request.getAfter(), limit)));
+                    context,
+                    CommonFields.parsePage(request)));
   }
 
   @Override
@@ -313,13 +293,12 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       SkywayProto.FeedRequest request, StreamObserver<SkywayProto.FeedEvent> observer) {
     answerStream(
         request,
-        request.getSession(),
         observer,
         context ->
             services
                 .feed()
                 .openSubscription(
-                    addConsistency(context, request.getConsistency()), request.getAfter())
+                    context, request.getAfter())
                 .thenApply(GrpcService::createFeedSource));
   }
 
@@ -329,8 +308,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         request.hasWaitMs()
             ? Integer.toUnsignedLong(request.getWaitMs())
             : PlanService.DEFAULT_WAIT_MILLIS;
-    return services
-        .plans()
+    return plans
         .submitPlan(
             context,
             decoder.decodePlan(request.getPlan()),
@@ -375,17 +353,6 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     return batch.messages().stream().mapToLong(Message::getSerializedSize).sum();
   }
 
-  private static RequestContext addConsistency(
-      RequestContext context, SkywayProto.Consistency consistency) {
-    return context.withConsistency(
-        switch (consistency) {
-          case CONSISTENCY_UNSPECIFIED -> Consistency.DEFAULT;
-          case CONSISTENCY_LOCAL -> Consistency.LOCAL;
-          case CONSISTENCY_LATEST -> Consistency.LATEST;
-          case UNRECOGNIZED ->
-              throw RequestException.createInvalid("consistency has an unknown value");
-        });
-  }
 
   private void answerPage(
       Message request,

@@ -25,7 +25,11 @@ final class RequestTrace {
     return operator != null;
   }
 
-  long getElapsedNanos() {
+  long getStartNanos() {
+ return startNanos;
+}
+
+long getElapsedNanos() {
     return System.nanoTime() - startNanos;
   }
 

@@ -74,14 +74,14 @@ public final class PlanService {
   /** Returns the answer as {@code formatter} converts it, on the context's executor. */
   public <R> CompletableFuture<R> submitPlan(
       RequestContext context, Plan plan, long waitMillis, Function<SubmitAnswer, R> formatter) {
-    long startNanos = System.nanoTime();
+    
     Submission submission =
         Submission.create(
             plan,
             encodePermittedPlan(context.caller(), plan),
             airspace,
             context.session(),
-            Math.min(waitMillis, MAX_WAIT_MILLIS),
+            context.getRemainingMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)),
             context.caller().isAuthority());
     Caller caller = context.caller();
     admission.chargeCaller(
@@ -97,7 +97,7 @@ public final class PlanService {
     return acknowledgement.thenCompose(result -> {
       SubmitAnswer answer = createAnswer(caller, result);
       if (answer.status() != PlanStatus.PENDING) {
-        verdictLatency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        verdictLatency.record(System.nanoTime() - context.arrivalNanos(), TimeUnit.NANOSECONDS);
       }
       PlanId start = AmendmentChain.findStart(answer.id(), answer.replacedBy(), answer.conflict());
       // The plan is saved, so a failed read must not be reported as a refusal.

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import java.util.concurrent.TimeUnit;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
@@ -18,20 +19,31 @@ import org.jspecify.annotations.Nullable;
  *     replica's thread. It rejects no task
  * @param account the share of the {@link ReadScheduler} that pays for the request. Only the names
  *     of internal accounts contain NUL
+ * @param arrivalNanos the {@link System#nanoTime} at which the request arrived
  */
 public record RequestContext(
-    Caller caller, long session, Executor executor, Consistency consistency, String account) {
-  public RequestContext(Caller caller, long session, Executor executor) {
+    Caller caller, long session, Executor executor, Consistency consistency, String account, long arrivalNanos) {
+  /** Creates the context of work that starts now. */
+  public RequestContext(Caller caller, long session, Executor executor, Consistency consistency, String account) {
+    this(caller, session, executor, consistency, account, System.nanoTime());
+  }
+
+  public RequestContext(Caller caller, long session, Executor executor, long arrivalNanos) {
     this(
         caller,
         session,
         executor,
         Consistency.DEFAULT,
-        Objects.requireNonNullElse(caller.operator(), "").replace('\0', ' '));
+        Objects.requireNonNullElse(caller.operator(), "").replace('\0', ' '), arrivalNanos);
   }
 
   public RequestContext withConsistency(Consistency newConsistency) {
-    return new RequestContext(caller, session, executor, newConsistency, account);
+    return new RequestContext(caller, session, executor, newConsistency, account, arrivalNanos);
+  }
+
+  /** Returns what is left of {@code waitMillis}, counted from the request's arrival. */
+  long getRemainingMillis(long waitMillis) {
+    return Math.max(0, waitMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
   }
 
   ReadBound getBound() {

@@ -1,0 +1,43 @@
+package com.nightjar.skyway.server.grpc;
+
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.service.PageRequest;
+import com.nightjar.skyway.server.service.RequestContext;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the fields that have one name and meaning in every request message that has them. */
+final class CommonFields {
+  private CommonFields() {}
+
+  static long parseSession(Message request) {
+    return RequestContext.parseSession("session", (String) findValue(request, "session"));
+  }
+
+  static Consistency parseConsistency(Message request) {
+    if (!(findValue(request, "consistency") instanceof EnumValueDescriptor value)) {
+      return Consistency.DEFAULT;
+    }
+    return switch (value.getNumber()) {
+      case SkywayProto.Consistency.CONSISTENCY_LOCAL_VALUE -> Consistency.LOCAL;
+      case SkywayProto.Consistency.CONSISTENCY_LATEST_VALUE -> Consistency.LATEST;
+      default -> throw RequestException.createInvalid("consistency has an unknown value");
+    };
+  }
+
+  static PageRequest parsePage(Message request) {
+    return PageRequest.parsePage(
+        (String) findValue(request, "after"),
+        findValue(request, "limit") instanceof Integer limit ? limit : PageRequest.DEFAULT_LIMIT);
+  }
+
+  /** Returns null if the message's type has no such field, or the field is not set. */
+  private static @Nullable Object findValue(Message request, String fieldName) {
+    FieldDescriptor field = request.getDescriptorForType().findFieldByName(fieldName);
+    return field != null && request.hasField(field) ? request.getField(field) : null;
+  }
+}

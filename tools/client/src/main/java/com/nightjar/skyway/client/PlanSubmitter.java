@@ -1,0 +1,166 @@
+package com.nightjar.skyway.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.CheckAnswer;
+import com.nightjar.skyway.api.ClearanceAnswer;
+import com.nightjar.skyway.api.ClusterAnswer;
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.api.FlightAnswer;
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.OccupancyAnswer;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.RecoveryAnswer;
+import com.nightjar.skyway.api.RecoveryStatement;
+import com.nightjar.skyway.api.ReviewAnswer;
+import com.nightjar.skyway.api.Rfc3339;
+import com.nightjar.skyway.api.StateAnswer;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Submits plans within the limit of unfinished submissions, and waits for their verdicts. */
+final class PlanSubmitter implements AutoCloseable {
+  private static final Duration POLL_DELAY = Duration.ofMillis(100);
+
+  private final ClientConfig config;
+  private final ClusterCaller caller;
+  private final Session session;
+  private final Semaphore inFlightPermits;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  PlanSubmitter(ClientConfig config, ClusterCaller caller, Session session) {
+    this.config = config;
+    this.caller = caller;
+    this.session = session;
+    inFlightPermits = new Semaphore(config.maxInFlightCount(), true);
+  }
+
+  SubmitAnswer submitPlan(Plan plan) {
+    return sendPlan(plan, acquirePermit());
+  }
+
+  CompletableFuture<SubmitAnswer> submitPlanAsync(Plan plan) {
+    long deadlineNanos = acquirePermit();
+    try {
+      // Only the copy can be cancelled, so the task always runs and releases its permit.
+      return callAsync(() -> sendPlan(plan, deadlineNanos)).copy();
+    } catch (RequestException error) {
+      inFlightPermits.release();
+      throw error;
+    }
+  }
+
+  <T> CompletableFuture<T> callAsync(Supplier<T> call) {
+    try {
+      return CompletableFuture.supplyAsync(call, executor);
+    } catch (RejectedExecutionException _) {
+      throw new RequestException(ErrorCode.UNAVAILABLE, "the client is closed");
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.close();
+  }
+
+  /** Returns the time until which the submission waits for its verdict. */
+  private long acquirePermit() {
+    try {
+      if (!inFlightPermits.tryAcquire(config.timeout().toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new RequestException(
+            ErrorCode.OVERLOADED,
+            "%d submissions are still unfinished after %s; the plan was not sent"
+                .formatted(config.maxInFlightCount(), config.timeout()));
+      }
+      return System.nanoTime() + config.timeout().toNanos();
+    } catch (InterruptedException error) {
+      throw RequestSender.createInterruption();
+    }
+  }
+
+  /** Releases the permit that the caller acquired. */
+  private SubmitAnswer sendPlan(Plan plan, long deadlineNanos) {
+    try {
+      // The node acknowledges within the attempt's timeout, even if the verdict is late.
+      String target = ApiRequest.createTarget("/v1/plans", "wait_ms", config.attemptTimeout().toMillis() / 2);
+      SubmitAnswer answer = caller.sendWrite(caller.computePlanId(plan), target, PlanWriter.DEFAULT.formatPlan(plan), SubmitAnswer.class);
+      session.advanceToken(answer.session());
+      if (answer.status() == PlanStatus.PENDING) {
+        answer = pollVerdict(answer, deadlineNanos);
+      }
+      // A bare cancellation keeps its effect when it is replaced.
+      if (answer.replacedBy() != null && plan.findEnclosingWindow() != null) {
+        throw new InactivePlanException(answer.id(), answer.replacedBy(), answer.current(), answer);
+      }
+      return answer;
+    } finally {
+      inFlightPermits.release();
+    }
+  }
+
+  /** The plan is saved, so a failed read leaves it pending and does not fail the submission. */
+  private SubmitAnswer pollVerdict(SubmitAnswer acknowledgement, long deadlineNanos) {
+    try {
+      while (deadlineNanos - System.nanoTime() > 0) {
+        PlanAnswer answer = caller.readPlan(acknowledgement.id(), Consistency.DEFAULT);
+        if (answer.status() != PlanStatus.PENDING) {
+          return new SubmitAnswer(
+              answer.id(),
+              answer.status(),
+              answer.active(),
+              answer.position(),
+              session.getToken(),
+              answer.conflict(),
+              answer.replacedBy(),
+              answer.current());
+        }
+        RequestSender.sleepWithJitter(POLL_DELAY);
+      }
+      return acknowledgement;
+    } catch (RequestException error) {
+      return acknowledgement;
+    } catch (InterruptedException error) {
+      Thread.currentThread().interrupt();
+      return acknowledgement;
+    }
+  }
+
+}

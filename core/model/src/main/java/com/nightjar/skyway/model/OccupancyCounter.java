@@ -35,7 +35,8 @@ public final class OccupancyCounter {
         Amendments.clipReservations(plan.reservations(), window),
         airspace,
         triple -> !cells.contains(triple.cell()) || addUnits(triple, plan.units()))) {
-      throw RequestException.createLimitExceeded("the answer has more than the limit of %d entries", PlanValidator.MAX_QUERY_ENTRY_COUNT);
+      throw RequestException.createLimitExceeded(
+          "the answer has more than the limit of %d entries", PlanValidator.MAX_QUERY_ENTRY_COUNT);
     }
   }
 
@@ -49,7 +50,9 @@ public final class OccupancyCounter {
         int layer = (int) (key % Airspace.MAX_LAYER_COUNT);
         long capacity =
             cellCaps.stream()
-                .filter(cap -> (cap.layerMask() >>> layer & 1) != 0 && cap.coversAnySlot(slot, slot + 1, airspace))
+                .filter(cap ->
+                    (cap.layerMask() >>> layer & 1) != 0
+                        && cap.coversAnySlot(slot, slot + 1, airspace))
                 .mapToLong(Constraint.CapacityCap::limit)
                 .reduce(airspace.getCapacity(cell), Math::min);
         visitor.accept(new OccupancyEntry(cell, layer, slot, units, capacity));
@@ -60,7 +63,10 @@ public final class OccupancyCounter {
   /** Returns whether the number of entries is still within its limit. */
   private boolean addUnits(ReservedTriples.Triple triple, long units) {
     long key = triple.slot() * Airspace.MAX_LAYER_COUNT + triple.layer();
-    long sum = unitsByCell.computeIfAbsent(triple.cell(), _ -> new TreeMap<>()).merge(key, units, Long::sum);
+    long sum =
+        unitsByCell
+            .computeIfAbsent(triple.cell(), _ -> new TreeMap<>())
+            .merge(key, units, Long::sum);
     entryCount += sum == units ? 1 : 0;
     return entryCount <= PlanValidator.MAX_QUERY_ENTRY_COUNT;
   }

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.model.OccupancyEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
@@ -97,7 +97,8 @@ final class ShardFailoverTest {
   @ValueSource(booleans = {false, true})
   void readsAreaWithoutSessionAfterHealthyShardHasDiscardedCommonPosition(boolean isRestarted) {
     long localCell = script.getCell(0);
-    Acknowledgement crossing = script.submitPlan(node, script.createFlight(1, localCell, remoteCell));
+    Acknowledgement crossing =
+        script.submitPlan(node, script.createFlight(1, localCell, remoteCell));
     Acknowledgement local = script.submitPlan(node, script.createFlight(2, localCell));
     for (int region = 1; region < REGION_COUNT; region++) {
       script.getNode(1, region).crashNode();
@@ -111,10 +112,16 @@ final class ShardFailoverTest {
     }
 
     CellSet cells = CellSet.of(localCell, remoteCell);
-    var occupancy = script.awaitResult(script.sendQuery(node, new Query.Occupancy(cells, ScriptedCluster.WINDOW)));
-    var active = script.awaitResult(script.sendQuery(node, new Query.ActivePlans(cells, ScriptedCluster.WINDOW, false)));
+    var occupancy =
+        script.awaitResult(
+            script.sendQuery(node, new Query.Occupancy(cells, ScriptedCluster.WINDOW)));
+    var active =
+        script.awaitResult(
+            script.sendQuery(node, new Query.ActivePlans(cells, ScriptedCluster.WINDOW, false)));
 
-    assertThat(occupancy.value().entries()).extracting(OccupancyEntry::units).containsExactlyInAnyOrder(3L, 1L);
+    assertThat(occupancy.value().entries())
+        .extracting(OccupancyEntry::units)
+        .containsExactlyInAnyOrder(3L, 1L);
     assertThat(active.value()).containsExactly(crossing.position(), local.position());
     assertThat(active.isStale()).isTrue();
     script.checkPromises();

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.client;
 
-import java.nio.charset.StandardCharsets;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -30,5 +30,4 @@ record ApiRequest(String target, byte @Nullable [] body, String sessionToken, bo
     }
     return path + query;
   }
-
 }

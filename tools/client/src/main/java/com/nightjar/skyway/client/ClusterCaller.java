@@ -1,59 +1,21 @@
 package com.nightjar.skyway.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AirspaceJson;
-import com.nightjar.skyway.api.AlternativesAnswer;
-import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.AreaRequest;
-import com.nightjar.skyway.api.CheckAnswer;
-import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.Consistency;
-import com.nightjar.skyway.api.FlightAnswer;
-import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.api.ListingAnswer;
-import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
-import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
-import com.nightjar.skyway.api.RecoveryAnswer;
-import com.nightjar.skyway.api.RecoveryStatement;
-import com.nightjar.skyway.api.ReviewAnswer;
-import com.nightjar.skyway.api.Rfc3339;
-import com.nightjar.skyway.api.StateAnswer;
-import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
-import java.io.IOException;
 import java.net.URI;
-import java.net.URLEncoder;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.StringJoiner;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a request with the session to the node of its shard, and parses the answer. */
@@ -65,7 +27,13 @@ final class ClusterCaller {
   private final Airspace airspace;
   private final Session session;
 
-  ClusterCaller(Consistency configuredConsistency, RequestSender sender, Router router, ClusterAnswer cluster, Airspace airspace, Session session) {
+  ClusterCaller(
+      Consistency configuredConsistency,
+      RequestSender sender,
+      Router router,
+      ClusterAnswer cluster,
+      Airspace airspace,
+      Session session) {
     this.configuredConsistency = configuredConsistency;
     this.sender = sender;
     this.router = router;
@@ -80,8 +48,10 @@ final class ClusterCaller {
   }
 
   /** Adds the configured consistency, or else {@code defaultConsistency}, to the parameters. */
-  String createReadTarget(String path, Consistency defaultConsistency, @Nullable Object... namesAndValues) {
-    Consistency consistency = configuredConsistency == Consistency.DEFAULT ? defaultConsistency : configuredConsistency;
+  String createReadTarget(
+      String path, Consistency defaultConsistency, @Nullable Object... namesAndValues) {
+    Consistency consistency =
+        configuredConsistency == Consistency.DEFAULT ? defaultConsistency : configuredConsistency;
     return ApiRequest.createTarget(
         ApiRequest.createTarget(path, namesAndValues),
         "consistency",
@@ -93,7 +63,8 @@ final class ClusterCaller {
   }
 
   <T> T sendWrite(PlanId id, String target, byte[] body, Class<T> type) {
-    return sendRequest(listHomeEndpoints(id), new ApiRequest(target, body, session.getToken(), true), type);
+    return sendRequest(
+        listHomeEndpoints(id), new ApiRequest(target, body, session.getToken(), true), type);
   }
 
   PlanAnswer readPlan(PlanId id, Consistency defaultConsistency) {
@@ -120,7 +91,6 @@ final class ClusterCaller {
     PlanValidator.validateArea(cells, window, airspace);
     return router.listEndpoints(cluster.shardMap().getShard(Zones.getCellZone(cells.getCell(0))));
   }
-
 
   private <T> T sendRequest(List<URI> endpoints, ApiRequest request, Class<T> type) {
     return RequestSender.parseAnswer(sender.sendRequest(endpoints, request).body(), type);

@@ -1,52 +1,14 @@
 package com.nightjar.skyway.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AirspaceJson;
-import com.nightjar.skyway.api.AlternativesAnswer;
-import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.api.AreaRequest;
-import com.nightjar.skyway.api.CheckAnswer;
-import com.nightjar.skyway.api.ClearanceAnswer;
-import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.Consistency;
-import com.nightjar.skyway.api.FlightAnswer;
-import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.api.ListingAnswer;
-import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
-import com.nightjar.skyway.api.RecoveryAnswer;
-import com.nightjar.skyway.api.RecoveryStatement;
-import com.nightjar.skyway.api.ReviewAnswer;
-import com.nightjar.skyway.api.Rfc3339;
-import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Amendments;
-import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Zones;
-import java.io.IOException;
-import java.net.URI;
-import java.net.URLEncoder;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,7 +16,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Submits plans within the limit of unfinished submissions, and waits for their verdicts. */
 final class PlanSubmitter implements AutoCloseable {
@@ -120,8 +81,14 @@ final class PlanSubmitter implements AutoCloseable {
   private SubmitAnswer sendPlan(Plan plan, long deadlineNanos) {
     try {
       // The node acknowledges within the attempt's timeout, even if the verdict is late.
-      String target = ApiRequest.createTarget("/v1/plans", "wait_ms", config.attemptTimeout().toMillis() / 2);
-      SubmitAnswer answer = caller.sendWrite(caller.computePlanId(plan), target, PlanWriter.DEFAULT.formatPlan(plan), SubmitAnswer.class);
+      String target =
+          ApiRequest.createTarget("/v1/plans", "wait_ms", config.attemptTimeout().toMillis() / 2);
+      SubmitAnswer answer =
+          caller.sendWrite(
+              caller.computePlanId(plan),
+              target,
+              PlanWriter.DEFAULT.formatPlan(plan),
+              SubmitAnswer.class);
       session.advanceToken(answer.session());
       if (answer.status() == PlanStatus.PENDING) {
         answer = pollVerdict(answer, deadlineNanos);
@@ -162,5 +129,4 @@ final class PlanSubmitter implements AutoCloseable {
       return acknowledgement;
     }
   }
-
 }

@@ -14,8 +14,6 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
-import com.nightjar.skyway.api.PlanStatus;
-import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.api.ReviewAnswer;
@@ -27,32 +25,17 @@ import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Zones;
-import java.io.IOException;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 public final class SkywayClient implements AutoCloseable {
   private final ClientConfig config;
   private final HttpTransport transport;
+  private final RequestSender sender;
   private final ClusterAnswer cluster;
   private final Router router;
   private final Airspace airspace;
@@ -79,7 +63,7 @@ public final class SkywayClient implements AutoCloseable {
   private SkywayClient(ClientConfig config, HttpTransport transport) {
     this.config = config;
     this.transport = transport;
-    RequestSender sender = new RequestSender(config, transport);
+    sender = new RequestSender(config, transport);
     HttpResponse<byte[]> response =
         sender.sendRequest(config.endpoints(), new ApiRequest("/v1/cluster", null, "", false));
     cluster = RequestSender.parseAnswer(response.body(), ClusterAnswer.class);
@@ -177,7 +161,9 @@ public final class SkywayClient implements AutoCloseable {
   public AlternativesAnswer findAlternatives(Plan flight, Duration maxDelay) {
     return caller.sendPlanRead(
         flight,
-        caller.createReadTarget("/v1/plans/alternatives", Consistency.LATEST,
+        caller.createReadTarget(
+            "/v1/plans/alternatives",
+            Consistency.LATEST,
             "max_delay_seconds",
             maxDelay.toSeconds()),
         AlternativesAnswer.class);
@@ -222,7 +208,8 @@ public final class SkywayClient implements AutoCloseable {
             revision == null
                 ? Map.of("action", "dismiss")
                 : Map.of("action", "revise", "plan", revision));
-    ReviewAnswer answer = caller.sendWrite(id, "/v1/plans/" + id + "/review", body, ReviewAnswer.class);
+    ReviewAnswer answer =
+        caller.sendWrite(id, "/v1/plans/" + id + "/review", body, ReviewAnswer.class);
     session.advanceToken(answer.session());
     return answer;
   }
@@ -236,11 +223,8 @@ public final class SkywayClient implements AutoCloseable {
   public List<ListedPlan> findPlans(String operator, String reference) {
     return listings.observePlans(
         readJson(
-                caller.createReadTarget("/v1/plans", Consistency.LATEST,
-                    "operator",
-                    operator,
-                    "reference",
-                    reference),
+                caller.createReadTarget(
+                    "/v1/plans", Consistency.LATEST, "operator", operator, "reference", reference),
                 ListingAnswer.class)
             .plans());
   }
@@ -248,7 +232,9 @@ public final class SkywayClient implements AutoCloseable {
   /** Returns one page of the decided plans above {@code after}; null means from the beginning. */
   public ListingAnswer listPlans(@Nullable String after, int limit, boolean includesPlans) {
     return readJson(
-        caller.createReadTarget("/v1/plans", Consistency.DEFAULT,
+        caller.createReadTarget(
+            "/v1/plans",
+            Consistency.DEFAULT,
             "after",
             after,
             "limit",
@@ -261,7 +247,9 @@ public final class SkywayClient implements AutoCloseable {
   /** Returns one page of the quarantined plans above {@code after}, with their content. */
   public ListingAnswer listQuarantinedPlans(@Nullable String after, int limit) {
     return readJson(
-        caller.createReadTarget("/v1/plans", Consistency.DEFAULT,
+        caller.createReadTarget(
+            "/v1/plans",
+            Consistency.DEFAULT,
             "after",
             after,
             "limit",
@@ -306,7 +294,8 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Returns the quarantined plans that have not been reviewed. */
   public List<ListedPlan> listQuarantineQueue() {
-    return listings.readPages(router.listDefaultEndpoints(), "/v1/quarantine", null, Consistency.DEFAULT);
+    return listings.readPages(
+        router.listDefaultEndpoints(), "/v1/quarantine", null, Consistency.DEFAULT);
   }
 
   public OccupancyAnswer readOccupancy(CellSet cells, Window window) {
@@ -318,9 +307,7 @@ public final class SkywayClient implements AutoCloseable {
   }
 
   public StateAnswer readState() {
-    return readJson(
-        caller.createReadTarget("/v1/state", Consistency.DEFAULT),
-        StateAnswer.class);
+    return readJson(caller.createReadTarget("/v1/state", Consistency.DEFAULT), StateAnswer.class);
   }
 
   /** Opens the feed after a position; null means from now. */
@@ -374,5 +361,4 @@ public final class SkywayClient implements AutoCloseable {
     submitter.close();
     transport.close();
   }
-
 }

@@ -50,10 +50,14 @@ final class QueryRouter {
       handler.onError(error);
       return;
     }
-    routeQuery(query, bound, StoredAreaRead.canAnswer(query, bound) ? addStoreFallback(query, bound, handler) : handler);
+    routeQuery(
+        query,
+        bound,
+        StoredAreaRead.canAnswer(query, bound) ? addStoreFallback(query, bound, handler) : handler);
   }
 
-  private <T> ResponseHandler<ReadResult<T>> addStoreFallback(Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
+  private <T> ResponseHandler<ReadResult<T>> addStoreFallback(
+      Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
     return ResponseHandlers.createHandler(
         handler::onResult,
         error -> {
@@ -65,7 +69,8 @@ final class QueryRouter {
         });
   }
 
-  private <T> void routeQuery(Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
+  private <T> void routeQuery(
+      Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
     int[] partitions = listPartitions(query, config);
     switch (bound.mode()) {
       case AT_LEAST -> readAtLeast(query, partitions, bound.position(), handler);

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.coordinator;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.OccupancyCounter;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
@@ -15,7 +16,6 @@ import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ResponseHandler;
-import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.replica.history.FilterRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +112,8 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
     if (page.value().completeThrough() < page.through()) {
       readPage(page.value().completeThrough(), ReadBound.ofExact(page.through()));
     } else {
-      handler.onResult(new ReadResult<>(page.through(), getValue.get(), /* isStale= */ true, costMicros));
+      handler.onResult(
+          new ReadResult<>(page.through(), getValue.get(), /* isStale= */ true, costMicros));
     }
   }
 

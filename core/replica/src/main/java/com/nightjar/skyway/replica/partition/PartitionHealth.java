@@ -75,7 +75,8 @@ final class PartitionHealth {
     long positionMicros = Positions.getMicros(position);
     long laggedExpiryMicros = expiryMicros - report.replication().clockLagMicros();
     return positionMicros > expiryMicros
-        || Math.min(positionMicros, getClockMicros()) > Math.max(lagSettledMicros, laggedExpiryMicros + LAG_SETTLING_MICROS);
+        || Math.min(positionMicros, getClockMicros())
+            > Math.max(lagSettledMicros, laggedExpiryMicros + LAG_SETTLING_MICROS);
   }
 
   SequencerReport getReport() {
@@ -86,7 +87,8 @@ final class PartitionHealth {
     if (!hasOutage()) {
       outageStartMicros = getMonotonicMicros();
     }
-    boolean hasLagChanged = newReport.replication().clockLagMicros() != report.replication().clockLagMicros();
+    boolean hasLagChanged =
+        newReport.replication().clockLagMicros() != report.replication().clockLagMicros();
     report = newReport;
     if (hasLagChanged) {
       lagSettledMicros = getClockMicros() + LAG_SETTLING_MICROS;

@@ -3,7 +3,6 @@ package com.nightjar.skyway.replica.partition;
 import com.nightjar.skyway.engine.EngineReader;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.replica.MemoryLevel;

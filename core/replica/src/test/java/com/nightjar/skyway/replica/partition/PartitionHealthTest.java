@@ -1,10 +1,10 @@
 package com.nightjar.skyway.replica.partition;
 
-import com.nightjar.skyway.replication.RecoveryStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.status.SequencerReport;
+import com.nightjar.skyway.replication.RecoveryStatus;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,18 @@ final class PartitionHealthTest {
   private void settleClockLag(long lagMicros) {
     health.updateReport(
         new SequencerReport(
-            new ReplicationStatus(true, true, 1, "", List.of(), RecoveryStatus.UNKNOWN, nowMicros + lagMicros, lagMicros, 0), 0, Map.of()));
+            new ReplicationStatus(
+                true,
+                true,
+                1,
+                "",
+                List.of(),
+                RecoveryStatus.UNKNOWN,
+                nowMicros + lagMicros,
+                lagMicros,
+                0),
+            0,
+            Map.of()));
     nowMicros += 60_000_000;
   }
 

@@ -51,12 +51,13 @@ final class CallStarter {
   private <T> CompletableFuture<T> admitOperation(
       Message request, Function<RequestContext, CompletableFuture<T>> operation) {
     long arrivalNanos = System.nanoTime();
-int byteCount = request.getSerializedSize();
+    int byteCount = request.getSerializedSize();
     boolean isInline = byteCount <= ApiServices.MAX_INLINE_REQUEST_BYTES;
     Function<Caller, CompletableFuture<T>> admitter =
         caller -> {
           RequestContext context =
-              new RequestContext(caller, CommonFields.parseSession(request), executor, arrivalNanos).withConsistency(CommonFields.parseConsistency(request));
+              new RequestContext(caller, CommonFields.parseSession(request), executor, arrivalNanos)
+                  .withConsistency(CommonFields.parseConsistency(request));
           Supplier<CompletableFuture<T>> call =
               () ->
                   isInline

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.service.PageRequest;
 import com.nightjar.skyway.server.service.RequestContext;
 import org.jspecify.annotations.Nullable;

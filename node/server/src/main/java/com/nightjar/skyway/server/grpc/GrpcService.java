@@ -1,24 +1,22 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.server.service.QuarantineService;
-import com.nightjar.skyway.server.service.ListingService;
-import com.nightjar.skyway.server.service.ReadService;
 import com.google.protobuf.Message;
 import com.nightjar.skyway.api.ClosedArea;
-import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.ReviewRequest;
 import com.nightjar.skyway.api.RoutingAnswer;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.FeedService;
 import com.nightjar.skyway.server.service.FlightService;
+import com.nightjar.skyway.server.service.ListingService;
 import com.nightjar.skyway.server.service.PageRequest;
 import com.nightjar.skyway.server.service.PlanService;
+import com.nightjar.skyway.server.service.QuarantineService;
+import com.nightjar.skyway.server.service.ReadService;
 import com.nightjar.skyway.server.service.RequestContext;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -55,8 +53,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   @Override
   public void submitPlan(
       SkywayProto.SubmitRequest request, StreamObserver<SkywayProto.Verdict> observer) {
-    answerUnary(
-        request, observer, context -> startSubmission(request, context));
+    answerUnary(request, observer, context -> startSubmission(request, context));
   }
 
   @Override
@@ -66,9 +63,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     return new SubmitStream(
         observer,
         starter,
-        request ->
-            starter.startOperation(
-                request, context -> startSubmission(request, context)));
+        request -> starter.startOperation(request, context -> startSubmission(request, context)));
   }
 
   @Override
@@ -79,9 +74,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         observer,
         context ->
             plans
-                .checkPlan(
-                    context,
-                    decoder.decodePlan(request.getPlan()))
+                .checkPlan(context, decoder.decodePlan(request.getPlan()))
                 .thenApply(AnswerEncoder::encodeCheck));
   }
 
@@ -93,9 +86,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         observer,
         context ->
             reads
-                .getPlan(
-                    context,
-                    PlanId.parseId(request.getId()))
+                .getPlan(context, PlanId.parseId(request.getId()))
                 .thenApply(AnswerEncoder::encodePlanAnswer));
   }
 
@@ -106,12 +97,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         request,
         observer,
         context ->
-            listings
-                .listPlans(
-                    context,
-                    CommonFields.parsePage(request),
-                    RequestDecoder.decodeCriteria(request),
-                    request.getIncludePlan()));
+            listings.listPlans(
+                context,
+                CommonFields.parsePage(request),
+                RequestDecoder.decodeCriteria(request),
+                request.getIncludePlan()));
   }
 
   @Override
@@ -121,13 +111,12 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         request,
         observer,
         context ->
-            listings
-                .findPlans(
-                    context,
-                    request.getOperator(),
-                    request.getReference(),
-                    PageRequest.parsePage(request.getAfter(), PageRequest.MAX_LIMIT),
-                    request.getIncludePlan()));
+            listings.findPlans(
+                context,
+                request.getOperator(),
+                request.getReference(),
+                PageRequest.parsePage(request.getAfter(), PageRequest.MAX_LIMIT),
+                request.getIncludePlan()));
   }
 
   @Override
@@ -137,12 +126,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         request,
         observer,
         context ->
-            listings
-                .listActivePlans(
-                    context,
-                    RequestDecoder.decodeArea(request.getArea()),
-                    CommonFields.parsePage(request),
-                    request.getConstraintsOnly()));
+            listings.listActivePlans(
+                context,
+                RequestDecoder.decodeArea(request.getArea()),
+                CommonFields.parsePage(request),
+                request.getConstraintsOnly()));
   }
 
   @Override
@@ -154,9 +142,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         observer,
         context ->
             reads
-                .getOccupancy(
-                    context,
-                    RequestDecoder.decodeArea(request.getArea()))
+                .getOccupancy(context, RequestDecoder.decodeArea(request.getArea()))
                 .thenApply(answer -> createOccupancySource(context, answer)));
   }
 
@@ -166,10 +152,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     answerUnary(
         request,
         observer,
-        context ->
-            reads
-                .getState(context)
-                .thenApply(AnswerEncoder::encodeState));
+        context -> reads.getState(context).thenApply(AnswerEncoder::encodeState));
   }
 
   @Override
@@ -223,10 +206,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         observer,
         context ->
             flights
-                .findAlternatives(
-                    context,
-                    decoder.decodePlan(request.getPlan()),
-                    maxDelaySeconds)
+                .findAlternatives(context, decoder.decodePlan(request.getPlan()), maxDelaySeconds)
                 .thenApply(AnswerEncoder::encodeAlternatives));
   }
 
@@ -267,12 +247,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         request,
         observer,
         context ->
-            listings
-                .listAreaHistory(
-                    context,
-                    RequestDecoder.decodeArea(request.getArea()),
-                    CommonFields.parsePage(request),
-                    request.getHeldOnly()));
+            listings.listAreaHistory(
+                context,
+                RequestDecoder.decodeArea(request.getArea()),
+                CommonFields.parsePage(request),
+                request.getHeldOnly()));
   }
 
   @Override
@@ -281,11 +260,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     answerPage(
         request,
         observer,
-        context ->
-            quarantine
-                .listQueue(
-                    context,
-                    CommonFields.parsePage(request)));
+        context -> quarantine.listQueue(context, CommonFields.parsePage(request)));
   }
 
   @Override
@@ -297,8 +272,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         context ->
             services
                 .feed()
-                .openSubscription(
-                    context, request.getAfter())
+                .openSubscription(context, request.getAfter())
                 .thenApply(GrpcService::createFeedSource));
   }
 
@@ -308,12 +282,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         request.hasWaitMs()
             ? Integer.toUnsignedLong(request.getWaitMs())
             : PlanService.DEFAULT_WAIT_MILLIS;
-    return plans
-        .submitPlan(
-            context,
-            decoder.decodePlan(request.getPlan()),
-            waitMillis,
-            AnswerEncoder::encodeSubmission);
+    return plans.submitPlan(
+        context,
+        decoder.decodePlan(request.getPlan()),
+        waitMillis,
+        AnswerEncoder::encodeSubmission);
   }
 
   private ResponseSource<SkywayProto.OccupancyResponse> createOccupancySource(
@@ -353,15 +326,12 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     return batch.messages().stream().mapToLong(Message::getSerializedSize).sum();
   }
 
-
   private void answerPage(
       Message request,
-      String session,
       StreamObserver<SkywayProto.PlanPage> observer,
       Function<RequestContext, CompletableFuture<ListingAnswer>> operation) {
     answerStream(
         request,
-        session,
         observer,
         context ->
             operation
@@ -380,7 +350,6 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
 
   private <T> void answerUnary(
       Message request,
-      String session,
       StreamObserver<T> observer,
       Function<RequestContext, CompletableFuture<T>> operation) {
     CallStarter starter = new CallStarter(services, eventLoops.next());
@@ -388,7 +357,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
     var _ =
         starter
-            .startOperation(request, session, operation)
+            .startOperation(request, operation)
             .handle((message, failure) -> {
               if (failure == null) {
                 observer.onNext(message);
@@ -402,11 +371,10 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
 
   private <T> void answerStream(
       Message request,
-      String session,
       StreamObserver<T> observer,
       Function<RequestContext, CompletableFuture<ResponseSource<T>>> operation) {
     CallStarter starter = new CallStarter(services, eventLoops.next());
     new ResponseWriter<>(observer, starter.getExecutor(), services.config().idleTimeout())
-        .writeResponse(starter.startOperation(request, session, operation));
+        .writeResponse(starter.startOperation(request, operation));
   }
 }

@@ -26,10 +26,10 @@ final class RequestTrace {
   }
 
   long getStartNanos() {
- return startNanos;
-}
+    return startNanos;
+  }
 
-long getElapsedNanos() {
+  long getElapsedNanos() {
     return System.nanoTime() - startNanos;
   }
 

@@ -157,7 +157,9 @@ final class Router {
           trace.recordAuthentication(
               authenticated.target().route(), Objects.requireNonNullElse(caller.operator(), ""));
           return admitRequest(
-              authenticated, new RequestContext(caller, session, channel.eventLoop(), trace.getStartNanos()), trace);
+              authenticated,
+              new RequestContext(caller, session, channel.eventLoop(), trace.getStartNanos()),
+              trace);
         };
     if (authentication.state() == Future.State.SUCCESS) {
       return admitter.apply(authentication.resultNow(), request);

@@ -74,7 +74,7 @@ public final class PlanService {
   /** Returns the answer as {@code formatter} converts it, on the context's executor. */
   public <R> CompletableFuture<R> submitPlan(
       RequestContext context, Plan plan, long waitMillis, Function<SubmitAnswer, R> formatter) {
-    
+
     Submission submission =
         Submission.create(
             plan,

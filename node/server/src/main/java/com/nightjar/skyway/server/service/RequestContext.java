@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import java.util.concurrent.TimeUnit;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
@@ -9,6 +8,7 @@ import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.security.Caller;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param arrivalNanos the {@link System#nanoTime} at which the request arrived
  */
 public record RequestContext(
-    Caller caller, long session, Executor executor, Consistency consistency, String account, long arrivalNanos) {
+    Caller caller,
+    long session,
+    Executor executor,
+    Consistency consistency,
+    String account,
+    long arrivalNanos) {
   /** Creates the context of work that starts now. */
-  public RequestContext(Caller caller, long session, Executor executor, Consistency consistency, String account) {
+  public RequestContext(
+      Caller caller, long session, Executor executor, Consistency consistency, String account) {
     this(caller, session, executor, consistency, account, System.nanoTime());
   }
 
@@ -34,7 +40,12 @@ public record RequestContext(
         session,
         executor,
         Consistency.DEFAULT,
-        Objects.requireNonNullElse(caller.operator(), "").replace('\0', ' '), arrivalNanos);
+        Objects.requireNonNullElse(caller.operator(), "").replace('\0', ' '),
+        arrivalNanos);
+  }
+
+  public RequestContext(Caller caller, long session, Executor executor) {
+    this(caller, session, executor, System.nanoTime());
   }
 
   public RequestContext withConsistency(Consistency newConsistency) {
@@ -43,7 +54,8 @@ public record RequestContext(
 
   /** Returns what is left of {@code waitMillis}, counted from the request's arrival. */
   long getRemainingMillis(long waitMillis) {
-    return Math.max(0, waitMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
+    return Math.max(
+        0, waitMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
   }
 
   ReadBound getBound() {

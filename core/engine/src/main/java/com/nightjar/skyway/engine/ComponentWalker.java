@@ -1,10 +1,12 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.corridor.Clause;
+import com.nightjar.skyway.engine.corridor.CorridorSet;
 import com.nightjar.skyway.engine.index.ClauseIndex;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Rule;
 import java.util.List;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -15,19 +17,25 @@ import org.jspecify.annotations.Nullable;
  * reuses its buffers.
  */
 final class ComponentWalker {
-  private static final int LOOKUP_COST = 4;
+  private static final int LOOKUP_COST = 2;
+  private static final int INITIAL_TERM_CAPACITY = 32;
 
   private final ClauseIndex clauses;
   private final RuleCertificates certificates;
 
-  /** By corridor, the slots in which it is in a component of the plan. */
+  private final CorridorSet corridors = new CorridorSet();
+
+  /** By index in {@link #corridors}, the slots in which it is in a component of the plan. */
   private final long[] reachedSlots = new long[Airspace.MAX_NETWORK_CORRIDOR_COUNT];
 
-  /** By corridor, those of its reached slots whose clauses are still to be read. */
+  /** By the same index, those of the reached slots whose clauses are still to be read. */
   private final long[] pendingSlots = new long[Airspace.MAX_NETWORK_CORRIDOR_COUNT];
 
-  /** The corridors of the last walk, each once for every time that it gained pending slots. */
+  /** The indexes of the walk, each once for every time that it gained pending slots. */
   private final IntArrayList queue = new IntArrayList();
+
+  /** The corridors that the walk reached in the block's last slot. */
+  private final IntArrayList lastCorridors = new IntArrayList();
 
   ComponentWalker(ClauseIndex clauses, RuleCertificates certificates) {
     this.clauses = clauses;
@@ -35,23 +43,35 @@ final class ComponentWalker {
   }
 
   /**
-   * Appends the lower plans' terms to the plan's own. Returns the first slot after the block in
-   * which a lower clause starts or ends on the components of the block's last slot.
+   * Appends the lower plans' terms to the plan's own. Returns a slot from the block's end to {@code
+   * limitSlot} before which no lower clause starts or ends on the components of its last slot.
    */
   long addLowerTerms(
-      Evaluation evaluation, int networkIndex, SlotBlock block, List<CorridorTerm> terms) {
+      Evaluation evaluation,
+      int networkIndex,
+      SlotBlock block,
+      List<CorridorTerm> terms,
+      long limitSlot) {
+    long ownSlots = 0;
+    for (int index = 0; index < terms.size(); index++) {
+      ownSlots |= terms.get(index).slotMask;
+    }
+    clauses.selectSlots(networkIndex, block.getFirstSlot(ownSlots), block.getLimitSlot(ownSlots));
     for (int index = 0; index < terms.size(); index++) {
       reachCorridors(terms.get(index).clause, terms.get(index).slotMask);
     }
-    long changeSlot = Long.MAX_VALUE;
-    Int2ObjectHashMap<CorridorTerm> termByAddress = new Int2ObjectHashMap<>();
+    long changeSlot = limitSlot;
+    Int2ObjectHashMap<CorridorTerm> termByAddress =
+        new Int2ObjectHashMap<>(INITIAL_TERM_CAPACITY, Hashing.DEFAULT_LOAD_FACTOR);
     for (int head = 0; head < queue.size(); head++) {
-      int corridor = queue.getInt(head);
-      long slotMask = pendingSlots[corridor];
-      pendingSlots[corridor] = 0;
+      int corridorIndex = queue.getInt(head);
+      long slotMask = pendingSlots[corridorIndex];
+      pendingSlots[corridorIndex] = 0;
       IntArrayList addresses =
           clauses.listAddresses(
-              networkIndex, corridor, block.getFirstSlot(slotMask), block.getLimitSlot(slotMask));
+              corridors.getCorridor(corridorIndex),
+              block.getFirstSlot(slotMask),
+              block.getLimitSlot(slotMask));
       evaluation.addCost(LOOKUP_COST + addresses.size());
       for (int index = 0; index < addresses.size(); index++) {
         int address = addresses.getInt(index);
@@ -71,22 +91,23 @@ final class ComponentWalker {
         }
       }
     }
-    return Math.min(changeSlot, finishWalk(networkIndex, block));
+    return finishWalk(networkIndex, block, changeSlot);
   }
 
-  /** Clears the buffers, and returns the next start of a clause on the last slot's corridors. */
-  private long finishWalk(int networkIndex, SlotBlock block) {
-    long startSlot = Long.MAX_VALUE;
-    for (int index = 0; index < queue.size(); index++) {
-      int corridor = queue.getInt(index);
-      if (block.getLimitSlot(reachedSlots[corridor]) == block.getEndSlot()) {
-        startSlot =
-            Math.min(startSlot, clauses.findNextStart(networkIndex, corridor, block.getEndSlot()));
+  /** Clears the buffers, and lowers {@code limitSlot} to the next start of a clause. */
+  private long finishWalk(int networkIndex, SlotBlock block, long limitSlot) {
+    lastCorridors.clear();
+    for (int index = 0; index < corridors.getSize(); index++) {
+      if (block.getLimitSlot(reachedSlots[index]) == block.getEndSlot()) {
+        lastCorridors.addInt(corridors.getCorridor(index));
       }
-      reachedSlots[corridor] = 0;
+      reachedSlots[index] = 0;
     }
+    corridors.removeAll();
     queue.clear();
-    return startSlot;
+    return lastCorridors.isEmpty() || limitSlot == block.getEndSlot()
+        ? limitSlot
+        : clauses.findNextStart(networkIndex, lastCorridors, block.getEndSlot(), limitSlot);
   }
 
   /** Returns null if the clause's plan is absent from {@code view}. */
@@ -107,13 +128,15 @@ final class ComponentWalker {
   }
 
   private void reachCorridors(Clause clause, long slotMask) {
+    clauses.prefetchCorridors(clause.corridors());
     for (int corridor : clause.corridors()) {
-      long newSlots = slotMask & ~reachedSlots[corridor];
-      if (newSlots != 0 && pendingSlots[corridor] == 0) {
-        queue.addInt(corridor);
+      int index = corridors.addCorridor(corridor);
+      long newSlots = slotMask & ~reachedSlots[index];
+      if (newSlots != 0 && pendingSlots[index] == 0) {
+        queue.addInt(index);
       }
-      reachedSlots[corridor] |= newSlots;
-      pendingSlots[corridor] |= newSlots;
+      reachedSlots[index] |= newSlots;
+      pendingSlots[index] |= newSlots;
     }
   }
 }

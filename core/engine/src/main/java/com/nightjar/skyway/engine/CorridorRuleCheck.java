@@ -53,24 +53,24 @@ final class CorridorRuleCheck {
   /** Returns the first slot after the block in which the result may be worse. */
   private long checkBlock(Evaluation evaluation, CorridorFootprint footprint, long firstSlot) {
     SlotBlock block = SlotBlock.createBlock(firstSlot);
-    long changeSlot = Long.MAX_VALUE;
+    Map<Integer, List<CorridorTerm>> termsByNetwork = footprint.readTerms(block, firstSlot);
+    long endSlot = block.getEndSlot();
+    long changeSlot =
+        footprint.findNextSlot(endSlot) > endSlot
+            ? endSlot
+            : Math.min(
+                footprint.findNextChange(block), state.reservations.findNextPeriodStart(endSlot));
     List<NetworkCheck> networks = new ArrayList<>(1);
-    for (Map.Entry<Integer, List<CorridorTerm>> entry :
-        footprint.readTerms(block, firstSlot).entrySet()) {
+    for (Map.Entry<Integer, List<CorridorTerm>> entry : termsByNetwork.entrySet()) {
       int networkIndex = entry.getKey();
       List<CorridorTerm> terms = entry.getValue();
-      changeSlot =
-          Math.min(changeSlot, walker.addLowerTerms(evaluation, networkIndex, block, terms));
+      changeSlot = walker.addLowerTerms(evaluation, networkIndex, block, terms, changeSlot);
       reservations.addCountedTerms(evaluation, networkIndex, block, terms);
       networks.add(
           new NetworkCheck(state, builder, certificates, evaluation, networkIndex, block, terms));
     }
     checkCandidates(evaluation, networks);
-    if (footprint.findNextSlot(block.getEndSlot()) > block.getEndSlot()) {
-      return block.getEndSlot();
-    }
-    changeSlot = Math.min(changeSlot, footprint.findNextChange(block));
-    return Math.min(changeSlot, state.reservations.findNextPeriodStart(block.getEndSlot()));
+    return changeSlot;
   }
 
   private void checkCandidates(Evaluation evaluation, List<NetworkCheck> networks) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +113,9 @@ public sealed interface Constraint {
       implements Constraint {
     /** Sorts the corridor names. */
     public CorridorConstraint {
-      corridors = corridors.stream().sorted().toList();
+      String[] names = corridors.toArray(new String[0]);
+      Arrays.sort(names);
+      corridors = List.of(names);
     }
 
     public CorridorConstraint(

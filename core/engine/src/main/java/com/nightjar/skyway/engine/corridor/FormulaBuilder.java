@@ -2,7 +2,6 @@ package com.nightjar.skyway.engine.corridor;
 
 import com.nightjar.skyway.model.Airspace;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** Splits clauses into components with a union-find, in linear time. It reuses its buffers. */
@@ -13,13 +12,16 @@ public final class FormulaBuilder {
   private static final int NO_COMPONENT = -1;
   private static final int STEPS_PER_CORRIDOR = 8;
 
-  private final SearchCache cache = new SearchCache();
-  private final BitSet ownCorridors = new BitSet();
-  private final BitSet linkedCorridors = new BitSet();
-  private final BitSet openCorridors = new BitSet();
-  private final BitSet closedCorridors = new BitSet();
+  // The flags of a corridor.
+  private static final int IS_LINKED = 1;
+  private static final int IS_OPEN = 1 << 1;
+  private static final int IS_CLOSED = 1 << 2;
 
-  // By linked corridor. Only a root has the index of its component.
+  private final SearchCache cache = new SearchCache();
+  private final CorridorSet corridors = new CorridorSet();
+
+  // By index in that set. Only a root has the index of its component.
+  private final int[] flags = new int[Airspace.MAX_NETWORK_CORRIDOR_COUNT];
   private final int[] parents = new int[Airspace.MAX_NETWORK_CORRIDOR_COUNT];
   private final int[] componentIndexes = new int[Airspace.MAX_NETWORK_CORRIDOR_COUNT];
   private final int[] variables = new int[Airspace.MAX_NETWORK_CORRIDOR_COUNT];
@@ -27,15 +29,14 @@ public final class FormulaBuilder {
   /** Returns the components that contain a corridor of the first {@code ownCount} clauses. */
   public Formula buildFormula(
       Network network, List<Clause> clauses, int ownCount, WorkBudget budget) {
-    ownCorridors.clear();
-    linkedCorridors.clear();
-    openCorridors.clear();
-    closedCorridors.clear();
+    corridors.removeAll();
+    int ownCorridorCount = 0;
     for (int index = 0; index < clauses.size(); index++) {
-      addClause(clauses.get(index), index < ownCount);
+      addClause(clauses.get(index));
+      ownCorridorCount = index < ownCount ? corridors.getSize() : ownCorridorCount;
       budget.addSteps((long) STEPS_PER_CORRIDOR * clauses.get(index).corridors().length);
     }
-    List<Component> components = createComponents(network.index());
+    List<Component> components = createComponents(network.index(), ownCorridorCount);
     boolean isMonotonic = true;
     for (int index = 0; index < components.size(); index++) {
       Component component = components.get(index);
@@ -54,55 +55,48 @@ public final class FormulaBuilder {
     return new Formula(components, isMonotonic);
   }
 
-  private void addClause(Clause clause, boolean isOwn) {
-    int root = clause.isChoice() ? findOrCreateRoot(clause.corridors()[0]) : 0;
+  private void addClause(Clause clause) {
+    int valueFlag = clause.isClosure() ? IS_CLOSED : IS_OPEN;
+    int clauseFlags = clause.isChoice() ? IS_LINKED : valueFlag;
+    int root = findRoot(addCorridor(clause.corridors()[0]));
     for (int corridor : clause.corridors()) {
-      if (isOwn) {
-        ownCorridors.set(corridor);
-      }
+      int index = addCorridor(corridor);
+      flags[index] |= clauseFlags;
       if (clause.isChoice()) {
-        parents[findOrCreateRoot(corridor)] = root;
-      } else {
-        (clause.isClosure() ? closedCorridors : openCorridors).set(corridor);
+        parents[findRoot(index)] = root;
       }
     }
   }
 
   /** An unlinked corridor gets a component only if it is contradicted. */
-  private List<Component> createComponents(int networkIndex) {
+  private List<Component> createComponents(int networkIndex, int ownCorridorCount) {
     List<Component> components = new ArrayList<>(2);
-    for (int corridor = ownCorridors.nextSetBit(0);
-        corridor >= 0;
-        corridor = ownCorridors.nextSetBit(corridor + 1)) {
-      boolean isLinked = linkedCorridors.get(corridor);
-      if (isLinked && componentIndexes[findRoot(corridor)] == NO_COMPONENT) {
-        componentIndexes[findRoot(corridor)] = components.size();
+    for (int index = 0; index < corridors.getSize(); index++) {
+      int root = findRoot(index);
+      boolean isOpen = (flags[index] & IS_OPEN) != 0;
+      boolean isClosed = (flags[index] & IS_CLOSED) != 0;
+      if (componentIndexes[root] == NO_COMPONENT
+          && index < ownCorridorCount
+          && ((flags[index] & IS_LINKED) != 0 || (isOpen && isClosed))) {
+        componentIndexes[root] = components.size();
         components.add(new Component(cache, networkIndex));
-      } else if (!isLinked && openCorridors.get(corridor) && closedCorridors.get(corridor)) {
-        components.add(new Component(cache, networkIndex));
-        components.getLast().addCorridor(corridor, true, true);
       }
-    }
-    for (int corridor = linkedCorridors.nextSetBit(0);
-        corridor >= 0;
-        corridor = linkedCorridors.nextSetBit(corridor + 1)) {
-      int componentIndex = componentIndexes[findRoot(corridor)];
-      if (componentIndex != NO_COMPONENT) {
-        variables[corridor] =
+      if (componentIndexes[root] != NO_COMPONENT) {
+        variables[index] =
             components
-                .get(componentIndex)
-                .addCorridor(corridor, openCorridors.get(corridor), closedCorridors.get(corridor));
+                .get(componentIndexes[root])
+                .addCorridor(corridors.getCorridor(index), isOpen, isClosed);
       }
     }
     return components;
   }
 
   private void packChoice(Clause clause, List<Component> components) {
-    int index = componentIndexes[findRoot(clause.corridors()[0])];
+    int index = componentIndexes[findRoot(corridors.getIndex(clause.corridors()[0]))];
     if (index != NO_COMPONENT && components.get(index).getResult() == Result.UNKNOWN) {
       int mask = 0;
       for (int corridor : clause.corridors()) {
-        mask |= 1 << variables[corridor];
+        mask |= 1 << variables[corridors.getIndex(corridor)];
       }
       components
           .get(index)
@@ -110,17 +104,19 @@ public final class FormulaBuilder {
     }
   }
 
-  private int findOrCreateRoot(int corridor) {
-    if (!linkedCorridors.get(corridor)) {
-      linkedCorridors.set(corridor);
-      parents[corridor] = corridor;
-      componentIndexes[corridor] = NO_COMPONENT;
+  private int addCorridor(int corridor) {
+    int newIndex = corridors.getSize();
+    int index = corridors.addCorridor(corridor);
+    if (index == newIndex) {
+      flags[index] = 0;
+      parents[index] = index;
+      componentIndexes[index] = NO_COMPONENT;
     }
-    return findRoot(corridor);
+    return index;
   }
 
-  private int findRoot(int corridor) {
-    int root = corridor;
+  private int findRoot(int index) {
+    int root = index;
     while (parents[root] != root) {
       parents[root] = parents[parents[root]];
       root = parents[root];

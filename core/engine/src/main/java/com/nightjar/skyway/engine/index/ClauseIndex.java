@@ -8,11 +8,10 @@ import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The corridor constraints by corridor and time. Each is one record of words, whose address is in
- * the intervals of every corridor that it names.
+ * its {@link ClauseBuckets} under every corridor that it names.
  */
 public final class ClauseIndex {
   // The words of a record.
@@ -31,56 +30,84 @@ public final class ClauseIndex {
   private static final int FIRST_CORRIDOR = 3;
   private static final int FIELDS_PER_WORD = Long.SIZE / Character.SIZE;
 
-  /** An estimate of the heap for one corridor of one clause, in pages that are partly full. */
+  /** An estimate of the heap for one corridor of one clause, in buckets that are partly full. */
   private static final long INTERVAL_BYTES = 48;
 
   private final WordArena arena = new WordArena();
   private final Int2IntHashMap firstAddressByHandle = new Int2IntHashMap(WordArena.NULL);
   private final IntArrayList addresses = new IntArrayList();
 
-  /** By network and corridor; null where the corridor has no clause. */
-  private final @Nullable ConstraintIntervals[][] intervals;
-
+  private final ClauseBuckets buckets = new ClauseBuckets();
+  private final List<ClauseBucket> selectedBuckets = new ArrayList<>();
   private long byteCount;
 
-  ClauseIndex(AirspaceConfig config) {
-    intervals = new ConstraintIntervals[config.corridorNetworks().size()][];
-    for (int index = 0; index < intervals.length; index++) {
-      intervals[index] =
-          new ConstraintIntervals[config.corridorNetworks().get(index).corridors().size()];
+  @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
+  private long prefetchSum;
+
+  ClauseIndex(AirspaceConfig unused) {}
+
+  /**
+   * Selects the network and the slots [startSlot, endSlot) of the next lookups. Returns false only
+   * if they have no clause.
+   */
+  public boolean selectSlots(int networkIndex, long startSlot, long endSlot) {
+    selectedBuckets.clear();
+    buckets.collectBuckets(networkIndex, startSlot, endSlot, selectedBuckets);
+    return !selectedBuckets.isEmpty();
+  }
+
+  /** Loads what lookups of {@code corridors} read first, so that their cache misses overlap. */
+  public void prefetchCorridors(int[] corridors) {
+    long sum = 0;
+    for (int index = 0; index < selectedBuckets.size(); index++) {
+      ClauseBucket bucket = selectedBuckets.get(index);
+      for (int corridor : corridors) {
+        sum += bucket.peekAddress(corridor);
+      }
     }
+    prefetchSum = sum;
   }
 
   /**
-   * Returns the addresses of the clauses on a corridor in the slots [startSlot, endSlot). The list
-   * is valid until the next call.
+   * Returns the addresses of the clauses on a corridor in the selected slots [startSlot, endSlot),
+   * and perhaps of long ones near them. The list is valid until the next call.
    */
-  public IntArrayList listAddresses(int networkIndex, int corridor, long startSlot, long endSlot) {
+  public IntArrayList listAddresses(int corridor, long startSlot, long endSlot) {
     addresses.clear();
-    ConstraintIntervals corridorIntervals = intervals[networkIndex][corridor];
-    if (corridorIntervals != null) {
-      corridorIntervals.collectOverlapping(startSlot, endSlot, -1L, addresses);
+    for (int index = 0; index < selectedBuckets.size(); index++) {
+      selectedBuckets.get(index).collectAddresses(corridor, startSlot, endSlot, addresses);
     }
     return addresses;
   }
 
-  /** Returns whether a clause names a corridor of {@code area} between its first and last slot. */
+  /** Returns false only if no clause names a corridor of {@code area} in its range of slots. */
   public boolean hasClause(Area area) {
-    int networkIndex = Tiles.getNetworkIndex(area.getTile());
-    for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
-      int corridor = Tiles.getCorridor(area.getTile(), rest);
-      if (!listAddresses(networkIndex, corridor, area.getStartSlot(), area.getEndSlot())
-          .isEmpty()) {
-        return true;
+    long startSlot = area.getStartSlot();
+    long endSlot = area.getEndSlot();
+    if (selectSlots(Tiles.getNetworkIndex(area.getTile()), startSlot, endSlot)) {
+      for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
+        if (!listAddresses(Tiles.getCorridor(area.getTile(), rest), startSlot, endSlot).isEmpty()) {
+          return true;
+        }
       }
     }
     return false;
   }
 
-  /** See {@link ConstraintIntervals#findNextStart}. */
-  public long findNextStart(int networkIndex, int corridor, long slot) {
-    ConstraintIntervals corridorIntervals = intervals[networkIndex][corridor];
-    return corridorIntervals == null ? Long.MAX_VALUE : corridorIntervals.findNextStart(slot);
+  /**
+   * Returns a slot from {@code slot} to {@code limitSlot} before which no further clause starts on
+   * {@code corridors}. It changes the selection.
+   */
+  public long findNextStart(int networkIndex, IntArrayList corridors, long slot, long limitSlot) {
+    long nextSlot = Math.min(limitSlot, buckets.findNextStart(networkIndex, slot));
+    selectSlots(networkIndex, slot, slot + 1);
+    for (int index = 0; index < corridors.size() && slot < nextSlot; index++) {
+      for (int address : listAddresses(corridors.getInt(index), slot, nextSlot)) {
+        long startSlot = getStartSlot(address);
+        nextSlot = startSlot < slot ? nextSlot : Math.min(nextSlot, startSlot);
+      }
+    }
+    return nextSlot;
   }
 
   public int getHandle(int address) {
@@ -106,9 +133,10 @@ public final class ClauseIndex {
   /** Returns a new list that has each clause once for each of its corridors in {@code mask}. */
   List<TileConstraint> listConstraints(long tile, long mask, long startSlot, long endSlot) {
     List<TileConstraint> constraints = new ArrayList<>();
+    selectSlots(Tiles.getNetworkIndex(tile), startSlot, endSlot);
     for (long rest = mask; rest != 0; rest &= rest - 1) {
       int corridor = Tiles.getCorridor(tile, rest);
-      for (int address : listAddresses(Tiles.getNetworkIndex(tile), corridor, startSlot, endSlot)) {
+      for (int address : listAddresses(corridor, startSlot, endSlot)) {
         constraints.add(
             new TileConstraint(
                 getHandle(address),
@@ -123,6 +151,7 @@ public final class ClauseIndex {
                 null));
       }
     }
+    constraints.removeIf(constraint -> !constraint.overlapsSlots(startSlot, endSlot));
     return constraints;
   }
 
@@ -130,13 +159,8 @@ public final class ClauseIndex {
     Clause clause = Objects.requireNonNull(constraint.clause());
     int networkIndex = Tiles.getNetworkIndex(constraint.tile());
     int address = writeRecord(constraint, clause);
-    for (int corridor : clause.corridors()) {
-      ConstraintIntervals corridorIntervals =
-          Objects.requireNonNullElseGet(
-              intervals[networkIndex][corridor], ConstraintIntervals::new);
-      corridorIntervals.addConstraint(constraint, address);
-      intervals[networkIndex][corridor] = corridorIntervals;
-    }
+    buckets.addClause(
+        networkIndex, clause.corridors(), constraint.startSlot(), constraint.endSlot(), address);
     byteCount += estimateBytes(clause);
   }
 
@@ -146,14 +170,8 @@ public final class ClauseIndex {
     while (address != WordArena.NULL) {
       Clause clause = readClause(address);
       int networkIndex = (int) arena.getWord(address + NETWORK_INDEX);
-      for (int corridor : clause.corridors()) {
-        ConstraintIntervals corridorIntervals =
-            Objects.requireNonNull(intervals[networkIndex][corridor]);
-        corridorIntervals.removeConstraint(getStartSlot(address), getEndSlot(address), address);
-        if (corridorIntervals.isEmpty()) {
-          intervals[networkIndex][corridor] = null;
-        }
-      }
+      buckets.removeClause(
+          networkIndex, clause.corridors(), getStartSlot(address), getEndSlot(address), address);
       byteCount -= estimateBytes(clause);
       int nextAddress = (int) (arena.getWord(address + HANDLE) >>> Integer.SIZE);
       arena.freeRun(Runs.createRun(address, 0, getRecordSize(clause)));

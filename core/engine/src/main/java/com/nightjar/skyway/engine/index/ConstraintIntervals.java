@@ -6,9 +6,8 @@ import java.util.List;
 import org.agrona.collections.IntArrayList;
 
 /**
- * The constraints of one tile or corridor by time. They are grouped by the magnitude of their
- * length and sorted by start, so that a search in a group begins one maximum length before the
- * query.
+ * The constraints of one tile by time. They are grouped by the magnitude of their length and sorted
+ * by start, so that a search in a group begins one maximum length before the query.
  */
 final class ConstraintIntervals {
   /** Each group takes lengths up to 8 times those of the previous group. */
@@ -108,30 +107,6 @@ final class ConstraintIntervals {
       pages.remove(pageIndex);
       System.arraycopy(pageKeys, pageIndex + 1, pageKeys, pageIndex, pages.size() - pageIndex);
     }
-  }
-
-  /** Returns the first start of a constraint at or after {@code slot}, or the highest long. */
-  long findNextStart(long slot) {
-    long nextSlot = Long.MAX_VALUE;
-    for (int groups = groupMask; groups != 0; groups &= groups - 1) {
-      int group = Integer.numberOfTrailingZeros(groups);
-      long key = findNextKey(createKey(group, slot));
-      if (key >>> GROUP_SHIFT == group) {
-        nextSlot = Math.min(nextSlot, key - createKey(group, 0));
-      }
-    }
-    return nextSlot;
-  }
-
-  private long findNextKey(long minKey) {
-    for (int pageIndex = findFirstPage(minKey); pageIndex < pages.size(); pageIndex++) {
-      Page page = pages.get(pageIndex);
-      int row = page.findFirstRow(minKey);
-      if (row < page.rowCount) {
-        return page.words[row * ROW_SIZE + KEY];
-      }
-    }
-    return Long.MAX_VALUE;
   }
 
   /** Adds the addresses of the constraints on {@code mask} in the slots [startSlot, endSlot). */

@@ -39,13 +39,6 @@ class ConstraintIntervalsTest {
                           && (other.mask() & 1) != 0)
                   .map(TileConstraint::handle)
                   .toList());
-      assertThat(intervals.findNextStart(slot))
-          .isEqualTo(
-              constraints.stream()
-                  .mapToLong(TileConstraint::startSlot)
-                  .filter(other -> other >= slot)
-                  .min()
-                  .orElse(Long.MAX_VALUE));
     }
   }
 }

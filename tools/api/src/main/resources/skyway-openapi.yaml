@@ -947,6 +947,8 @@ components:
       required: [node, topology, shard_map]
       properties:
         node: {type: string, description: The node that answers.}
+        generation: {type: integer, description: Rises with each layout change.}
+        session_key: {type: string, description: "Names the cluster in a session file, from generation 1 on."}
         topology:
           type: object
           properties:

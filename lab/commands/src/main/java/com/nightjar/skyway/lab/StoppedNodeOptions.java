@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.PlanStore;
 import com.nightjar.skyway.storage.Resources;
@@ -32,11 +33,12 @@ final class StoppedNodeOptions {
       throws IOException {
     Topology topology = cluster.getTopology();
     Topology.Node node = topology.nodes().get(topology.findNodeIndex(nodeName));
-    if (!DataDirectory.isInitialized(dataDirectory)) {
-      throw new IOException(dataDirectory + " is not a data directory");
+    Path root = new NodeDirectory(dataDirectory).getGenerationPath(cluster.getLayouts().current());
+    if (!DataDirectory.isInitialized(root)) {
+      throw new IOException(root + " is not a data directory");
     }
     DataDirectory directory =
-        resources.addResource(DataDirectory.open(dataDirectory, cluster.createIdentity(node)));
+        resources.addResource(DataDirectory.open(root, cluster.createIdentity(node)));
     ShardMap shardMap = cluster.getShardMap();
     Map<Integer, PlanStore> storeByPartition = new TreeMap<>();
     for (int partition : shardMap.listShardPartitions(node.shard())) {

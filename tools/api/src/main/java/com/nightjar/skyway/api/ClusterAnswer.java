@@ -2,10 +2,42 @@ package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
-/** What a client needs for routing. {@code node} is the name of the node that answers. */
-public record ClusterAnswer(String node, Topology topology, ShardMap shardMap) {
+/**
+ * What a client needs for routing.
+ *
+ * @param node the name of the node that answers
+ * @param generation rises with each layout change
+ * @param sessionKey see {@link Layout#sessionKey}
+ */
+public record ClusterAnswer(
+    String node, Topology topology, ShardMap shardMap, int generation, @Nullable UUID sessionKey) {
+
+  /** Returns the key under which a client stores its session with this cluster. */
+  public UUID resolveSessionKey() {
+    return resolveSessionKey(sessionKey, topology);
+  }
+
+  /**
+   * A derived key leaves out the addresses of all nodes but one, which tells test clusters apart.
+   */
+  static UUID resolveSessionKey(@Nullable UUID inheritedKey, Topology topology) {
+    if (inheritedKey != null) {
+      return inheritedKey;
+    }
+    Topology.Node node = topology.nodes().getFirst();
+    String identity =
+        topology.regions().stream().map(Topology.Region::name).toList()
+            + node.host()
+            + ":"
+            + node.apiPort();
+    return UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8));
+  }
+
   /** Omits the partitions of a single shard, which do not affect routing. */
   public ClusterAnswer {
     if (shardMap.shardCount() == 1) {

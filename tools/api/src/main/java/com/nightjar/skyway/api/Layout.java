@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param generation the number of layout changes before this layout
  * @param id the cluster id in generation 0, and random in the others
  * @param predecessorId null in generation 0
+ * @param sessionKey the key of clients' stored sessions. It is null in generation 0, whose topology
+ *     determines it
  * @param gatewayNodes the indexes of the nodes that the predecessor has too
  * @param airspace the airspace to which the replicated rule changes apply
  */
@@ -26,6 +28,7 @@ public record Layout(
     int generation,
     UUID id,
     @Nullable UUID predecessorId,
+    @Nullable UUID sessionKey,
     List<Integer> gatewayNodes,
     Topology topology,
     ShardMap shardMap,
@@ -58,6 +61,7 @@ public record Layout(
         generation,
         id,
         predecessorId,
+        sessionKey,
         gatewayNodes,
         new Topology(topology.regions(), nodes),
         shardMap,
@@ -87,6 +91,7 @@ public record Layout(
         generation + 1,
         change.id(),
         id,
+        ClusterAnswer.resolveSessionKey(sessionKey, topology),
         listGatewayNodes(newTopology),
         newTopology,
         change.shardMap(),

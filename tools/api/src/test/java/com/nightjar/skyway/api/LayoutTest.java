@@ -30,6 +30,7 @@ class LayoutTest {
           0,
           UUID.randomUUID(),
           null,
+          null,
           List.of(),
           createTopology(1, "a", "b", "c"),
           ShardMap.createHashed(1, AIRSPACE),
@@ -39,6 +40,8 @@ class LayoutTest {
   @Test
   void listsNodesOfBothLayoutsAsGateways() {
     Layout successor = createSuccessor(createTopology(2, "d", "c", "b"));
+    assertThat(successor.sessionKey())
+        .isEqualTo(ClusterAnswer.resolveSessionKey(null, first.topology()));
     assertThat(successor.gatewayNodes()).containsExactly(1, 2);
     assertThat(successor.hasMajorities(Set.of("d-0", "c-0", "b-0", "d-1"))).isFalse();
     assertThat(successor.hasMajorities(Set.of("d-0", "c-0", "b-1", "d-1"))).isTrue();

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.client;
 
-import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanWriter;
@@ -22,27 +21,22 @@ import org.jspecify.annotations.Nullable;
 final class ClusterCaller {
   private final Consistency configuredConsistency;
   private final RequestSender sender;
-  private final Router router;
-  private final ClusterAnswer cluster;
-  private final Airspace airspace;
+  private final LayoutCache layout;
   private final Session session;
 
   ClusterCaller(
       Consistency configuredConsistency,
       RequestSender sender,
-      Router router,
-      ClusterAnswer cluster,
-      Airspace airspace,
+      LayoutCache layout,
       Session session) {
     this.configuredConsistency = configuredConsistency;
     this.sender = sender;
-    this.router = router;
-    this.cluster = cluster;
-    this.airspace = airspace;
+    this.layout = layout;
     this.session = session;
   }
 
   PlanId computePlanId(Plan plan) {
+    Airspace airspace = layout.getAirspace(plan);
     PlanValidator.validatePlan(plan, airspace);
     return PlanCodec.encodePlan(plan, airspace).id();
   }
@@ -84,12 +78,12 @@ final class ClusterCaller {
   }
 
   List<URI> listHomeEndpoints(PlanId id) {
-    return router.listEndpoints(cluster.shardMap().getHomeShard(id));
+    return layout.listZoneEndpoints(id.getHomeZone());
   }
 
   List<URI> listAreaEndpoints(CellSet cells, Window window) {
-    PlanValidator.validateArea(cells, window, airspace);
-    return router.listEndpoints(cluster.shardMap().getShard(Zones.getCellZone(cells.getCell(0))));
+    PlanValidator.validateArea(cells, window, layout.getView().airspace());
+    return layout.listZoneEndpoints(Zones.getCellZone(cells.getCell(0)));
   }
 
   private <T> T sendRequest(List<URI> endpoints, ApiRequest request, Class<T> type) {

@@ -1,13 +1,11 @@
 package com.nightjar.skyway.client;
 
-import com.nightjar.skyway.model.Topology;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileLock;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -23,16 +21,9 @@ final class SessionFile {
   private final Path path;
   private final String clusterKey;
 
-  /** The key leaves out the addresses of all nodes but one, which tells test clusters apart. */
-  SessionFile(Path path, Topology topology) {
+  SessionFile(Path path, UUID clusterKey) {
     this.path = path.toAbsolutePath();
-    Topology.Node node = topology.nodes().getFirst();
-    String identity =
-        topology.regions().stream().map(Topology.Region::name).toList()
-            + node.host()
-            + ":"
-            + node.apiPort();
-    clusterKey = UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)).toString();
+    this.clusterKey = clusterKey.toString();
   }
 
   /** Stores and returns the greater of {@code token} and the stored token. */

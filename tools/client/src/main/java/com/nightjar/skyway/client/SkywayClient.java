@@ -1,7 +1,6 @@
 package com.nightjar.skyway.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
@@ -29,8 +28,6 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
-import java.net.URI;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -51,9 +48,7 @@ public final class SkywayClient implements AutoCloseable {
   private final ClientConfig config;
   private final HttpTransport transport;
   private final RequestSender sender;
-  private final ClusterAnswer cluster;
-  private final Router router;
-  private final Airspace airspace;
+  private final LayoutCache layout;
   private final Session session;
   private final ClusterCaller caller;
   private final PlanSubmitter submitter;
@@ -64,27 +59,18 @@ public final class SkywayClient implements AutoCloseable {
     this.config = config;
     this.transport = transport;
     sender = new RequestSender(config, transport);
-    HttpResponse<byte[]> response =
-        sender.sendRequest(config.endpoints(), new ApiRequest("/v1/cluster", null, "", false));
-    cluster = RequestSender.parseAnswer(response.body(), ClusterAnswer.class);
-    URI origin = RequestSender.getEndpoint(response);
-    router = new Router(config, origin, cluster);
-    airspace =
-        AirspaceJson.parseAirspace(
-            sender
-                .sendRequest(
-                    router.listDefaultEndpoints(), new ApiRequest("/v1/airspace", null, "", false))
-                .body());
+    layout = new LayoutCache(config, sender);
+    LayoutCache.View view = layout.getView();
     session =
         new Session(
             config.sessionFile() == null
                 ? null
-                : new SessionFile(config.sessionFile(), cluster.topology()));
+                : new SessionFile(config.sessionFile(), view.cluster().resolveSessionKey()));
     sender.setLostTokenHandler(session::discardToken);
-    caller = new ClusterCaller(config.consistency(), sender, router, cluster, airspace, session);
+    caller = new ClusterCaller(config.consistency(), sender, layout, session);
     submitter = new PlanSubmitter(config, caller, session);
     listings = new PageReader(caller, session);
-    nodes = new NodeCaller(config, transport, cluster.node(), origin);
+    nodes = new NodeCaller(config, transport, view.cluster().node(), view.origin());
   }
 
   /** Reads the topology and the airspace. It fails at once if no endpoint answers. */
@@ -99,11 +85,11 @@ public final class SkywayClient implements AutoCloseable {
   }
 
   public Airspace getAirspace() {
-    return airspace;
+    return layout.getView().airspace();
   }
 
   public ClusterAnswer getCluster() {
-    return cluster;
+    return layout.getView().cluster();
   }
 
   public Session getSession() {
@@ -172,7 +158,7 @@ public final class SkywayClient implements AutoCloseable {
   /** Converts coordinates to a plan for {@link #submitPlan}, and saves nothing. */
   public FlightAnswer convertFlight(FlightCoordinates flight) {
     return caller.sendRead(
-        router.listDefaultEndpoints(),
+        layout.listDefaultEndpoints(),
         "/v1/flights/convert",
         AnswerJson.formatAnswer(flight),
         FlightAnswer.class);
@@ -195,7 +181,7 @@ public final class SkywayClient implements AutoCloseable {
     if (flight == null) {
       throw new RequestException(ErrorCode.UNAVAILABLE, "plan " + flightId + " has no verdict yet");
     }
-    return new Amendments(flightId, flight, Instant.now(), airspace);
+    return new Amendments(flightId, flight, Instant.now(), layout.getAirspace(flight));
   }
 
   /**
@@ -279,7 +265,7 @@ public final class SkywayClient implements AutoCloseable {
   /** Returns the active flights of {@code operator} that reserve a slot of {@code window}. */
   public List<ListedPlan> listActiveFlights(String operator, Window window) {
     return listings.readPages(
-        router.listDefaultEndpoints(),
+        layout.listDefaultEndpoints(),
         ApiRequest.createTarget(
             "/v1/plans?active=true&include=plan",
             "operator",
@@ -295,7 +281,7 @@ public final class SkywayClient implements AutoCloseable {
   /** Returns the quarantined plans that have not been reviewed. */
   public List<ListedPlan> listQuarantineQueue() {
     return listings.readPages(
-        router.listDefaultEndpoints(), "/v1/quarantine", null, Consistency.DEFAULT);
+        layout.listDefaultEndpoints(), "/v1/quarantine", null, Consistency.DEFAULT);
   }
 
   public OccupancyAnswer readOccupancy(CellSet cells, Window window) {
@@ -317,7 +303,7 @@ public final class SkywayClient implements AutoCloseable {
     Feed feed =
         new Feed(
             sender,
-            router.listDefaultEndpoints(),
+            layout.listDefaultEndpoints(),
             session,
             config.attemptTimeout(),
             consistency,
@@ -333,11 +319,7 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Sends a GET for any {@code target}, such as {@code /v1/plans/ID/explanation}. */
   public <T> T readJson(String target, Class<T> type) {
-    if (!target.startsWith("/v1/")) {
-      throw new IllegalArgumentException(
-          "target is \"" + target + "\", expected a path under /v1/");
-    }
-    return caller.sendRead(router.listDefaultEndpoints(), target, null, type);
+    return caller.sendRead(layout.listDefaultEndpoints(), requireApiPath(target), null, type);
   }
 
   /** Reads {@code /v1/status} of one node, in one attempt. */
@@ -353,6 +335,19 @@ public final class SkywayClient implements AutoCloseable {
   /** Makes an operator's statement to one node, with one attempt. It needs scope authority. */
   public void submitStatement(Topology.Node node, RecoveryStatement statement) {
     nodes.callNode(node, "/v1/recovery", AnswerJson.formatAnswer(statement), RecoveryAnswer.class);
+  }
+
+  /** Sends a GET, or a POST of {@code body}, to one node, with one attempt. */
+  public <T> T callNode(Topology.Node node, String path, byte @Nullable [] body, Class<T> type) {
+    return nodes.callNode(node, requireApiPath(path), body, type);
+  }
+
+  private static String requireApiPath(String target) {
+    if (!target.startsWith("/v1/")) {
+      throw new IllegalArgumentException(
+          "target is \"" + target + "\", expected a path under /v1/");
+    }
+    return target;
   }
 
   /** Waits for the asynchronous calls, and closes the connections. */

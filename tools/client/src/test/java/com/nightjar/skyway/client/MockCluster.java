@@ -120,7 +120,8 @@ final class MockCluster implements AutoCloseable {
               exchange.getRequestHeaders().getFirst("Authorization"),
               new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
       switch (request.target()) {
-        case "/v1/cluster" -> writeJson(exchange, 200, new ClusterAnswer(node, topology, shardMap));
+        case "/v1/cluster" ->
+            writeJson(exchange, 200, new ClusterAnswer(node, topology, shardMap, 0, null));
         case "/v1/health" -> writeJson(exchange, healthStatus, Map.of());
         case "/v1/airspace" ->
             writeJson(exchange, 200, AirspaceJson.formatAirspace(AirspaceConfig.DEFAULT));

@@ -71,7 +71,8 @@ final class Endpoints {
     airspaceJson = AirspaceJson.formatAirspace(config.airspace().getConfig());
     clusterJson =
         AnswerJson.formatAnswer(
-            new ClusterAnswer(config.getNode().name(), config.topology(), config.shardMap()));
+            new ClusterAnswer(
+                config.getNode().name(), config.topology(), config.shardMap(), 0, null));
   }
 
   CompletableFuture<Response> callEndpoint(Request request, RequestContext baseContext) {

@@ -1,0 +1,104 @@
+package com.nightjar.skyway.client;
+
+import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.ClusterAnswer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.RequestException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A client's copy of the topology, the shard map and the airspace. An outdated copy costs only a
+ * forwarding step, so it is refreshed in the background while the client is in use. Thread-safe.
+ */
+final class LayoutCache {
+  private static final Duration MAX_AGE = Duration.ofSeconds(10);
+
+  /** {@code origin} is the address at which {@code cluster.node()} answered. */
+  record View(ClusterAnswer cluster, URI origin, Router router, Airspace airspace) {}
+
+  private final ClientConfig config;
+  private final RequestSender sender;
+  private final AtomicLong refreshNanos = new AtomicLong(System.nanoTime());
+  private volatile View view;
+
+  LayoutCache(ClientConfig config, RequestSender sender) {
+    this.config = config;
+    this.sender = sender;
+    view = readView(requestDocument(config.endpoints(), "/v1/cluster"));
+  }
+
+  View getView() {
+    long nowNanos = System.nanoTime();
+    long lastNanos = refreshNanos.get();
+    if (nowNanos - lastNanos > MAX_AGE.toNanos()
+        && refreshNanos.compareAndSet(lastNanos, nowNanos)) {
+      Thread.startVirtualThread(this::refreshView);
+    }
+    return view;
+  }
+
+  List<URI> listDefaultEndpoints() {
+    return getView().router().listDefaultEndpoints();
+  }
+
+  List<URI> listZoneEndpoints(int zone) {
+    View current = getView();
+    return current.router().listEndpoints(current.cluster().shardMap().getShard(zone));
+  }
+
+  /** Returns an airspace that has every corridor of {@code plan}, if the cluster has them. */
+  Airspace getAirspace(Plan plan) {
+    Airspace airspace = getView().airspace();
+    for (Constraint constraint : plan.constraints()) {
+      if (constraint instanceof Constraint.CorridorConstraint clause
+          && !hasCorridors(airspace, clause.corridors())) {
+        refreshView();
+        return view.airspace();
+      }
+    }
+    return airspace;
+  }
+
+  private static boolean hasCorridors(Airspace airspace, List<String> names) {
+    try {
+      names.forEach(airspace::getCorridor);
+      return true;
+    } catch (RequestException _) {
+      return false;
+    }
+  }
+
+  private void refreshView() {
+    try {
+      HttpResponse<byte[]> response =
+          requestDocument(view.router().listDefaultEndpoints(), "/v1/cluster");
+      if (parseCluster(response).generation() != view.cluster().generation()) {
+        view = readView(response);
+      }
+    } catch (RequestException _) {
+      // The caller's own requests report an unreachable cluster.
+    }
+  }
+
+  private View readView(HttpResponse<byte[]> response) {
+    ClusterAnswer cluster = parseCluster(response);
+    URI origin = RequestSender.getEndpoint(response);
+    Router router = new Router(config, origin, cluster);
+    byte[] airspace = requestDocument(router.listDefaultEndpoints(), "/v1/airspace").body();
+    return new View(cluster, origin, router, AirspaceJson.parseAirspace(airspace));
+  }
+
+  private HttpResponse<byte[]> requestDocument(List<URI> endpoints, String path) {
+    return sender.sendRequest(endpoints, new ApiRequest(path, null, "", false));
+  }
+
+  private static ClusterAnswer parseCluster(HttpResponse<byte[]> response) {
+    return RequestSender.parseAnswer(response.body(), ClusterAnswer.class);
+  }
+}

@@ -12,8 +12,10 @@ final class MemberState {
   final int majority;
   final long flushIntervalMicros;
 
-  /** The runtime polls twice in each flush interval. */
-  final long pollIntervalMicros;
+  PollIntervals pollIntervals;
+
+/** The time between two polls of the runtime. */
+long pollIntervalMicros;
 
   /** See {@link Replicators#getDeferralMicros}. */
   final long deferralMicros;
@@ -71,7 +73,7 @@ final class MemberState {
     memberIndex = config.memberIndex();
     majority = memberCount / 2 + 1;
     flushIntervalMicros = config.flushIntervalMicros();
-    pollIntervalMicros = Math.ceilDiv(flushIntervalMicros, 2);
+    pollIntervals = PollIntervals.createUniform(flushIntervalMicros); pollIntervalMicros = pollIntervals.frameMicros();
     deferralMicros = Replicators.getDeferralMicros(flushIntervalMicros);
     incarnations = new long[memberCount];
     durableIncarnations = new long[memberCount];

@@ -20,7 +20,7 @@ public record ReplicationStatus(
     RecoveryStatus recovery,
     long serviceMicros,
     long clockLagMicros,
-    long watermarkLeadMicros) {
+    long watermarkLeadMicros, PollIntervals pollIntervals) {
 
   /** Creates a report that has no details of recovery or clocks. */
   public ReplicationStatus(
@@ -36,12 +36,14 @@ public record ReplicationStatus(
         recoveryDetail,
         streams,
         RecoveryStatus.UNKNOWN,
-        0,
-        0,
-        0);
+        0, 0, 0);
   }
 
-  /** A report on one stream and on the link to its owner. */
+  /** Creates a report with the default poll intervals. */
+public ReplicationStatus(boolean isVoting, boolean hasMajority, long incarnation, String recoveryDetail, List<StreamStatus> streams, RecoveryStatus recovery, long serviceMicros, long clockLagMicros, long watermarkLeadMicros) {
+this(isVoting, hasMajority, incarnation, recoveryDetail, streams, recovery, serviceMicros, clockLagMicros, watermarkLeadMicros, PollIntervals.UNKNOWN); }
+
+/** A report on one stream and on the link to its owner. */
   public record StreamStatus(
       int leader,
       long ballot,

@@ -175,7 +175,7 @@ public final class Sequencer {
   public void flushUrgentOutput() {
     batcher.flushBatches(environment.getMonotonicMicros());
     replicator.sendDueFrames();
-    publishEvents();
+if (registry.getReport().replication().pollIntervals().commitMicros() < config.flushIntervalMicros()) { publishEvents(); }
   }
 
   /** See {@link Replicator#pollSyncRequest}. */

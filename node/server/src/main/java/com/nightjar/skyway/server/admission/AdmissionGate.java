@@ -97,14 +97,13 @@ public final class AdmissionGate implements AutoCloseable {
     long measurementMicros = getNowMicros() + RateController.INTERVAL_MICROS;
     while (true) {
 
-      long sleepMicros;
+      NodeLoad load = getNowMicros() >= measurementMicros ? loadProbe.get() : null; long sleepMicros;
       synchronized (this) {
         if (isClosed) {
           return;
         }
         long nowMicros = getNowMicros();
-        if (nowMicros >= measurementMicros) {
-          policy.recordLoad(loadProbe.get(), nowMicros);
+        if (load != null) { policy.recordLoad(load, nowMicros);
           measurementMicros = nowMicros + RateController.INTERVAL_MICROS;
         }
         isPolling = policy.pollRequests(nowMicros);

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.admission;
 
+import java.util.concurrent.RejectedExecutionException;
+import java.lang.management.ThreadMXBean;
 import com.nightjar.skyway.replica.NodeLoad;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -9,7 +11,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Measures event loops by submitting a task to each. One thread calls it. */
 public final class LoadProbe {
-  private final List<LoopProbe> probes = new ArrayList<>();
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+private final List<LoopProbe> probes = new ArrayList<>();
 
   public LoadProbe(Iterable<? extends Executor> eventLoops) {
     eventLoops.forEach(eventLoop -> probes.add(new LoopProbe(eventLoop)));
@@ -31,7 +35,7 @@ public final class LoadProbe {
     private long sampleNanos = System.nanoTime();
     private long submitNanos = sampleNanos;
     private long previousDelayNanos;
-    private long sampleCpuNanos;
+    private long sampleCpuNanos; private long sampleThreadId;
     private volatile boolean isPending;
     private volatile double utilization;
 
@@ -49,7 +53,9 @@ public final class LoadProbe {
         delayNanos = sampleNanos - submitNanos;
         submitNanos = nowNanos;
         isPending = true;
-        eventLoop.execute(this::recordSample);
+        try { eventLoop.execute(this::recordSample); } catch (RejectedExecutionException _) {
+// The loop has ended, so its delay grows.
+}
       }
       long minNanos = Math.min(delayNanos, previousDelayNanos);
       previousDelayNanos = delayNanos;
@@ -58,8 +64,9 @@ public final class LoadProbe {
 
     private void recordSample() {
       long nowNanos = System.nanoTime();
-      long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-      utilization = (double) (cpuNanos - sampleCpuNanos) / (nowNanos - sampleNanos);
+      long cpuNanos = THREADS.getCurrentThreadCpuTime();
+      // Another thread may have taken over the loop.
+if (Thread.currentThread().threadId() == sampleThreadId) { utilization = (double) (cpuNanos - sampleCpuNanos) / (nowNanos - sampleNanos); } sampleThreadId = Thread.currentThread().threadId();
       sampleNanos = nowNanos;
       sampleCpuNanos = cpuNanos;
       isPending = false;

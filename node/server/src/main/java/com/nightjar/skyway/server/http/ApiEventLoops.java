@@ -1,5 +1,9 @@
 package com.nightjar.skyway.server.http;
 
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.DefaultChannelPromise;
@@ -17,40 +21,53 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
- * The threads of the API. A new connection goes to the one with the fewest. But each busy one costs
- * a wake-up in every poll interval, so the first connections share two. See journal/http-api.md.
+ * The event loops of the API. A new connection goes to the one with the fewest. As many threads run
+ * them as the load needs. See journal/api-threads.md.
  */
 final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
-  private static final int PREFERRED_LOOP_COUNT = 2;
-
-  /** The other loops count as having this many more connections. */
-  private static final int SPARE_LOOP_PENALTY = 2;
-
-  private record LoopUsage(EventLoop eventLoop, AtomicInteger connectionCount) {}
+  private record LoopUsage(ApiEventLoop eventLoop, AtomicInteger connectionCount) {}
 
   private final int grpcPort;
   private final ConnectionLimit httpLimit = ConnectionLimit.createShare(2);
   private final ConnectionLimit grpcLimit = ConnectionLimit.createShare(8);
   private final List<LoopUsage> usages = new ArrayList<>();
 
-  private final List<BatchingSelectStrategy> strategies;
+  private final ApiEventLoop[] loops;
+private final Runnable onPollEnd;
+private volatile int threadCount;
+private volatile long pollIntervalNanos;
 
-  /** {@code onPollEnd} runs on each loop before it sleeps. */
+  /** {@code onPollEnd} runs on each thread before it sleeps. */
   ApiEventLoops(int eventLoopCount, int grpcPort, Runnable onPollEnd) {
-    List<BatchingSelectStrategy> newStrategies =
-        Stream.generate(() -> new BatchingSelectStrategy(onPollEnd)).limit(eventLoopCount).toList();
-    super(
-        eventLoopCount,
-        createThreadFactory(),
-        EpollIoHandler.newFactory(0, newStrategies.iterator()::next));
-    strategies = newStrategies;
-    this.grpcPort = grpcPort;
-    forEach(executor ->
-        usages.add(
-            new LoopUsage(
-                (EventLoop) executor,
-                new AtomicInteger(usages.size() < PREFERRED_LOOP_COUNT ? 0 : SPARE_LOOP_PENALTY))));
-  }
+    super(eventLoopCount, createThreadFactory(), EpollIoHandler.newFactory());
+this.grpcPort = grpcPort;
+this.onPollEnd = onPollEnd;
+threadCount = eventLoopCount;
+forEach(loop -> usages.add(new LoopUsage((ApiEventLoop) loop, new AtomicInteger())));
+loops = usages.stream().map(LoopUsage::eventLoop).toArray(ApiEventLoop[]::new);
+}
+
+@Override
+protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+return new ApiEventLoop(this, executor);
+}
+
+/** Sets how many threads run the busy loops, and the longest time between two of their polls. */
+void setSchedule(int newThreadCount, long newPollIntervalNanos) {
+threadCount = newThreadCount;
+pollIntervalNanos = newPollIntervalNanos;
+}
+
+long getPollIntervalNanos() { return pollIntervalNanos; }
+
+ApiEventLoop[] getLoops() { return loops; }
+
+/** Returns the loop whose thread should run {@code loop} while that is busy. */
+ApiEventLoop selectDriver(ApiEventLoop loop) {
+return loops[Arrays.asList(loops).indexOf(loop) % threadCount];
+}
+
+void finishPoll() { onPollEnd.run(); }
 
   ConnectionLimit getHttpLimit() {
     return httpLimit;
@@ -58,7 +75,7 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
 
   /** Makes the loops that sleep between two polls run their tasks and poll now. */
   void endPollIntervals() {
-    strategies.forEach(BatchingSelectStrategy::endPollInterval);
+    for (ApiEventLoop loop : loops) { loop.wakeIfNeeded(); }
   }
 
   private static ThreadFactory createThreadFactory() {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.replica.NodeLoad;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.admission.LoadProbe;
@@ -146,7 +147,14 @@ public final class ApiServer implements AutoCloseable {
 
   private void startAdmissionControl() {
     LoadProbe probe = new LoadProbe(eventLoops);
-    services.admission().startControl(() -> services.replica().measureLoad(probe.measureLoad()));
+    ThreadCountController threads = new ThreadCountController(eventLoops.executorCount());
+services.admission().startControl(() -> {
+NodeLoad load = probe.measureLoad();
+// A batch of verdicts ends the interval early, which aligns the polls with the protocol's.
+eventLoops.setSchedule(threads.updateThreadCount(load.utilization(), load.delayMicros()),
+TimeUnit.MICROSECONDS.toNanos(services.replica().getStatus().replication().pollIntervals().commitMicros()) * 5 / 4);
+return services.replica().measureLoad(load);
+});
   }
 
   private void bindPorts(PrometheusMeterRegistry registry, Logger logger) throws IOException {

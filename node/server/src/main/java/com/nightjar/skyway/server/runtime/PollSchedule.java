@@ -3,7 +3,7 @@ package com.nightjar.skyway.server.runtime;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The times at which the protocol thread polls: twice in each flush interval, or less often while
+ * The times at which the protocol thread polls: several times in each flush interval, or less often while
  * the group is idle. Wake-ups are most of an idle node's CPU time. See journal/frame-pacing.md.
  */
 final class PollSchedule {
@@ -16,11 +16,11 @@ final class PollSchedule {
   private long nextPollNanos;
   private long lastActivityNanos;
   private boolean isIdle;
-  private boolean isFlushDue;
+  private long scheduledSinceFlushNanos;
 
   PollSchedule(long flushIntervalNanos, long nowNanos) {
     this.flushIntervalNanos = flushIntervalNanos;
-    this.nextPollNanos = nowNanos;
+    this.nextPollNanos = nowNanos; this.scheduledSinceFlushNanos = flushIntervalNanos;
     this.lastActivityNanos = nowNanos;
   }
 
@@ -42,12 +42,13 @@ final class PollSchedule {
   }
 
   /** Schedules the poll after the one that starts now, and returns whether this one flushes. */
-  boolean startPoll(long nowNanos) {
+  boolean startPoll(long nowNanos, long pollIntervalNanos) {
     isIdle = nowNanos - lastActivityNanos > IDLE_TIMEOUT_NANOS;
     long intervalNanos =
-        isIdle ? Math.max(flushIntervalNanos, IDLE_INTERVAL_NANOS) : flushIntervalNanos / 2;
+        isIdle ? Math.max(flushIntervalNanos, IDLE_INTERVAL_NANOS) : pollIntervalNanos;
     nextPollNanos = Math.max(nextPollNanos, nowNanos - intervalNanos / 2) + intervalNanos;
-    isFlushDue = isIdle || !isFlushDue;
+    boolean isFlushDue = isIdle || scheduledSinceFlushNanos + intervalNanos / 2 > flushIntervalNanos;
+scheduledSinceFlushNanos = intervalNanos + (isFlushDue ? 0 : scheduledSinceFlushNanos);
     return isFlushDue;
   }
 }

@@ -33,6 +33,6 @@ final class PollScheduleTest {
 
   private boolean runPoll() {
     nowNanos = schedule.getNextPollNanos();
-    return schedule.startPoll(nowNanos);
+    return schedule.startPoll(nowNanos, FLUSH_INTERVAL_NANOS / 2);
   }
 }

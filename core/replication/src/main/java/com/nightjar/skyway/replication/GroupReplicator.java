@@ -151,7 +151,8 @@ final class GroupReplicator implements Replicator {
       lagsRefreshedAtMicros = clock.getNowMicros();
       health.refreshCommonLateness();
       leads.refreshLeads();
-      pacer.refreshSlack(); refreshPollIntervals();
+      pacer.refreshSlack();
+      refreshPollIntervals();
     }
     health.refreshHealth();
     recovery.advanceRecovery();
@@ -324,7 +325,8 @@ final class GroupReplicator implements Replicator {
         recovery.createStatus(proxies.isAwaitingProxies()),
         clock.getServiceMicros(),
         synchronizer.getLagMicros(),
-        member.watermarkLeadMicros, member.pollIntervals);
+        member.watermarkLeadMicros,
+        member.pollIntervals);
   }
 
   private void applyFrame(PeerLink link, Frame frame) {
@@ -357,17 +359,24 @@ final class GroupReplicator implements Replicator {
   }
 
   private void refreshPollIntervals() {
-List<PollIntervals.PeerDelays> delays = new ArrayList<>();
-for (PeerLink link : peers.getLinks()) {
-if (link.peer != member.memberIndex && health.isLive(link.peer) && link.getReport().link().appendLeadMicros() <= member.flushIntervalMicros) {
-delays.add(new PollIntervals.PeerDelays(link.getReport().link().quorumRoundTripMicros(), link.delay.getMinRoundTripMicros()));
-}
-}
-member.pollIntervals = PollIntervals.computeIntervals(member.flushIntervalMicros, health.getQuorumRoundTripMicros(), delays);
-member.pollIntervalMicros = member.pollIntervals.frameMicros();
-}
+    List<PollIntervals.PeerDelays> delays = new ArrayList<>();
+    for (PeerLink link : peers.getLinks()) {
+      if (link.peer != member.memberIndex
+          && health.isLive(link.peer)
+          && link.getReport().link().appendLeadMicros() <= member.flushIntervalMicros) {
+        delays.add(
+            new PollIntervals.PeerDelays(
+                link.getReport().link().quorumRoundTripMicros(),
+                link.delay.getMinRoundTripMicros()));
+      }
+    }
+    member.pollIntervals =
+        PollIntervals.computeIntervals(
+            member.flushIntervalMicros, health.getQuorumRoundTripMicros(), delays);
+    member.pollIntervalMicros = member.pollIntervals.frameMicros();
+  }
 
-private void requestEntries() {
+  private void requestEntries() {
     catchUp.installOfferedBases();
     for (StreamFetcher fetcher : catchUp.getFetchers()) {
       int source = fetcher.selectSource(writer.canAcceptCatchUp());

@@ -14,8 +14,8 @@ final class MemberState {
 
   PollIntervals pollIntervals;
 
-/** The time between two polls of the runtime. */
-long pollIntervalMicros;
+  /** The time between two polls of the runtime. */
+  long pollIntervalMicros;
 
   /** See {@link Replicators#getDeferralMicros}. */
   final long deferralMicros;
@@ -73,7 +73,8 @@ long pollIntervalMicros;
     memberIndex = config.memberIndex();
     majority = memberCount / 2 + 1;
     flushIntervalMicros = config.flushIntervalMicros();
-    pollIntervals = PollIntervals.createUniform(flushIntervalMicros); pollIntervalMicros = pollIntervals.frameMicros();
+    pollIntervals = PollIntervals.createUniform(flushIntervalMicros);
+    pollIntervalMicros = pollIntervals.frameMicros();
     deferralMicros = Replicators.getDeferralMicros(flushIntervalMicros);
     incarnations = new long[memberCount];
     durableIncarnations = new long[memberCount];

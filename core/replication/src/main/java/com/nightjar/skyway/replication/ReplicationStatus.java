@@ -20,7 +20,8 @@ public record ReplicationStatus(
     RecoveryStatus recovery,
     long serviceMicros,
     long clockLagMicros,
-    long watermarkLeadMicros, PollIntervals pollIntervals) {
+    long watermarkLeadMicros,
+    PollIntervals pollIntervals) {
 
   /** Creates a report that has no details of recovery or clocks. */
   public ReplicationStatus(
@@ -36,14 +37,36 @@ public record ReplicationStatus(
         recoveryDetail,
         streams,
         RecoveryStatus.UNKNOWN,
-        0, 0, 0);
+        0,
+        0,
+        0);
   }
 
   /** Creates a report with the default poll intervals. */
-public ReplicationStatus(boolean isVoting, boolean hasMajority, long incarnation, String recoveryDetail, List<StreamStatus> streams, RecoveryStatus recovery, long serviceMicros, long clockLagMicros, long watermarkLeadMicros) {
-this(isVoting, hasMajority, incarnation, recoveryDetail, streams, recovery, serviceMicros, clockLagMicros, watermarkLeadMicros, PollIntervals.UNKNOWN); }
+  public ReplicationStatus(
+      boolean isVoting,
+      boolean hasMajority,
+      long incarnation,
+      String recoveryDetail,
+      List<StreamStatus> streams,
+      RecoveryStatus recovery,
+      long serviceMicros,
+      long clockLagMicros,
+      long watermarkLeadMicros) {
+    this(
+        isVoting,
+        hasMajority,
+        incarnation,
+        recoveryDetail,
+        streams,
+        recovery,
+        serviceMicros,
+        clockLagMicros,
+        watermarkLeadMicros,
+        PollIntervals.UNKNOWN);
+  }
 
-/** A report on one stream and on the link to its owner. */
+  /** A report on one stream and on the link to its owner. */
   public record StreamStatus(
       int leader,
       long ballot,

@@ -175,7 +175,10 @@ public final class Sequencer {
   public void flushUrgentOutput() {
     batcher.flushBatches(environment.getMonotonicMicros());
     replicator.sendDueFrames();
-if (registry.getReport().replication().pollIntervals().commitMicros() < config.flushIntervalMicros()) { publishEvents(); }
+    if (registry.getReport().replication().pollIntervals().commitMicros()
+        < config.flushIntervalMicros()) {
+      publishEvents();
+    }
   }
 
   /** See {@link Replicator#pollSyncRequest}. */

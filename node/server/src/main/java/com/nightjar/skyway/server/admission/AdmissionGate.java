@@ -97,13 +97,15 @@ public final class AdmissionGate implements AutoCloseable {
     long measurementMicros = getNowMicros() + RateController.INTERVAL_MICROS;
     while (true) {
 
-      NodeLoad load = getNowMicros() >= measurementMicros ? loadProbe.get() : null; long sleepMicros;
+      NodeLoad load = getNowMicros() >= measurementMicros ? loadProbe.get() : null;
+      long sleepMicros;
       synchronized (this) {
         if (isClosed) {
           return;
         }
         long nowMicros = getNowMicros();
-        if (load != null) { policy.recordLoad(load, nowMicros);
+        if (load != null) {
+          policy.recordLoad(load, nowMicros);
           measurementMicros = nowMicros + RateController.INTERVAL_MICROS;
         }
         isPolling = policy.pollRequests(nowMicros);

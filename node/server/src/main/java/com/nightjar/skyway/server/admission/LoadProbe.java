@@ -1,19 +1,19 @@
 package com.nightjar.skyway.server.admission;
 
-import java.util.concurrent.RejectedExecutionException;
-import java.lang.management.ThreadMXBean;
 import com.nightjar.skyway.replica.NodeLoad;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** Measures event loops by submitting a task to each. One thread calls it. */
 public final class LoadProbe {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-private final List<LoopProbe> probes = new ArrayList<>();
+  private final List<LoopProbe> probes = new ArrayList<>();
 
   public LoadProbe(Iterable<? extends Executor> eventLoops) {
     eventLoops.forEach(eventLoop -> probes.add(new LoopProbe(eventLoop)));
@@ -35,7 +35,8 @@ private final List<LoopProbe> probes = new ArrayList<>();
     private long sampleNanos = System.nanoTime();
     private long submitNanos = sampleNanos;
     private long previousDelayNanos;
-    private long sampleCpuNanos; private long sampleThreadId;
+    private long sampleCpuNanos;
+    private long sampleThreadId;
     private volatile boolean isPending;
     private volatile double utilization;
 
@@ -53,9 +54,11 @@ private final List<LoopProbe> probes = new ArrayList<>();
         delayNanos = sampleNanos - submitNanos;
         submitNanos = nowNanos;
         isPending = true;
-        try { eventLoop.execute(this::recordSample); } catch (RejectedExecutionException _) {
-// The loop has ended, so its delay grows.
-}
+        try {
+          eventLoop.execute(this::recordSample);
+        } catch (RejectedExecutionException _) {
+          // The loop has ended, so its delay grows.
+        }
       }
       long minNanos = Math.min(delayNanos, previousDelayNanos);
       previousDelayNanos = delayNanos;
@@ -66,7 +69,10 @@ private final List<LoopProbe> probes = new ArrayList<>();
       long nowNanos = System.nanoTime();
       long cpuNanos = THREADS.getCurrentThreadCpuTime();
       // Another thread may have taken over the loop.
-if (Thread.currentThread().threadId() == sampleThreadId) { utilization = (double) (cpuNanos - sampleCpuNanos) / (nowNanos - sampleNanos); } sampleThreadId = Thread.currentThread().threadId();
+      if (Thread.currentThread().threadId() == sampleThreadId) {
+        utilization = (double) (cpuNanos - sampleCpuNanos) / (nowNanos - sampleNanos);
+      }
+      sampleThreadId = Thread.currentThread().threadId();
       sampleNanos = nowNanos;
       sampleCpuNanos = cpuNanos;
       isPending = false;

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.server.http;
 
-import java.util.concurrent.RejectedExecutionException;
 import io.netty.channel.SelectStrategy;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.IntSupplier;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +46,8 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
 
   private volatile long lastInputNanos;
 
-// These belong to the own thread.
- private long lastPollNanos;
+  // These belong to the own thread.
+  private long lastPollNanos;
   private int busyPollCount;
 
   ApiEventLoop(ApiEventLoops group, Executor executor) {
@@ -94,7 +94,8 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
     int readyCount = pollLoops();
     boolean isIdle = lastPollNanos - lastInputNanos > IDLE_TIMEOUT_NANOS;
     if (!releaseLoops(isIdle) && readyCount == 0) {
-      group.finishPoll(); selector.mayBlock = true;
+      group.finishPoll();
+      selector.mayBlock = true;
       readyCount = super.runIo();
       selector.mayBlock = false;
     }

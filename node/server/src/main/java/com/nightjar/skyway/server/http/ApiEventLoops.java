@@ -1,24 +1,22 @@
 package com.nightjar.skyway.server.http;
 
-import java.util.Arrays;
-import java.util.concurrent.Executor;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.DefaultChannelPromise;
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 
 /**
  * The event loops of the API. A new connection goes to the one with the fewest. As many threads run
@@ -33,41 +31,47 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
   private final List<LoopUsage> usages = new ArrayList<>();
 
   private final ApiEventLoop[] loops;
-private final Runnable onPollEnd;
-private volatile int threadCount;
-private volatile long pollIntervalNanos;
+  private final Runnable onPollEnd;
+  private volatile int threadCount;
+  private volatile long pollIntervalNanos;
 
   /** {@code onPollEnd} runs on each thread before it sleeps. */
   ApiEventLoops(int eventLoopCount, int grpcPort, Runnable onPollEnd) {
     super(eventLoopCount, createThreadFactory(), EpollIoHandler.newFactory());
-this.grpcPort = grpcPort;
-this.onPollEnd = onPollEnd;
-threadCount = eventLoopCount;
-forEach(loop -> usages.add(new LoopUsage((ApiEventLoop) loop, new AtomicInteger())));
-loops = usages.stream().map(LoopUsage::eventLoop).toArray(ApiEventLoop[]::new);
-}
+    this.grpcPort = grpcPort;
+    this.onPollEnd = onPollEnd;
+    threadCount = eventLoopCount;
+    forEach(loop -> usages.add(new LoopUsage((ApiEventLoop) loop, new AtomicInteger())));
+    loops = usages.stream().map(LoopUsage::eventLoop).toArray(ApiEventLoop[]::new);
+  }
 
-@Override
-protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-return new ApiEventLoop(this, executor);
-}
+  @Override
+  protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+    return new ApiEventLoop(this, executor);
+  }
 
-/** Sets how many threads run the busy loops, and the longest time between two of their polls. */
-void setSchedule(int newThreadCount, long newPollIntervalNanos) {
-threadCount = newThreadCount;
-pollIntervalNanos = newPollIntervalNanos;
-}
+  /** Sets how many threads run the busy loops, and the longest time between two of their polls. */
+  void setSchedule(int newThreadCount, long newPollIntervalNanos) {
+    threadCount = newThreadCount;
+    pollIntervalNanos = newPollIntervalNanos;
+  }
 
-long getPollIntervalNanos() { return pollIntervalNanos; }
+  long getPollIntervalNanos() {
+    return pollIntervalNanos;
+  }
 
-ApiEventLoop[] getLoops() { return loops; }
+  ApiEventLoop[] getLoops() {
+    return loops;
+  }
 
-/** Returns the loop whose thread should run {@code loop} while that is busy. */
-ApiEventLoop selectDriver(ApiEventLoop loop) {
-return loops[Arrays.asList(loops).indexOf(loop) % threadCount];
-}
+  /** Returns the loop whose thread should run {@code loop} while that is busy. */
+  ApiEventLoop selectDriver(ApiEventLoop loop) {
+    return loops[Arrays.asList(loops).indexOf(loop) % threadCount];
+  }
 
-void finishPoll() { onPollEnd.run(); }
+  void finishPoll() {
+    onPollEnd.run();
+  }
 
   ConnectionLimit getHttpLimit() {
     return httpLimit;
@@ -75,7 +79,9 @@ void finishPoll() { onPollEnd.run(); }
 
   /** Makes the loops that sleep between two polls run their tasks and poll now. */
   void endPollIntervals() {
-    for (ApiEventLoop loop : loops) { loop.wakeIfNeeded(); }
+    for (ApiEventLoop loop : loops) {
+      loop.wakeIfNeeded();
+    }
   }
 
   private static ThreadFactory createThreadFactory() {

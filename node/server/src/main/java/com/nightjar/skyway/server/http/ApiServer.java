@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.replica.NodeLoad;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.NodeLoad;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.admission.LoadProbe;
 import com.nightjar.skyway.server.grpc.GrpcServer;
@@ -148,13 +148,20 @@ public final class ApiServer implements AutoCloseable {
   private void startAdmissionControl() {
     LoadProbe probe = new LoadProbe(eventLoops);
     ThreadCountController threads = new ThreadCountController(eventLoops.executorCount());
-services.admission().startControl(() -> {
-NodeLoad load = probe.measureLoad();
-// A batch of verdicts ends the interval early, which aligns the polls with the protocol's.
-eventLoops.setSchedule(threads.updateThreadCount(load.utilization(), load.delayMicros()),
-TimeUnit.MICROSECONDS.toNanos(services.replica().getStatus().replication().pollIntervals().commitMicros()) * 5 / 4);
-return services.replica().measureLoad(load);
-});
+    services
+        .admission()
+        .startControl(() -> {
+          NodeLoad load = probe.measureLoad();
+          // A batch of verdicts ends the interval early, which aligns the polls with the
+          // protocol's.
+          eventLoops.setSchedule(
+              threads.updateThreadCount(load.utilization(), load.delayMicros()),
+              TimeUnit.MICROSECONDS.toNanos(
+                      services.replica().getStatus().replication().pollIntervals().commitMicros())
+                  * 5
+                  / 4);
+          return services.replica().measureLoad(load);
+        });
   }
 
   private void bindPorts(PrometheusMeterRegistry registry, Logger logger) throws IOException {

@@ -3,8 +3,9 @@ package com.nightjar.skyway.server.runtime;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The times at which the protocol thread polls: several times in each flush interval, or less often while
- * the group is idle. Wake-ups are most of an idle node's CPU time. See journal/frame-pacing.md.
+ * The times at which the protocol thread polls: several times in each flush interval, or less often
+ * while the group is idle. Wake-ups are most of an idle node's CPU time. See
+ * journal/frame-pacing.md.
  */
 final class PollSchedule {
   static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -20,7 +21,8 @@ final class PollSchedule {
 
   PollSchedule(long flushIntervalNanos, long nowNanos) {
     this.flushIntervalNanos = flushIntervalNanos;
-    this.nextPollNanos = nowNanos; this.scheduledSinceFlushNanos = flushIntervalNanos;
+    this.nextPollNanos = nowNanos;
+    this.scheduledSinceFlushNanos = flushIntervalNanos;
     this.lastActivityNanos = nowNanos;
   }
 
@@ -47,8 +49,9 @@ final class PollSchedule {
     long intervalNanos =
         isIdle ? Math.max(flushIntervalNanos, IDLE_INTERVAL_NANOS) : pollIntervalNanos;
     nextPollNanos = Math.max(nextPollNanos, nowNanos - intervalNanos / 2) + intervalNanos;
-    boolean isFlushDue = isIdle || scheduledSinceFlushNanos + intervalNanos / 2 > flushIntervalNanos;
-scheduledSinceFlushNanos = intervalNanos + (isFlushDue ? 0 : scheduledSinceFlushNanos);
+    boolean isFlushDue =
+        isIdle || scheduledSinceFlushNanos + intervalNanos / 2 > flushIntervalNanos;
+    scheduledSinceFlushNanos = intervalNanos + (isFlushDue ? 0 : scheduledSinceFlushNanos);
     return isFlushDue;
   }
 }

@@ -59,7 +59,11 @@ final class ProtocolLoop {
 
   private void runPoll() {
     waitForPoll();
-    boolean isFlushDue = schedule.startPoll(System.nanoTime(), TimeUnit.MICROSECONDS.toNanos(replica.registry().getReport().replication().pollIntervals().frameMicros()));
+    boolean isFlushDue =
+        schedule.startPoll(
+            System.nanoTime(),
+            TimeUnit.MICROSECONDS.toNanos(
+                replica.registry().getReport().replication().pollIntervals().frameMicros()));
     thread.getEventLoop().runNow();
     catchUpInbox.deliverMessages(
         BULK_BYTES_PER_POLL,

@@ -1,0 +1,94 @@
+package com.nightjar.skyway.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+final class ApiEventLoopsTest {
+  private static final int LOOP_COUNT = 4;
+  private final Set<Thread> readingThreads = ConcurrentHashMap.newKeySet();
+
+  @ChannelHandler.Sharable
+  private final class EchoHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      readingThreads.add(Thread.currentThread());
+      context
+          .executor()
+          .execute(() -> {
+            var _ = context.writeAndFlush(message);
+          });
+    }
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void busyLoopsMoveBetweenThreadsAndStopWhileTheyShareOne() throws Exception {
+    ApiEventLoops loops = new ApiEventLoops(LOOP_COUNT, 0, () -> {});
+    Channel server =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .childHandler(new EchoHandler())
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .sync()
+            .channel();
+    List<Socket> sockets = new ArrayList<>();
+    for (int index = 0; index < LOOP_COUNT; index++) {
+      sockets.add(
+          new Socket(
+              InetAddress.getLoopbackAddress(),
+              ((InetSocketAddress) server.localAddress()).getPort()));
+    }
+
+    for (int threadCount : List.of(1, 4, 2, 1, 2, 4, 1)) {
+      loops.setSchedule(threadCount, 200_000);
+      for (int value = 0; value == 0 || readingThreads.size() != threadCount; value++) {
+        exchangeByte(sockets, value & 0xff);
+      }
+    }
+
+    assertThat(loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync().isSuccess()).isTrue();
+    for (Socket socket : sockets) {
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      socket.close();
+    }
+  }
+
+  @Test
+  void threadCountRisesAtOnceAndFallsSlowly() {
+    ThreadCountController controller = new ThreadCountController(LOOP_COUNT);
+    List<Integer> counts = new ArrayList<>();
+    for (int index = 0; index < 2 * ThreadCountController.DECREASE_SAMPLE_COUNT; index++) {
+      counts.add(controller.updateThreadCount(0.1, 0));
+    }
+    assertThat(counts).startsWith(4, 4).contains(2).endsWith(2, 1);
+    assertThat(controller.updateThreadCount(1, 0)).isEqualTo(LOOP_COUNT);
+  }
+
+  private void exchangeByte(List<Socket> sockets, int value) throws IOException {
+    readingThreads.clear();
+    for (Socket socket : sockets) {
+      socket.getOutputStream().write(value);
+    }
+    for (Socket socket : sockets) {
+      assertThat(socket.getInputStream().read()).isEqualTo(value);
+    }
+  }
+}

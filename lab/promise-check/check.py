@@ -19,6 +19,7 @@ ACKNOWLEDGED = (200, 202)
 UNKNOWN = (504, NO_ANSWER)
 READ_KINDS = ("plan", "occupancy", "state", "listing", "final_listing", "dry_run", "reference", "clearance")
 FINAL_DENIALS = ("not_admitted", "replaced", "no_reservations")
+STALL_RECOVERY_SECONDS = 3
 STALE_SECONDS = 10
 FAILOVER_SECONDS = 2
 CLOSED_API_SECONDS = 20
@@ -427,11 +428,15 @@ class Checker:
             )
             self.expect("a node exits only on a corrupt disk", is_corrupted, event)
 
+    def is_near_stall(self, event):
+        """A stall of the recorder shows an overloaded machine, on which the nodes may also have paused."""
+        stalls = self.events["recorder_stall"]
+        return any(e["sent"] < event["time"] and e["time"] > event["sent"] - STALL_RECOVERY_SECONDS for e in stalls)
+
     def check_intervals(self):
-        """Judges the requests that begin and end within a fault, unless the recorder itself was stalled."""
+        """Judges the requests that begin and end within a fault, except those near a stall of the recorder."""
         for interval in self.events["interval"]:
             start, end = interval["sent"], interval["time"]
-            is_stalled = any(e["sent"] < end and e["time"] > start - 3 for e in self.events["recorder_stall"])
             for reference, attempts in self.attempts.items():
                 is_new = min(attempt["sent"] for attempt in attempts) > start
                 for event in attempts:
@@ -441,21 +446,23 @@ class Checker:
                         self.expect(
                             "a minority acknowledges nothing", not is_acknowledged or is_saved_elsewhere, reference
                         )
-                    is_judged = not is_stalled and start + FAILOVER_SECONDS < event["sent"] < end - FAILOVER_SECONDS
+                    if self.is_near_stall(event):
+                        continue
+                    is_judged = start + FAILOVER_SECONDS < event["sent"] < end - FAILOVER_SECONDS
                     if is_judged and event["node"] in interval.get("available", []) and event["status"] != 400:
                         self.expect("the majority side acknowledges", is_acknowledged and event["time"] < end, event)
-                    is_judged = not is_stalled and start < event["sent"] < end - 1 and event["status"] != 400
+                    is_judged = start < event["sent"] < end - 1 and event["status"] != 400
                     if is_judged and event["node"] in interval.get("recovered", []):
                         self.expect("every node acknowledges after a fault", is_acknowledged, event)
             for event in itertools.chain(*(self.events[kind] for kind in READ_KINDS)):
-                is_judged = not is_stalled and start < event["sent"] < end - FAILOVER_SECONDS
+                is_judged = not self.is_near_stall(event) and start < event["sent"] < end - FAILOVER_SECONDS
                 is_fresh = event["sent"] < start + STALE_SECONDS - 1
                 is_local = event.get("consistency") == "local" or (is_fresh and "consistency" not in event)
                 if is_judged and is_local and event["node"] in interval.get("readable", []) and not event["session"]:
                     is_answered = event["status"] in (200, 202, 400, 404) and event["time"] < end
                     self.expect("a minority answers reads without a session", is_answered, event)
             for event in self.events["health"]:
-                if not is_stalled and start + FAILOVER_SECONDS < event["sent"] and event["time"] < end:
+                if not self.is_near_stall(event) and start + FAILOVER_SECONDS < event["sent"] and event["time"] < end:
                     for role, status in (("available", 200), ("isolated", 503)):
                         if event["node"] in interval.get(role, []) and event["status"] != NOT_CONNECTED:
                             self.expect("health is 200 exactly on the majority side", event["status"] == status, event)

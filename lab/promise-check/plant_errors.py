@@ -100,8 +100,10 @@ def open_api_early(events):
 
 
 def refuse_after_recovery(events):
-    for interval in select_events(events, "interval", lambda e: "isolated" in e):
+    """A stall of the recorder just before the interval must not hide the error."""
+    for interval in [*select_events(events, "interval", lambda e: "isolated" in e)]:
         interval["recovered"] = interval["isolated"]
+        events.append({"kind": "recorder_stall", "sent": interval["sent"] - 2, "time": interval["sent"] - 1})
 
 
 def report_replaced_plan_as_active(events):

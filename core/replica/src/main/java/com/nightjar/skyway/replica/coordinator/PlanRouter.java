@@ -1,5 +1,7 @@
 package com.nightjar.skyway.replica.coordinator;
 
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -29,6 +31,7 @@ final class PlanRouter {
   private final StatusRegistry registry;
   private final PartitionService calls;
   private final SubmissionChecker checker;
+private final QueryRouter queries;
 
   PlanRouter(
       ReplicaConfig config,
@@ -39,6 +42,7 @@ final class PlanRouter {
     this.config = config;
     this.registry = registry;
     this.calls = calls;
+queries = new QueryRouter(config, registry, calls);
   }
 
   void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
@@ -54,7 +58,29 @@ final class PlanRouter {
     checker.checkSubmission(
         submission,
         ResponseHandlers.createHandler(
-            result -> submitToPartition(submission, result.targets(), result.deadline(), handler),
+            result -> {
+              if (result.refusesNewPlan()) {
+                submitIfSaved(submission, result, handler);
+              } else {
+                submitToPartition(submission, result.targets(), result.deadline(), handler);
+              }
+            },
+            handler::onError));
+  }
+
+  /** Another node's check may have passed, so only a majority can tell that the plan is new. */
+  private void submitIfSaved(Submission submission, SubmissionChecker.Result refusal, ResponseHandler<Acknowledgement> handler) {
+    queries.runQuery(
+        new Query.PlanById(submission.encodedPlan().id()),
+        new ReadBound(submission.session(), ReadBound.Mode.LATEST),
+        ResponseHandlers.createHandler(
+            read -> {
+              if (read.value().decided() == null && !read.value().isPending()) {
+                handler.onError(refusal.deadline().createError());
+              } else {
+                submitToPartition(submission, refusal.targets(), FilingDeadline.NONE, handler);
+              }
+            },
             handler::onError));
   }
 

@@ -44,6 +44,11 @@ final class SubmissionChecker {
     Result refuseNewPlan(String reason) {
       return new Result(targets, new FilingDeadline(0, () -> reason));
     }
+
+    /** Returns whether this node refuses a new plan, so that the deadline bounds no attempt. */
+    boolean refusesNewPlan() {
+      return deadline.unixMicros() == 0;
+    }
   }
 
   /** A later deadline does not matter, so it is not extended by what the targets hold. */
@@ -60,18 +65,15 @@ final class SubmissionChecker {
   }
 
   void checkSubmission(Submission submission, ResponseHandler<Result> handler) {
-    Window window = submission.flightWindow();
     try {
       registry.requireServing();
-      if (window != null) {
-        PlanValidator.validateWindowEnd(window, getNowMicros());
-      }
     } catch (RequestException error) {
       handler.onError(error);
       return;
     }
-    if (submission.replaces().isEmpty() && submission.options().equals(Plan.Options.DEFAULT)) {
-      handler.onResult(new Result(List.of(), submission.deadline()));
+    Result ownResult = checkWindowEnd(submission);
+    if (ownResult.refusesNewPlan() || (submission.replaces().isEmpty() && submission.options().equals(Plan.Options.DEFAULT))) {
+handler.onResult(ownResult);
       return;
     }
     PlanId flightId = submission.options().contingencyFor();
@@ -106,6 +108,12 @@ final class SubmissionChecker {
               }
             },
             handler::onError));
+  }
+
+  private Result checkWindowEnd(Submission submission) {
+    Result result = new Result(List.of(), submission.deadline());
+    Window window = submission.flightWindow();
+    return window == null ? result : result.addCheck(() -> PlanValidator.validateWindowEnd(window, getNowMicros()));
   }
 
   private Result checkTargets(Submission submission, List<PlanState> states) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.transport;
 
+import io.netty.channel.group.ChannelGroup;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.server.transport.Frames.Frame;
 import io.netty.buffer.ByteBuf;
@@ -94,7 +95,8 @@ final class ConnectionHandler extends ByteToMessageDecoder {
     PeerLink link = endpoint.getLink(received.sourceNode());
     peer = new VerifiedPeer(received.sourceNode(), link.getDuplicateFilter(received.startNonce()));
     PeerPath path = link.getPath(received.pathIndex());
-    context.pipeline().addBefore(context.name(), null, path.createSilenceDetector());
+    ChannelGroup peerChannels = endpoint.getContext().getPeerChannels(received.sourceNode());
+context.pipeline().addBefore(context.name(), null, new SilenceDetector(peerChannels));
     path.attachChannel(channel, request != null);
   }
 

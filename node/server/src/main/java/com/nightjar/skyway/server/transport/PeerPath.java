@@ -35,7 +35,7 @@ final class PeerPath {
   private final PeerConnector connector;
   private final boolean prefersOutbound;
   private final Queue<ByteBuf> waitingFrames = new ArrayDeque<>();
-  private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  
   private long waitingBytes;
   private long minRoundTripMicros = Long.MAX_VALUE;
   private long repairedSegmentCount;
@@ -84,9 +84,7 @@ final class PeerPath {
     connector.requestConnection();
   }
 
-  SilenceDetector createSilenceDetector() {
-    return new SilenceDetector(channels);
-  }
+  
 
   /** Adopts a connection after its handshake, closing the one that it supersedes. */
   void attachChannel(Channel channel, boolean isOutbound) {

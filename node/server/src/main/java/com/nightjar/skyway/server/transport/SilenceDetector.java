@@ -19,21 +19,25 @@ final class SilenceDetector extends ChannelDuplexHandler {
   static final long CHECK_INTERVAL_MILLIS = 500;
   static final int MAX_SILENT_CHECK_COUNT = 6;
 
-  private final ChannelGroup pathChannels;
+  private final ChannelGroup peerChannels;
   private long receivedBytes;
   private long checkCountSinceInput;
+
+/** The threads of other traffic classes read it. */
+private volatile boolean isSilent;
+
   private boolean hasSentSinceCheck;
   private boolean isInputExpected;
   private int silentCheckCount;
 
-  /** The connection joins {@code pathChannels}, whose silent members its timeout also closes. */
-  SilenceDetector(ChannelGroup pathChannels) {
-    this.pathChannels = pathChannels;
+  /** The connection joins {@code peerChannels}, whose silent members its timeout also closes. */
+  SilenceDetector(ChannelGroup peerChannels) {
+    this.peerChannels = peerChannels;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    pathChannels.add(context.channel());
+    peerChannels.add(context.channel());
     Future<?> checks =
         context
             .executor()
@@ -51,6 +55,9 @@ final class SilenceDetector extends ChannelDuplexHandler {
     isInputExpected = false;
     silentCheckCount = 0;
     checkCountSinceInput = 0;
+if (isSilent) {
+isSilent = false;
+}
     context.fireChannelRead(message);
   }
 
@@ -62,13 +69,13 @@ final class SilenceDetector extends ChannelDuplexHandler {
   }
 
   private void checkConnection(ChannelHandlerContext context) {
-    checkCountSinceInput++;
+    isSilent = ++checkCountSinceInput >= MAX_SILENT_CHECK_COUNT;
     if (isInputExpected && ++silentCheckCount > MAX_SILENT_CHECK_COUNT) {
       context.fireExceptionCaught(
           new SocketTimeoutException(
               "no input for " + MAX_SILENT_CHECK_COUNT * CHECK_INTERVAL_MILLIS + " ms"));
-      // Otherwise the path would use its idle second connection, and wait for another timeout.
-      var _ = pathChannels.close(SilenceDetector::isSilent);
+      // Otherwise each idle connection to the peer would cost another timeout at its next use.
+      var _ = peerChannels.close(SilenceDetector::isSilent);
     } else if (receivedBytes > Frames.HEADER_BYTES && !hasSentSinceCheck) {
       // A keepalive frame is only a header, and so needs no reply.
       var _ = context.writeAndFlush(Frames.encodeKeepalive(), context.voidPromise());
@@ -79,6 +86,6 @@ final class SilenceDetector extends ChannelDuplexHandler {
 
   private static boolean isSilent(Channel channel) {
     SilenceDetector detector = channel.pipeline().get(SilenceDetector.class);
-    return detector != null && detector.checkCountSinceInput >= MAX_SILENT_CHECK_COUNT;
+    return detector != null && detector.isSilent;
   }
 }

@@ -1,5 +1,10 @@
 package com.nightjar.skyway.server.transport;
 
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.group.ChannelGroup;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.netty.channel.Channel;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
@@ -11,7 +16,8 @@ final class TransportContext {
   private final TransportConfig config;
   private final ReachabilityLogger reachability;
   private final TransportMonitor monitor;
-  private volatile IntConsumer refusalListener = _ -> {};
+  private final Map<Integer, ChannelGroup> channelsByPeer = new ConcurrentHashMap<>();
+private volatile IntConsumer refusalListener = _ -> {};
 
   TransportContext(TransportConfig config, TransportMonitor monitor) {
     this.config = config;
@@ -36,6 +42,11 @@ final class TransportContext {
 
   LongAdder getCounter(TransportCounter counter) {
     return monitor.getCounter(counter);
+  }
+
+  /** Returns the connections of all paths and traffic classes to one peer. */
+  ChannelGroup getPeerChannels(int peerNode) {
+    return channelsByPeer.computeIfAbsent(peerNode, _ -> new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE));
   }
 
   void reportConnection(int peerNode) {

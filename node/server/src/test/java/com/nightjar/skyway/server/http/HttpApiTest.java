@@ -1,5 +1,9 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.RequestContext;
+import java.util.concurrent.TimeUnit;
 import static com.nightjar.skyway.server.http.TestServer.createCancellation;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,6 +113,18 @@ class HttpApiTest {
     assertThat(reply.parseBody(JsonNode.class).fieldNames())
         .toIterable()
         .containsExactly("id", "status", "session");
+  }
+
+  @Test
+  void countsWaitFromArrivalOfRequest() {
+    long arrivalNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(2);
+    var context = new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, arrivalNanos);
+
+    try (ApiServices services = server.createServices()) {
+      var status = services.plans().submitPlan(context, createFlight("acme", "a", 1), 1000, SubmitAnswer::status);
+
+      assertThat(status.join()).isEqualTo(PlanStatus.PENDING);
+    }
   }
 
   @Test

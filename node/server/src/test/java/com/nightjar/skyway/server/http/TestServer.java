@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
@@ -54,7 +55,8 @@ public final class TestServer implements AutoCloseable {
   private final SerialReplica replica = new SerialReplica(AIRSPACE);
   private final SecurityFiles files;
   private final Topology.Node node;
-  private final ApiServer server;
+  private final ApiConfig config;
+private final ApiServer server;
 
   private TestServer(SecurityFiles files, Duration idleTimeout) throws IOException {
     this.files = files;
@@ -67,7 +69,7 @@ public final class TestServer implements AutoCloseable {
     Topology topology =
         new Topology(List.of(new Topology.Region("dallas", 32.8, -96.8)), List.of(node));
     ApiSecurity security = files == null ? null : ApiSecurity.load(files, node.name());
-    ApiConfig config =
+    config =
         new ApiConfig(
             topology,
             AIRSPACE,
@@ -153,6 +155,11 @@ public final class TestServer implements AutoCloseable {
         List.of(),
         new Plan.Options(
             RuleVersion.CURRENT, new FreezeExit(CELL, 2, window.startNanos()), null, true));
+  }
+
+  /** Returns a second set of services in front of the same replica. */
+  ApiServices createServices() {
+    return ApiServices.create(config, replica, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
   }
 
   public SerialReplica getReplica() {

@@ -1,5 +1,16 @@
 package com.nightjar.skyway.server.transport;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.GenericFutureListener;
+import io.netty.util.concurrent.Future;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.concurrent.Callable;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.slf4j.helpers.NOPLogger.NOP_LOGGER;
@@ -253,6 +264,51 @@ final class PeerTransportTest {
       sender.sendText(MessageCategory.LIVE, 1, "probe");
     } while (receiver.messages.poll(20, TimeUnit.MILLISECONDS) == null);
     assertThat(sender.listener.getCount(TransportCounter.OPENED_CONNECTIONS)).isEqualTo(2);
+  }
+
+  @Test
+  void closesIdleConnectionOfAnotherTrafficClassWhenOneTimesOut() throws Exception {
+    TestNode sender = startNode(0, null);
+    byte[] bulkBytes = encodeConnection(9, 0, "bulk");
+    ByteBuf preamble = Unpooled.wrappedBuffer(bulkBytes);
+    preamble.setBytes(0, new Preamble(Preamble.decode(preamble).transportId(), TrafficClass.BULK, false).encode());
+    sendBytes(bulkBytes);
+Socket bulk = sockets.getLast();
+    sendBytes(encodeConnection(9, 0, "live"));
+    sender.takeMessage();
+    sender.takeMessage();
+
+    sender.sendText(MessageCategory.LIVE, 1, "probe");
+
+    bulk.setSoTimeout(20_000);
+    assertThat(bulk.getInputStream().readAllBytes()).hasSizeGreaterThan(Handshake.BYTES);
+  }
+
+  @Test
+  void ignoresConnectionThatClosesWhileItMovesBetweenThreads() throws Exception {
+    Queue<Callable<?>> deregistrationListeners = new ArrayDeque<>();
+    EmbeddedChannel channel =
+        new EmbeddedChannel(new PreambleHandler(startNode(0, null).listener)) {
+          // Netty only logs a listener's exception, so the test calls the listener itself.
+          @Override
+          public ChannelFuture deregister() {
+            return new DefaultChannelPromise(this) {
+              @Override
+              public ChannelPromise addListener(GenericFutureListener<? extends Future<? super Void>> listener) {
+                deregistrationListeners.add(() -> {
+                  listener.operationComplete(null);
+                  return this;
+                });
+                return this;
+              }
+            };
+          }
+        };
+    channel.writeInbound(Unpooled.wrappedBuffer(encodeConnection(9, 0)));
+
+    channel.close().sync();
+
+    assertThatCode(deregistrationListeners.remove()::call).doesNotThrowAnyException();
   }
 
   /** The handshake of a dead process can be read after that of its successor. */

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 final class SilenceDetectorTest {
   private static final int CHECK_COUNT = 3 * SilenceDetector.MAX_SILENT_CHECK_COUNT;
 
-  private final ChannelGroup pathChannels =
+  private final ChannelGroup peerChannels =
       new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final EmbeddedChannel sender = createChannel();
   private final EmbeddedChannel receiver = createChannel();
@@ -31,7 +31,7 @@ final class SilenceDetectorTest {
   }
 
   @Test
-  void timeoutClosesOnlySilentConnectionsOfSamePath() {
+  void timeoutClosesOnlySilentConnectionsOfSamePeer() {
     EmbeddedChannel idle = createChannel();
     EmbeddedChannel receiving = createChannel();
     sendMessage();
@@ -88,7 +88,7 @@ final class SilenceDetectorTest {
   private EmbeddedChannel createChannel() {
     EmbeddedChannel channel = new EmbeddedChannel(DefaultChannelId.newInstance());
     channel.freezeTime();
-    channel.pipeline().addLast(new SilenceDetector(pathChannels));
+    channel.pipeline().addLast(new SilenceDetector(peerChannels));
     return channel;
   }
 }

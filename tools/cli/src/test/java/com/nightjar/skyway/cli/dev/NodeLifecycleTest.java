@@ -1,5 +1,9 @@
 package com.nightjar.skyway.cli.dev;
 
+import com.nightjar.skyway.server.cluster.CertificateAuthority;
+import java.util.UUID;
+import java.net.ConnectException;
+import java.net.Socket;
 import static com.nightjar.skyway.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -135,6 +139,35 @@ final class NodeLifecycleTest {
   }
 
   @Test
+  void acceptsPeerOfReplacedCertificateAuthorityWithoutRestart() throws Exception {
+    nodes.getProcess("los-angeles-0").killProcess();
+    SecurityFiles files = cluster.getSecurityFiles();
+
+    CertificateAuthority.create(files, UUID.randomUUID()).issueNodeCertificates(cluster.getTopology());
+
+    Files.delete(files.getCaKey());
+    nodes.startNode("los-angeles-0");
+  }
+
+  @Test
+  void bindsEveryPortToListenAddress() throws Exception {
+    Topology.Node node = cluster.getTopology().nodes().getLast();
+    nodes.getProcess(node.name()).killProcess();
+
+    nodes.startNode(node.name(), "--listen-address=127.0.0.2");
+
+    for (int port : List.of(node.peerPort(), node.apiPort(), node.grpcPort())) {
+      while (!isListening("127.0.0.2", port)) {
+        assertThat(isListening(node.host(), port)).isFalse();
+        Thread.sleep(100);
+      }
+      assertThat(isListening(node.host(), port)).isFalse();
+    }
+    nodes.getProcess(node.name()).killProcess();
+    nodes.startNode(node.name());
+  }
+
+  @Test
   void warmUpLeavesNoPlanOrFileBehind() throws Exception {
     nodes.getProcess("los-angeles-0").killProcess();
     nodes.startNode("los-angeles-0", "--warm-up-seconds=4");
@@ -156,6 +189,14 @@ final class NodeLifecycleTest {
                     nodes.getDataDirectory("seattle-0"))
                 .errors())
         .contains("is in use by another process");
+  }
+
+  private static boolean isListening(String host, int port) throws IOException {
+    try (var _ = new Socket(host, port)) {
+      return true;
+    } catch (ConnectException _) {
+      return false;
+    }
   }
 
   /** Files three plans of 2 units in a new slot whose capacity is 4. */

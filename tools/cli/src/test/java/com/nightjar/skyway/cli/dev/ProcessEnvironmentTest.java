@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.dev;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -7,9 +9,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Runs commands as processes under unusual locales. */
+/** Runs commands as processes in unusual environments. */
 @Timeout(120)
 class ProcessEnvironmentTest {
+private static final Path HOME = Path.of(System.getProperty("skyway.home"));
+
   @Test
   void refusesArgumentThatTheLocaleCannotDecode() throws Exception {
     ProcessBuilder builder =
@@ -26,6 +30,31 @@ class ProcessEnvironmentTest {
             List.of("token", "--cluster=absent", "--operator=acme", "--hours=0"));
     builder.command().addAll(1, List.of("-Duser.language=ar", "-Duser.country=EG"));
     assertThat(runProcess(builder)).contains("--hours is 0, expected 1 to");
+  }
+
+  /** Another architecture's library fails to load, as one in a noexec directory does. */
+  @Test
+  void namesRemedyWhenNativeLibraryCannotBeLoaded() throws Exception {
+    ProcessBuilder builder = NodeProcess.createCommand(List.of("node", "--cluster=absent", "--name=a", "--data=absent"));
+    builder.command().add(1, "-Dos.arch=s390x");
+
+    assertThat(runProcess(builder)).contains("is mounted noexec, set JAVA_OPTS").doesNotContain("\tat ");
+  }
+
+  @Test
+  void launcherCountsProcessorsWithoutOpenMpVariables() throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", "-c", "source <(sed -n '/^count_processors/,/^}/p' \"$0\"); count_processors; exit 1", HOME.resolve("bin/skyway").toString());
+    builder.environment().put("OMP_NUM_THREADS", "9999");
+
+    assertThat(Integer.parseInt(runProcess(builder).strip())).isLessThan(9999);
+  }
+
+  @Test
+  void systemdUnitWaitsForClockSynchronization() throws Exception {
+    assertThat(Files.readAllLines(HOME.resolve("deploy/skyway@.service")))
+        .anyMatch(line -> line.matches("Wants=.*chrony-wait.service.*"))
+        .anyMatch(line -> line.matches("After=.*time-sync.target.*"));
   }
 
   private static String runProcess(ProcessBuilder builder) throws Exception {

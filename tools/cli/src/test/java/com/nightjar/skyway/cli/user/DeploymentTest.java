@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.server.security.ApiSecurity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanWriter;
@@ -140,6 +141,22 @@ final class DeploymentTest {
     TokenKeys.revokeEarlierKeys(files);
     waitUntil(() -> sendRequest(oldRequest).statusCode() == 401);
     assertThat(sendRequest(createRequest(0, "/v1/status")).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void addsAndRemovesOutsideIssuerWithoutRestart(@TempDir Path issuerDirectory) throws Exception {
+    Path issuersFile = cluster.cluster.getPath().resolve(ApiSecurity.ISSUERS_FILE_NAME);
+    try (OutsideIssuer issuer = new OutsideIssuer(issuerDirectory)) {
+      HttpRequest.Builder request =
+          createRequest(0, "/v1/state").setHeader("Authorization", "Bearer " + issuer.signToken(OutsideIssuer.createClaims("file", "acme")));
+      assertThat(sendRequest(request).statusCode()).isEqualTo(401);
+
+      Files.writeString(issuersFile, issuer.issuersJson);
+      waitUntil(() -> sendRequest(request).statusCode() == 200);
+
+      Files.writeString(issuersFile, "[]");
+      waitUntil(() -> sendRequest(request).statusCode() == 401);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nimbusds.jose.JOSEObjectType;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nimbusds.jose.JOSEException;
@@ -88,7 +89,7 @@ final class OutsideIssuer implements AutoCloseable {
   private static String signToken(JWTClaimsSet.Builder claims, RSAKey key) throws JOSEException {
     SignedJWT token =
         new SignedJWT(
-            new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID()).build(),
+            new JWSHeader.Builder(JWSAlgorithm.RS256).type(new JOSEObjectType("application/at+jwt")).keyID(key.getKeyID()).build(),
             claims.build());
     token.sign(new RSASSASigner(key));
     return token.serialize();

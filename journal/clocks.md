@@ -60,6 +60,25 @@ position clock started 192 s and 2,511 s ahead. A round trip above 2 s no longer
 
 The simulator's check of 400s is off in a seed once a majority of clocks has been wrong, since such refusals are then expected.
 
+## When a plan is invalid
+
+Of 134,160 seeds, one gave 400 "has wholly ended" 0.4 s before a flight's end. The client resent it, and another node saved it.
+
+The first guess was an amendment's deadline, which the router computes lazily. The plan had no target. A trace of both nodes showed the cause:
+one position clock was 0.53 s behind, which rounds up to a lag of 1 s, and the other had no lag. The first node took "the deadline less
+my lag" as the highest position of any attempt. That holds only if all nodes have one lag, and a skip of 23 minutes had used up the 10 s
+that were allowed for them to agree.
+
+| option | result |
+|---|---|
+| Round the lag down | Fixes this seed. Lags still differ, by any amount, while one is removed. |
+| Ignore the lag, and wait until the positions pass the deadline | Needs no assumption. After a year's downtime, an ended flight gets 503 for a year. |
+| **That, or 10 s past the lagged deadline on both the applied position and the node's clock** | Chosen. It is exact for lags up to 10 s. With a larger lag, a flight gets 503 instead of 400 for 10 s after its end. |
+
+Three other checks read the clock but give no deadline: the horizon of 30 days, an exit's start and a contingency's flight. A node that was
+behind, or cut off during a step of the clocks, refused a saved plan by them. Such a refusal now waits for a `latest` read of the plan, so it
+costs a round trip, and is 503 on a minority.
+
 ## Between shards
 
 Each group has its own median, and a plan across shards waits for the lowest. Each node asks one node of its region for its clocks every

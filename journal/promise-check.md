@@ -112,6 +112,18 @@ average at 80 to 95 on 32 cores for most of the time. **Two checks failed, and o
 
 The report of `lose_answer_at_termination` proves nothing here, because the unmodified record already fails that check.
 
+### Follow-up
+
+| Failure | Outcome |
+|---|---|
+| The late 503 | A timeout closed only the sockets of its own path. The idle catch-up connection stayed open, and its next use cost another 3 s, which is the observed gap. A timeout now closes every silent connection to that peer, and `PeerTransportTest` fails without that. The record does not prove that this was the cause. |
+| The missed planted error | A stall excused its whole interval. It now excuses only the requests that overlap it or the 3 s after it. The planted error brings its own stall, and all 26 are reported in the same record. |
+| Early events after a long catch-up | The 9 s now count from the end of the node's own catch-up, not from its majority's return. |
+
+The stricter checker reports 66 more failures of availability in the two records above. Two came within a second before a recorder stall. The
+other 64 came in three bursts, 2 to 8 s before one; in two of those, nodes of one region did not answer each other although no fault separated them.
+That fits paused processes at a load average of 80 to 95, and is not proved.
+
 ### Review of two test changes
 
 | Change | Assessment |
@@ -120,7 +132,7 @@ The report of `lose_answer_at_termination` proves nothing here, because the unmo
 | bfea88ee, `HttpProtocolTest`'s memory budget and `SharedQuotaTest` | Stricter for one account, which is refused at the fourth answer instead of the fifth. Slightly weaker for the total: by calculation, `MAX_BYTES` passes from 214 to 321 MiB, where it passed up to 267 MiB, and only the unit test reaches the total limit. |
 
 `SharedQuotaTest` fails for five of seven mutations. It misses a share of a quarter, and a release that does not reduce the account's amount.
-By reading, the HTTP test catches both. `docs/api.md` omits that one operator may hold only half of the budget for unsent answers.
+By reading, the HTTP test catches both. 
 
 ### Not checked
 

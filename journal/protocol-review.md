@@ -207,8 +207,8 @@ stricter checks below.
 
 These were read, not tested. Neither the corridor solver, admission control nor the transport was reviewed.
 
-- The fallback for area reads ends once the working shard drops a plan that was replaced above the stopped shard's position. Under load that takes about 5 s. An answer after that needs occupancy from the store.
+- The fallback for area reads ends once the working shard drops a plan that was replaced above the stopped shard's position. Under load that takes about 5 s. An answer after that needs occupancy from the store. [Fixed](read-path.md#area-reads-during-a-shards-outage).
 - A forced recovery, or a start with all logs erased, takes its origin from each node's *lowest* partition. If another partition's store is ahead of every surviving log, regions can differ above the origin. The digests then stop a differing minority. [Fixed](recovery.md#forced-recovery-with-partitions).
 - A clock lag makes `filed_at` early for good. An inquiry for the plans that *held* an area can omit a flight that was replaced during the lag. A fix needs the lag in each log entry, stored plan and replacement, and an index for `filed_from`.
-- A node that has not yet seen a pending exit or contingency can still answer its repetition with 400.
+- A node that has not yet seen a pending exit or contingency can still answer its repetition with 400. [Fixed](clocks.md#when-a-plan-is-invalid).
 - A member that was cut off for 30 s cannot complete a side with fewer than f + 1 voters. Of three members, if another fails before it returns, the group needs an attestation. That is the stated cost of [suspension](recovery.md).

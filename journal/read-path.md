@@ -53,3 +53,16 @@ The outside audit of that run passed: 1,208,463 plans, 273,257 reports of inacti
 - A feed's replay resolved all closures of a page before any event, ahead of its operator's other reads. 200 replays starved those for over 10 s,
   even after they were closed. A page now ends at 16 closures, and their queries take their turn.
 - The first slices were one cell wide for a long window, to keep the entries in order. That probes each tile 49 times.
+
+## Area reads during a shard's outage
+
+A read of several partitions uses one position, and a shard without a majority holds that position still. The working shard's engine discards
+a replaced plan after 5 s, and then could not answer there. So a read without a session got 503, although it must answer from local state.
+
+| option | result |
+|---|---|
+| Keep replaced plans in the engine during the outage | Memory grows with the outage, and a restart still loses them. Reasoned. |
+| Read each shard at its own position, and list the difference in `plus` | Fresher, but `plus` grows with the outage, and still needs a scan of the store. Reasoned. |
+| **After the engines' refusal, sum the plans from the stores' area index** | Chosen. A healthy read is unchanged. The cost is that of an inquiry, and was not measured. |
+
+A dry run has no such fallback, because its corridor rule needs whole components and not only the plans in its area.

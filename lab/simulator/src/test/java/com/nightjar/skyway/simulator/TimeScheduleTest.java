@@ -7,10 +7,13 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replication.OperatorStatement;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Schedules in which hours pass, or in which clocks are far from the true time. */
@@ -79,6 +82,39 @@ final class TimeScheduleTest {
     assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, cell))))
         .isEqualTo(Status.EXCLUDED);
     script.checkPromises();
+  }
+
+  @Test
+  void neverCallsSavedPlanInvalidOnNodeWhoseHorizonEndsEarlier() {
+    script.cluster.getNetwork().setFilter((_, receiver, _) -> receiver == node.getIndex());
+    script.cluster.skipWallTime(120 * SECOND_MICROS);
+    script.loop.runFor(14 * SECOND_MICROS);
+    long endSeconds = script.cluster.getUnixMicros() / SECOND_MICROS + 30 * 86_400 - 30;
+    var reservation =
+        new Reservation(
+            CellSet.of(script.getCell(0)), 1, Window.ofSeconds(endSeconds - 1, endSeconds));
+    Plan flight = script.createPlan(1, List.of(reservation), List.of());
+    assertThat(script.awaitStatus(script.sendPlan(script.getNode(0, 1), flight)))
+        .isEqualTo(Status.ADMITTED);
+
+    assertThat(script.awaitError(script.sendPlan(node, flight))).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    script.checkPromises();
+  }
+
+  @Test
+  void refusesNewFlightBeyondHorizon() {
+    long endSeconds = ScriptedCluster.WINDOW.getEndSeconds() + 30 * 86_400;
+    var reservation =
+        new Reservation(
+            CellSet.of(script.getCell(0)), 1, Window.ofSeconds(endSeconds - 1, endSeconds));
+
+    var exchange =
+        script.sendPlan(
+            script.getNode(0, 0), script.createPlan(1, List.of(reservation), List.of()));
+
+    assertThat(script.awaitError(exchange)).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(exchange.error).hasMessageContaining("30 days");
   }
 
   @Test

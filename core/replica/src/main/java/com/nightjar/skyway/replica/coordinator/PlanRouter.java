@@ -1,15 +1,16 @@
 package com.nightjar.skyway.replica.coordinator;
 
-import com.nightjar.skyway.replica.ReadBound;
-import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
@@ -31,7 +32,7 @@ final class PlanRouter {
   private final StatusRegistry registry;
   private final PartitionService calls;
   private final SubmissionChecker checker;
-private final QueryRouter queries;
+  private final QueryRouter queries;
 
   PlanRouter(
       ReplicaConfig config,
@@ -42,7 +43,7 @@ private final QueryRouter queries;
     this.config = config;
     this.registry = registry;
     this.calls = calls;
-queries = new QueryRouter(config, registry, calls);
+    queries = new QueryRouter(config, registry, calls);
   }
 
   void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
@@ -58,29 +59,7 @@ queries = new QueryRouter(config, registry, calls);
     checker.checkSubmission(
         submission,
         ResponseHandlers.createHandler(
-            result -> {
-              if (result.refusesNewPlan()) {
-                submitIfSaved(submission, result, handler);
-              } else {
-                submitToPartition(submission, result.targets(), result.deadline(), handler);
-              }
-            },
-            handler::onError));
-  }
-
-  /** Another node's check may have passed, so only a majority can tell that the plan is new. */
-  private void submitIfSaved(Submission submission, SubmissionChecker.Result refusal, ResponseHandler<Acknowledgement> handler) {
-    queries.runQuery(
-        new Query.PlanById(submission.encodedPlan().id()),
-        new ReadBound(submission.session(), ReadBound.Mode.LATEST),
-        ResponseHandlers.createHandler(
-            read -> {
-              if (read.value().decided() == null && !read.value().isPending()) {
-                handler.onError(refusal.deadline().createError());
-              } else {
-                submitToPartition(submission, refusal.targets(), FilingDeadline.NONE, handler);
-              }
-            },
+            result -> submitToPartition(submission, result.targets(), result.deadline(), handler),
             handler::onError));
   }
 
@@ -141,8 +120,28 @@ queries = new QueryRouter(config, registry, calls);
                 config.airspace());
     if (exact.unixMicros() > deadline.unixMicros()) {
       submitToPartition(submission, targets, exact, handler);
+    } else if (deadline.unixMicros() == SubmissionChecker.REFUSAL_MICROS) {
+      refuseUnlessSaved(submission, deadline.createError(), handler);
     } else {
       handler.onError(deadline.createError());
     }
+  }
+
+  /** Another node's check may have passed, so only a majority can tell that the plan is new. */
+  private void refuseUnlessSaved(
+      Submission submission, RequestException refusal, ResponseHandler<?> handler) {
+    PlanId id = submission.encodedPlan().id();
+    queries.runQuery(
+        new Query.PlanById(id),
+        new ReadBound(submission.session(), ReadBound.Mode.LATEST),
+        ResponseHandlers.createHandler(
+            read ->
+                handler.onError(
+                    read.value().decided() == null && !read.value().isPending()
+                        ? refusal
+                        : new RequestException(
+                            ErrorCode.UNAVAILABLE,
+                            "plan %s is saved, but the node did not have it yet".formatted(id))),
+            handler::onError));
   }
 }

@@ -42,14 +42,12 @@ final class SubmissionChecker {
     }
 
     Result refuseNewPlan(String reason) {
-      return new Result(targets, new FilingDeadline(0, () -> reason));
-    }
-
-    /** Returns whether this node refuses a new plan, so that the deadline bounds no attempt. */
-    boolean refusesNewPlan() {
-      return deadline.unixMicros() == 0;
+      return new Result(targets, new FilingDeadline(REFUSAL_MICROS, () -> reason));
     }
   }
+
+  /** The deadline of a plan that this node refuses if it is new. It bounds no attempt. */
+  static final long REFUSAL_MICROS = 0;
 
   /** A later deadline does not matter, so it is not extended by what the targets hold. */
   private static final long DEADLINE_MARGIN_MICROS = 30_000_000;
@@ -72,8 +70,9 @@ final class SubmissionChecker {
       return;
     }
     Result ownResult = checkWindowEnd(submission);
-    if (ownResult.refusesNewPlan() || (submission.replaces().isEmpty() && submission.options().equals(Plan.Options.DEFAULT))) {
-handler.onResult(ownResult);
+    if (ownResult.deadline().unixMicros() == REFUSAL_MICROS
+        || (submission.replaces().isEmpty() && submission.options().equals(Plan.Options.DEFAULT))) {
+      handler.onResult(ownResult);
       return;
     }
     PlanId flightId = submission.options().contingencyFor();
@@ -113,7 +112,9 @@ handler.onResult(ownResult);
   private Result checkWindowEnd(Submission submission) {
     Result result = new Result(List.of(), submission.deadline());
     Window window = submission.flightWindow();
-    return window == null ? result : result.addCheck(() -> PlanValidator.validateWindowEnd(window, getNowMicros()));
+    return window == null
+        ? result
+        : result.addCheck(() -> PlanValidator.validateWindowEnd(window, getNowMicros()));
   }
 
   private Result checkTargets(Submission submission, List<PlanState> states) {

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.server.transport;
 
-import io.netty.channel.group.ChannelGroup;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.server.transport.Frames.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.group.ChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -96,7 +96,7 @@ final class ConnectionHandler extends ByteToMessageDecoder {
     peer = new VerifiedPeer(received.sourceNode(), link.getDuplicateFilter(received.startNonce()));
     PeerPath path = link.getPath(received.pathIndex());
     ChannelGroup peerChannels = endpoint.getContext().getPeerChannels(received.sourceNode());
-context.pipeline().addBefore(context.name(), null, new SilenceDetector(peerChannels));
+    context.pipeline().addBefore(context.name(), null, new SilenceDetector(peerChannels));
     path.attachChannel(channel, request != null);
   }
 

@@ -4,9 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +32,7 @@ final class PeerPath {
   private final PeerConnector connector;
   private final boolean prefersOutbound;
   private final Queue<ByteBuf> waitingFrames = new ArrayDeque<>();
-  
+
   private long waitingBytes;
   private long minRoundTripMicros = Long.MAX_VALUE;
   private long repairedSegmentCount;
@@ -83,8 +80,6 @@ final class PeerPath {
     }
     connector.requestConnection();
   }
-
-  
 
   /** Adopts a connection after its handshake, closing the one that it supersedes. */
   void attachChannel(Channel channel, boolean isOutbound) {

@@ -23,8 +23,8 @@ final class SilenceDetector extends ChannelDuplexHandler {
   private long receivedBytes;
   private long checkCountSinceInput;
 
-/** The threads of other traffic classes read it. */
-private volatile boolean isSilent;
+  /** The threads of other traffic classes read it. */
+  private volatile boolean isSilent;
 
   private boolean hasSentSinceCheck;
   private boolean isInputExpected;
@@ -55,9 +55,9 @@ private volatile boolean isSilent;
     isInputExpected = false;
     silentCheckCount = 0;
     checkCountSinceInput = 0;
-if (isSilent) {
-isSilent = false;
-}
+    if (isSilent) {
+      isSilent = false;
+    }
     context.fireChannelRead(message);
   }
 

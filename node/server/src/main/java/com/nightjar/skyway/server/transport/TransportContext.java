@@ -1,11 +1,11 @@
 package com.nightjar.skyway.server.transport;
 
-import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.group.ChannelGroup;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.netty.channel.Channel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
@@ -17,7 +17,7 @@ final class TransportContext {
   private final ReachabilityLogger reachability;
   private final TransportMonitor monitor;
   private final Map<Integer, ChannelGroup> channelsByPeer = new ConcurrentHashMap<>();
-private volatile IntConsumer refusalListener = _ -> {};
+  private volatile IntConsumer refusalListener = _ -> {};
 
   TransportContext(TransportConfig config, TransportMonitor monitor) {
     this.config = config;
@@ -46,7 +46,8 @@ private volatile IntConsumer refusalListener = _ -> {};
 
   /** Returns the connections of all paths and traffic classes to one peer. */
   ChannelGroup getPeerChannels(int peerNode) {
-    return channelsByPeer.computeIfAbsent(peerNode, _ -> new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE));
+    return channelsByPeer.computeIfAbsent(
+        peerNode, _ -> new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE));
   }
 
   void reportConnection(int peerNode) {

@@ -1,9 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.server.security.Caller;
-import com.nightjar.skyway.server.service.ApiServices;
-import com.nightjar.skyway.server.service.RequestContext;
-import java.util.concurrent.TimeUnit;
 import static com.nightjar.skyway.server.http.TestServer.createCancellation;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,7 +30,10 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.GridAnswer;
+import com.nightjar.skyway.server.service.RequestContext;
 import com.uber.h3core.util.LatLng;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -43,6 +42,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,7 +121,10 @@ class HttpApiTest {
     var context = new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, arrivalNanos);
 
     try (ApiServices services = server.createServices()) {
-      var status = services.plans().submitPlan(context, createFlight("acme", "a", 1), 1000, SubmitAnswer::status);
+      var status =
+          services
+              .plans()
+              .submitPlan(context, createFlight("acme", "a", 1), 1000, SubmitAnswer::status);
 
       assertThat(status.join()).isEqualTo(PlanStatus.PENDING);
     }

@@ -79,7 +79,7 @@ class HttpProtocolTest {
   void disablesProxyBufferingOfFeedAndAnswersHeadRequestWithoutEvents() throws IOException {
     assertThat(exchangeText("HEAD /v1/feed HTTP/1.1\r\nHost: x\r\n\r\n" + LAST_REQUEST))
         .startsWith("HTTP/1.1 200")
-.contains("x-accel-buffering: no\r\n")
+        .contains("x-accel-buffering: no\r\n")
         .contains("\r\n\r\nHTTP/1.1 200");
   }
 

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
@@ -23,6 +22,7 @@ import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import com.nightjar.skyway.server.service.ApiConfig;
+import com.nightjar.skyway.server.service.ApiServices;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -56,7 +56,7 @@ public final class TestServer implements AutoCloseable {
   private final SecurityFiles files;
   private final Topology.Node node;
   private final ApiConfig config;
-private final ApiServer server;
+  private final ApiServer server;
 
   private TestServer(SecurityFiles files, Duration idleTimeout) throws IOException {
     this.files = files;
@@ -159,7 +159,8 @@ private final ApiServer server;
 
   /** Returns a second set of services in front of the same replica. */
   ApiServices createServices() {
-    return ApiServices.create(config, replica, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+    return ApiServices.create(
+        config, replica, new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
   }
 
   public SerialReplica getReplica() {

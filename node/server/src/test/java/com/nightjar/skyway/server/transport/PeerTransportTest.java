@@ -1,17 +1,7 @@
 package com.nightjar.skyway.server.transport;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.netty.buffer.Unpooled;
-import io.netty.util.concurrent.GenericFutureListener;
-import io.netty.util.concurrent.Future;
-import io.netty.channel.DefaultChannelPromise;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.concurrent.Callable;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.slf4j.helpers.NOPLogger.NOP_LOGGER;
 
@@ -21,6 +11,13 @@ import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.transport.TestNode.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.GenericFutureListener;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,11 +25,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -271,9 +271,11 @@ final class PeerTransportTest {
     TestNode sender = startNode(0, null);
     byte[] bulkBytes = encodeConnection(9, 0, "bulk");
     ByteBuf preamble = Unpooled.wrappedBuffer(bulkBytes);
-    preamble.setBytes(0, new Preamble(Preamble.decode(preamble).transportId(), TrafficClass.BULK, false).encode());
+    preamble.setBytes(
+        0,
+        new Preamble(Preamble.decode(preamble).transportId(), TrafficClass.BULK, false).encode());
     sendBytes(bulkBytes);
-Socket bulk = sockets.getLast();
+    Socket bulk = sockets.getLast();
     sendBytes(encodeConnection(9, 0, "live"));
     sender.takeMessage();
     sender.takeMessage();
@@ -294,7 +296,8 @@ Socket bulk = sockets.getLast();
           public ChannelFuture deregister() {
             return new DefaultChannelPromise(this) {
               @Override
-              public ChannelPromise addListener(GenericFutureListener<? extends Future<? super Void>> listener) {
+              public ChannelPromise addListener(
+                  GenericFutureListener<? extends Future<? super Void>> listener) {
                 deregistrationListeners.add(() -> {
                   listener.operationComplete(null);
                   return this;

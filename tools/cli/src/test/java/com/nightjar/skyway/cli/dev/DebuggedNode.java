@@ -29,19 +29,25 @@ import java.util.Map;
 
 /** The process of a cluster with one node, whose threads the test suspends as a debugger. */
 final class DebuggedNode implements AutoCloseable {
-  
 
   final Process process;
   private final VirtualMachine machine;
   private final URI healthUri;
-  private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   DebuggedNode(Path directory) throws Exception {
     Airspace airspace = new Airspace(AirspaceConfig.DEFAULT);
     Topology topology =
-        LocalCluster.createTopology(ReferenceNetwork.REGIONS.subList(0, 1), 1, TestPorts.findFirstPort(1));
+        LocalCluster.createTopology(
+            ReferenceNetwork.REGIONS.subList(0, 1), 1, TestPorts.findFirstPort(1));
     ClusterDirectory cluster =
-        ClusterDirectory.create(directory.resolve("cluster"), topology, airspace, ShardMap.createHashed(1, airspace), false);
+        ClusterDirectory.create(
+            directory.resolve("cluster"),
+            topology,
+            airspace,
+            ShardMap.createHashed(1, airspace),
+            false);
     Topology.Node node = topology.nodes().getFirst();
     healthUri = ClientConfig.createEndpoint(node, false).resolve("/v1/health");
 
@@ -56,16 +62,25 @@ final class DebuggedNode implements AutoCloseable {
     String address = connector.startListening(arguments);
     ProcessBuilder builder =
         NodeProcess.createCommand(
-            List.of("node", "--stop-on-end-of-input", "--warm-up-seconds=0", "--cluster=" + cluster.getPath(), "--name=" + node.name(), "--data=" + directory.resolve("data")));
+            List.of(
+                "node",
+                "--stop-on-end-of-input",
+                "--warm-up-seconds=0",
+                "--cluster=" + cluster.getPath(),
+                "--name=" + node.name(),
+                "--data=" + directory.resolve("data")));
     builder.command().add(1, "-agentlib:jdwp=transport=dt_socket,suspend=n,address=" + address);
-    
+
     process = builder.start();
     machine = connector.accept(arguments);
     connector.stopListening(arguments);
   }
 
   ThreadReference findThread(String name) {
-    return machine.allThreads().stream().filter(thread -> thread.name().equals(name)).findFirst().orElseThrow();
+    return machine.allThreads().stream()
+        .filter(thread -> thread.name().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Fills the pipe of standard error, which nobody reads. */
@@ -78,8 +93,13 @@ final class DebuggedNode implements AutoCloseable {
   /** Suspends the log thread in its next write. */
   void stallLogWrites() {
     Method method =
-        machine.classesByName("com.nightjar.skyway.storage.SegmentWriter").getFirst().methodsByName("writeFrame").getFirst();
-    EventRequest breakpoint = machine.eventRequestManager().createBreakpointRequest(method.location());
+        machine
+            .classesByName("com.nightjar.skyway.storage.SegmentWriter")
+            .getFirst()
+            .methodsByName("writeFrame")
+            .getFirst();
+    EventRequest breakpoint =
+        machine.eventRequestManager().createBreakpointRequest(method.location());
     breakpoint.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
     breakpoint.enable();
   }
@@ -110,7 +130,8 @@ final class DebuggedNode implements AutoCloseable {
   private boolean hasHealth(int expectedStatus, String expectedText) throws InterruptedException {
     try {
       HttpResponse<String> response =
-          client.send(HttpRequest.newBuilder(healthUri).build(), HttpResponse.BodyHandlers.ofString());
+          client.send(
+              HttpRequest.newBuilder(healthUri).build(), HttpResponse.BodyHandlers.ofString());
       return response.statusCode() == expectedStatus && response.body().contains(expectedText);
     } catch (IOException _) {
       return false;

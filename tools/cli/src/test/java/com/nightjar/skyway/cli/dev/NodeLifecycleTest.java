@@ -1,9 +1,5 @@
 package com.nightjar.skyway.cli.dev;
 
-import com.nightjar.skyway.server.cluster.CertificateAuthority;
-import java.util.UUID;
-import java.net.ConnectException;
-import java.net.Socket;
 import static com.nightjar.skyway.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,17 +18,21 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -143,7 +143,8 @@ final class NodeLifecycleTest {
     nodes.getProcess("los-angeles-0").killProcess();
     SecurityFiles files = cluster.getSecurityFiles();
 
-    CertificateAuthority.create(files, UUID.randomUUID()).issueNodeCertificates(cluster.getTopology());
+    CertificateAuthority.create(files, UUID.randomUUID())
+        .issueNodeCertificates(cluster.getTopology());
 
     Files.delete(files.getCaKey());
     nodes.startNode("los-angeles-0");

@@ -11,12 +11,13 @@ import org.junit.jupiter.api.io.TempDir;
 final class NodeStallTest {
   /** Each exit takes about 30 s, so one test has both nodes. */
   @Test
-  void reportsStallAndExitsWithStalledDiskOrThread(@TempDir Path diskDirectory, @TempDir Path threadDirectory) throws Exception {
+  void reportsStallAndExitsWithStalledDiskOrThread(
+      @TempDir Path diskDirectory, @TempDir Path threadDirectory) throws Exception {
     try (var stalledDisk = new DebuggedNode(diskDirectory);
         var stalledThread = new DebuggedNode(threadDirectory)) {
       stalledDisk.waitForHealth(200, "serving");
       stalledDisk.blockStandardError();
-stalledDisk.stallLogWrites();
+      stalledDisk.stallLogWrites();
       stalledThread.waitForHealth(200, "serving");
       stalledThread.findThread("partition-0").suspend();
 

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.cli.dev;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Timeout;
 /** Runs commands as processes in unusual environments. */
 @Timeout(120)
 class ProcessEnvironmentTest {
-private static final Path HOME = Path.of(System.getProperty("skyway.home"));
+  private static final Path HOME = Path.of(System.getProperty("skyway.home"));
 
   @Test
   void refusesArgumentThatTheLocaleCannotDecode() throws Exception {
@@ -35,16 +35,23 @@ private static final Path HOME = Path.of(System.getProperty("skyway.home"));
   /** Another architecture's library fails to load, as one in a noexec directory does. */
   @Test
   void namesRemedyWhenNativeLibraryCannotBeLoaded() throws Exception {
-    ProcessBuilder builder = NodeProcess.createCommand(List.of("node", "--cluster=absent", "--name=a", "--data=absent"));
+    ProcessBuilder builder =
+        NodeProcess.createCommand(List.of("node", "--cluster=absent", "--name=a", "--data=absent"));
     builder.command().add(1, "-Dos.arch=s390x");
 
-    assertThat(runProcess(builder)).contains("is mounted noexec, set JAVA_OPTS").doesNotContain("\tat ");
+    assertThat(runProcess(builder))
+        .contains("is mounted noexec, set JAVA_OPTS")
+        .doesNotContain("\tat ");
   }
 
   @Test
   void launcherCountsProcessorsWithoutOpenMpVariables() throws Exception {
     ProcessBuilder builder =
-        new ProcessBuilder("bash", "-c", "source <(sed -n '/^count_processors/,/^}/p' \"$0\"); count_processors; exit 1", HOME.resolve("bin/skyway").toString());
+        new ProcessBuilder(
+            "bash",
+            "-c",
+            "source <(sed -n '/^count_processors/,/^}/p' \"$0\"); count_processors; exit 1",
+            HOME.resolve("bin/skyway").toString());
     builder.environment().put("OMP_NUM_THREADS", "9999");
 
     assertThat(Integer.parseInt(runProcess(builder).strip())).isLessThan(9999);

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.server.security.ApiSecurity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanWriter;
@@ -12,6 +11,7 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
 import com.nightjar.skyway.server.maintenance.ClusterEditor;
+import com.nightjar.skyway.server.security.ApiSecurity;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -148,7 +148,10 @@ final class DeploymentTest {
     Path issuersFile = cluster.cluster.getPath().resolve(ApiSecurity.ISSUERS_FILE_NAME);
     try (OutsideIssuer issuer = new OutsideIssuer(issuerDirectory)) {
       HttpRequest.Builder request =
-          createRequest(0, "/v1/state").setHeader("Authorization", "Bearer " + issuer.signToken(OutsideIssuer.createClaims("file", "acme")));
+          createRequest(0, "/v1/state")
+              .setHeader(
+                  "Authorization",
+                  "Bearer " + issuer.signToken(OutsideIssuer.createClaims("file", "acme")));
       assertThat(sendRequest(request).statusCode()).isEqualTo(401);
 
       Files.writeString(issuersFile, issuer.issuersJson);

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nimbusds.jose.JOSEObjectType;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.RSASSASigner;
@@ -89,7 +89,10 @@ final class OutsideIssuer implements AutoCloseable {
   private static String signToken(JWTClaimsSet.Builder claims, RSAKey key) throws JOSEException {
     SignedJWT token =
         new SignedJWT(
-            new JWSHeader.Builder(JWSAlgorithm.RS256).type(new JOSEObjectType("application/at+jwt")).keyID(key.getKeyID()).build(),
+            new JWSHeader.Builder(JWSAlgorithm.RS256)
+                .type(new JOSEObjectType("application/at+jwt"))
+                .keyID(key.getKeyID())
+                .build(),
             claims.build());
     token.sign(new RSASSASigner(key));
     return token.serialize();

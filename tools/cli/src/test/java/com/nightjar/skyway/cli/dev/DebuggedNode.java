@@ -17,6 +17,7 @@ import com.sun.jdi.connect.Connector;
 import com.sun.jdi.connect.ListeningConnector;
 import com.sun.jdi.request.EventRequest;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -29,6 +30,8 @@ import java.util.Map;
 
 /** The process of a cluster with one node, whose threads the test suspends as a debugger. */
 final class DebuggedNode implements AutoCloseable {
+
+  static final int MAX_DESCRIPTOR_COUNT = 1024;
 
   final Process process;
   private final VirtualMachine machine;
@@ -71,9 +74,14 @@ final class DebuggedNode implements AutoCloseable {
                 "--data=" + directory.resolve("data")));
     builder.command().add(1, "-agentlib:jdwp=transport=dt_socket,suspend=n,address=" + address);
 
+    builder.command().addAll(0, List.of("prlimit", "--nofile=" + MAX_DESCRIPTOR_COUNT));
     process = builder.start();
     machine = connector.accept(arguments);
     connector.stopListening(arguments);
+  }
+
+  Socket openApiConnection() throws IOException {
+    return new Socket(healthUri.getHost(), healthUri.getPort());
   }
 
   ThreadReference findThread(String name) {

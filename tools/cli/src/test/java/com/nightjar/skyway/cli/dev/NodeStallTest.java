@@ -2,13 +2,46 @@ package com.nightjar.skyway.cli.dev;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(240)
 final class NodeStallTest {
+  @Test
+  void acceptsConnectionAfterMoreIdleOnesThanFileDescriptors(@TempDir Path directory)
+      throws Exception {
+    List<Socket> idleSockets = new ArrayList<>();
+    try (var node = new DebuggedNode(directory)) {
+      node.waitForHealth(200, "serving");
+      while (idleSockets.size() <= DebuggedNode.MAX_DESCRIPTOR_COUNT) {
+        idleSockets.add(node.openApiConnection());
+      }
+
+      try (Socket socket = node.openApiConnection()) {
+        socket.setSoTimeout(30_000);
+        socket
+            .getOutputStream()
+            .write(
+                "GET /v1/live HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n"
+                    .getBytes(StandardCharsets.US_ASCII));
+        assertThat(socket.getInputStream())
+            .asString(StandardCharsets.US_ASCII)
+            .startsWith("HTTP/1.1 200");
+      }
+      node.waitForHealth(200, "serving");
+    } finally {
+      for (Socket socket : idleSockets) {
+        socket.close();
+      }
+    }
+  }
+
   /** Each exit takes about 30 s, so one test has both nodes. */
   @Test
   void reportsStallAndExitsWithStalledDiskOrThread(

@@ -108,7 +108,7 @@ class ClientFaultTest {
   }
 
   @Test
-  void isolatedNodeHidesNoWithdrawal() throws Exception {
+  void isolatedNodeHidesNoWithdrawal(@TempDir Path backupDirectory) throws Exception {
     Plan flight = SecureCluster.createFlight("acme", "withdrawn", 10, 1, false);
     try (SkywayClient client = connectClient("acme", 0);
         Feed feed = client.openFeed(null);
@@ -121,6 +121,9 @@ class ClientFaultTest {
       CompletableFuture<PlanAnswer> read = client.callAsync(() -> client.readPlan(id));
       CompletableFuture<ClearanceAnswer> clearance =
           client.callAsync(() -> client.confirmClearance(id));
+      CommandResult backup =
+          cluster.runAs("authority", "backup", "--output=" + backupDirectory.resolve("backup"));
+      assertThat(backup.output()).as(backup.errors()).contains(authority.readState().digest());
       assertThat(cluster.runAs("acme", "status", "--no-session", id.toString()).output())
           .startsWith("replaced");
       assertThat(read.join().active()).isFalse();

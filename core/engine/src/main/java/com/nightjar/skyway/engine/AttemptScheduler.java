@@ -78,6 +78,11 @@ final class AttemptScheduler {
         new TrackedAttempt(position, plan, preamble.replaces(), handle, zones, isShared);
     state.directory.attempts.setAttempt(handle, attempt);
     statistics.recordAdded();
+    if (plan.id().isChange()) {
+      attempt.candidateRuleMask = Evaluator.ALL_RULES;
+      attempt.path = Evidence.Path.RESIDUE;
+      state.changes.addAttempt(attempt);
+    }
     if (state.directory.replacements.isUndecidedTarget(plan.id())) {
       state.plans.setFlag(handle, PlanTable.Flag.TARGETED);
     }
@@ -155,6 +160,9 @@ final class AttemptScheduler {
     if (!attempt.isInadmissible) {
       attempt.isInadmissible = true;
       state.removePlan(attempt.handle);
+      if (attempt.plan.id().isChange()) {
+        state.changes.removeAttempt(attempt);
+      }
       if (attempt.getPhase() == Phase.EVALUATING) {
         TileFootprint footprint = attempt.getFootprint();
         for (Area area : footprint.areas()) {
@@ -192,6 +200,9 @@ final class AttemptScheduler {
     } else {
       state.plans.setFlag(attempt.handle, PlanTable.Flag.ADMITTED);
       state.directory.replacements.markAdmitted(attempt);
+      if (plan.getId().isChange()) {
+        state.changes.admitAttempt(attempt, plan);
+      }
       WaitGroup.wakeGroups(attempt, wokenGroups);
     }
     attempt.setDecidedPlan(plan);
@@ -240,7 +251,8 @@ final class AttemptScheduler {
 
   private void evaluateAttempt(TrackedAttempt attempt) {
     if (attempt.candidateRuleMask == 0) {
-      attempt.setVote(Verdict.ADMITTED, positions.appendPosition);
+      attempt.setVote(
+          Verdict.ADMITTED, positions.appendPosition, state.changes.getLastRulePosition());
       finishAttempt(attempt);
     } else {
       handleEvaluation(attempt, evaluateRules(attempt, createView(attempt)));
@@ -306,7 +318,7 @@ final class AttemptScheduler {
     }
     Verdict vote = evaluation.findVote();
     if (vote != null) {
-      attempt.setVote(vote, positions.appendPosition);
+      attempt.setVote(vote, positions.appendPosition, state.changes.getLastRulePosition());
     }
     finishAttempt(attempt);
     if (attempt.isShared

@@ -125,7 +125,12 @@ final class CellRuleCheck {
   private void addCandidates(
       Area area, List<TileConstraint> constraints, long ownLoad, List<CandidateArea> output) {
     evaluation.addCost(Evaluation.SCAN_COST);
-    if (guard.findCandidates(rule, area, constraints, evaluation.isCounted ? 0 : ownLoad)) {
+    if (guard.findCandidates(
+        rule,
+        area,
+        constraints,
+        evaluation.isCounted ? 0 : ownLoad,
+        evaluation.view.getEndPosition())) {
       output.add(new CandidateArea(guard.buildCandidateArea(area), constraints, ownLoad));
     }
   }

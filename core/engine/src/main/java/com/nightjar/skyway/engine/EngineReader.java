@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.OccupancyEntry;
@@ -32,6 +33,12 @@ public interface EngineReader {
 
   /** Returns the position at or below which every attempt is in the index. */
   long getIndexedPosition();
+
+  /** Returns the admitted changes, which include those through {@link #getConfigurationThrough}. */
+  Configuration getConfiguration();
+
+  /** Returns the position through which the outcome of every change is known. */
+  long getConfigurationThrough();
 
   /** Finds a decided plan, even if it is not applied. It reads the history only for an old plan. */
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan);

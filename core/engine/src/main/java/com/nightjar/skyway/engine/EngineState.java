@@ -30,6 +30,8 @@ final class EngineState {
   final PlanTable plans = new PlanTable(arena);
   final ReservationIndex reservations;
   final OperatorQuotas quotas;
+  final ChangeLog changes;
+  final Capacities capacities;
 
   EngineState(EngineConfig config, PlanHistory history) {
     this.config = config;
@@ -38,6 +40,8 @@ final class EngineState {
     tiles = new Tiles(airspace.getCellResolution());
     areaBuilder = new AreaBuilder();
     tileTable = new TileTable(airspace.getConfig(), tiles);
+    changes = new ChangeLog(airspace, tileTable, history.listChanges());
+    capacities = new Capacities(tiles, tileTable, changes);
     corridors = new CorridorTable(airspace.getConfig(), tiles);
     footprints = createFootprintBuilder();
     quotas = new OperatorQuotas(airspace.getConfig(), plans, tiles);

@@ -154,6 +154,21 @@ final class Evaluation {
     }
   }
 
+  /** Reports a failure whose location may precede those of the findings so far. */
+  void reportEarlierFailure(Conflict failure) {
+    isInadmissible = true;
+    if (blockers.isEmpty()
+        && (conflict == null || Conflict.REPORT_ORDER.compare(failure, conflict) <= 0)) {
+      conflict = failure;
+    }
+  }
+
+  /** Reports a blocker whose location may precede those of the findings so far. */
+  void reportEarlierBlocker(TrackedAttempt blocker) {
+    conflict = null;
+    reportBlocker(blocker);
+  }
+
   /** Reports that the plan is not admitted even in the best case. */
   void reportInadmissible() {
     isInadmissible = true;

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Rule;
@@ -24,6 +25,11 @@ final class Evaluator {
 
   /** Evaluates the rules whose bits are set in {@code ruleMask}. The others are known to hold. */
   void evaluateRules(Evaluation evaluation, int ruleMask) {
+    ConfigurationChange change = evaluation.footprint.options().change();
+    if (change != null) {
+      ChangeCheck.checkChange(state, certificates, evaluation, change);
+      return;
+    }
     int remainingRules = ruleMask & -LoadGuard.getRuleBit(evaluation.progress.rule());
     for (Rule rule : RULES) {
       if ((remainingRules & LoadGuard.getRuleBit(rule)) != 0 && !evaluation.isComplete()) {
@@ -31,9 +37,16 @@ final class Evaluator {
           case TARGET_INACTIVE -> checkTargets(evaluation);
           case CAPACITY, NOISE, FREEZE ->
               new CellRuleCheck(state, guard, certificates, evaluation, rule).checkRule();
-          case CORRIDOR -> corridorCheck.checkRule(evaluation);
+          case CORRIDOR -> checkCorridors(evaluation);
         }
       }
+    }
+  }
+
+  private void checkCorridors(Evaluation evaluation) {
+    corridorCheck.checkRule(evaluation);
+    if (evaluation.getSuspension() == null) {
+      RetirementCheck.checkRule(state, evaluation);
     }
   }
 

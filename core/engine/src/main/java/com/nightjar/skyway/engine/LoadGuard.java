@@ -38,6 +38,9 @@ final class LoadGuard {
   private boolean hasCandidate;
   private long peakUnits;
 
+  /** The position of the examined plan, whose capacities apply. */
+  private long position;
+
   LoadGuard(EngineState state, RuleCertificates certificates) {
     this.state = state;
     this.certificates = certificates;
@@ -66,6 +69,10 @@ final class LoadGuard {
         isCapacityOrdered || isMarked
             ? TileTable.NO_SAFE_UNITS
             : state.tileTable.getSafeUnits(area);
+    position = attempt.position;
+    if (safeUnits != TileTable.NO_SAFE_UNITS && !isTableExact(area)) {
+      safeUnits = getMinCapacity(area);
+    }
     if (safeUnits == TileTable.NO_SAFE_UNITS) {
       checkRules(attempt, footprint, area, maxUnits);
     } else if (maxUnits > safeUnits) {
@@ -100,7 +107,7 @@ final class LoadGuard {
         state.tileTable.listConstraints(
             area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
     int ruleMask = 0;
-    long safeUnits = state.tileTable.getCapacities().getMinCapacity(area.getTile());
+    long safeUnits = getMinCapacity(area);
     for (int index = 0; index < constraints.size(); index++) {
       TileConstraint constraint = constraints.get(index);
       if (constraint.rule() == Rule.CAPACITY) {
@@ -111,14 +118,14 @@ final class LoadGuard {
       }
     }
     if (maxUnits > safeUnits || isCapacityOrdered) {
-      findCandidates(Rule.CAPACITY, area, constraints, 0);
+      findCandidates(Rule.CAPACITY, area, constraints, 0, position);
       recordCapacityResult(attempt, area);
     } else {
       attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, maxUnits);
     }
     for (int rest = ruleMask & ~attempt.candidateRuleMask; rest != 0; rest &= rest - 1) {
       Rule rule = RULES[Integer.numberOfTrailingZeros(rest)];
-      if (footprint.getLoad(rule) > 0 && findCandidates(rule, area, constraints, 0)) {
+      if (footprint.getLoad(rule) > 0 && findCandidates(rule, area, constraints, 0, position)) {
         attempt.candidateRuleMask |= getRuleBit(rule);
       }
     }
@@ -130,7 +137,9 @@ final class LoadGuard {
    * @param extraLoad a load on the whole area that the index does not hold
    * @return whether there is a candidate
    */
-  boolean findCandidates(Rule rule, Area area, List<TileConstraint> constraints, long extraLoad) {
+  boolean findCandidates(
+      Rule rule, Area area, List<TileConstraint> constraints, long extraLoad, long planPosition) {
+    position = planPosition;
     clearCandidates();
     peakUnits = 0;
     boolean isOrdered = certificates.getPolicy(rule) == RuleCertificates.Policy.ORDER;
@@ -174,6 +183,7 @@ final class LoadGuard {
       long ownUnits,
       PlanView view,
       PlanView.Presence minPresence) {
+    position = view.getEndPosition();
     peakUnits = 0;
     if (isCapacityOrdered) {
       return candidates;
@@ -208,8 +218,12 @@ final class LoadGuard {
     CapacityTable capacities = state.tileTable.getCapacities();
     int tileOffset = capacities.findOffset(area.getTile());
     long maxCapacity = 0;
+    boolean isTableExact = isTableExact(area);
     for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
-      long capacity = capacities.getCapacity(tileOffset, rest);
+      long capacity =
+          isTableExact
+              ? capacities.getCapacity(tileOffset, rest)
+              : state.capacities.getMinCapacity(area, Long.lowestOneBit(rest), position);
       maxCapacity = Math.max(maxCapacity, capacity);
       addOverloads(area, rest, counters.findLanesAbove(rest, capacity - extraUnits));
     }
@@ -223,6 +237,16 @@ final class LoadGuard {
       }
     }
     peakUnits = Math.min(peakUnits, maxCapacity);
+  }
+
+  private boolean isTableExact(Area area) {
+    return state.changes.isTableExact(area.getStartSlot(), position);
+  }
+
+  private long getMinCapacity(Area area) {
+    return isTableExact(area)
+        ? state.tileTable.getCapacities().getMinCapacity(area.getTile())
+        : state.capacities.getMinCapacity(area, area.getUnionMask(), position);
   }
 
   /** Adds the cell of the lowest bit of {@code mask} where the area has it in {@code lanes}. */

@@ -54,6 +54,10 @@ final class PlanView {
     isAssumedAdmitted = isAdmitted;
   }
 
+  long getEndPosition() {
+    return endPosition;
+  }
+
   /** Returns the Unix second of the view's position. */
   long getEndSeconds() {
     return TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(endPosition));

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
-import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;
@@ -62,15 +61,36 @@ final class ResourceCheck {
    *     freeze rule, exactly the freezes that bind the plan there
    */
   void checkResource(Resource resource, long ownLoad, List<TileConstraint> constraints) {
+    checkDemand(
+        resource,
+        CellDemand.ofLoad(ownLoad, evaluation.footprint.isExemptFromClosures()),
+        constraints);
+  }
+
+  /** Reports whether the lower plans fit a new {@code capacity} of {@code resource}. */
+  void checkCapacity(Resource resource, long capacity) {
+    checkDemand(resource, CellDemand.ofCapacity(capacity), List.of());
+  }
+
+  private void checkDemand(Resource resource, CellDemand demand, List<TileConstraint> constraints) {
     terms.clear();
     blocker = null;
-    CapacityTable capacities = state.tileTable.getCapacities();
-    CellDemand airspace =
-        rule == Rule.CAPACITY
-            ? CellDemand.ofCapacity(
-                capacities.getCapacity(capacities.findOffset(resource.tile()), resource.bit()))
-            : CellDemand.NONE;
-    CellDemand own = CellDemand.ofLoad(ownLoad, evaluation.footprint.isExemptFromClosures());
+    CellDemand airspace = CellDemand.NONE;
+    if (rule == Rule.CAPACITY) {
+      long position = evaluation.view.getEndPosition();
+      TrackedAttempt change =
+          state.capacities.findBlocker(resource.tile(), resource.bit(), resource.slot(), position);
+      if (change != null) {
+        evaluation.reportBlocker(change);
+        return;
+      }
+      airspace =
+          CellDemand.ofCapacity(
+              state.capacities.getCapacity(
+                  resource.tile(), resource.bit(), resource.slot(), position));
+    }
+    long ownLoad = demand.load();
+    CellDemand own = demand;
     for (TileConstraint constraint : constraints) {
       if (rule == Rule.FREEZE
           || (constraint.getMask(resource.slot(), resource.layer()) & resource.bit()) != 0) {

@@ -80,6 +80,9 @@ final class Retention {
       return plan.latestEndSeconds()
           > getSeconds(positions.appendPosition) - PlanValidator.MAX_PAST_SECONDS;
     }
+    if (plan.replaces().isEmpty()) {
+      return false;
+    }
     // Every attempt of a bare cancellation is above its targets.
     int target = state.plans.findDecidedHandle(plan.replaces().getFirst());
     return target != PlanTable.NO_HANDLE

@@ -2,6 +2,7 @@ package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -176,6 +177,18 @@ final class ShardEngine implements Engine {
   @Override
   public long getIndexedPosition() {
     return positions.indexedPosition;
+  }
+
+  @Override
+  public Configuration getConfiguration() {
+    return state.changes.getConfiguration();
+  }
+
+  @Override
+  public long getConfigurationThrough() {
+    TrackedAttempt change = state.changes.findFirstPendingAttempt();
+    return Math.min(
+        positions.indexedPosition, change == null ? Long.MAX_VALUE : change.position - 1);
   }
 
   @Override

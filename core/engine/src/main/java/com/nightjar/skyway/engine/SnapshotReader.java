@@ -1,7 +1,6 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
-import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.LayerSlots;
 import com.nightjar.skyway.engine.index.PlanTable;
@@ -228,8 +227,7 @@ final class SnapshotReader {
   /** Adds the occupied resources of {@code area}. Returns false if one is not yet decided. */
   private boolean addEntries(Area area, PlanView view, List<OccupancyEntry> entries) {
     boolean isDecided = sumUnits(area, view);
-    CapacityTable capacities = state.tileTable.getCapacities();
-    int tileOffset = capacities.findOffset(area.getTile());
+    long position = view.getEndPosition();
     List<TileConstraint> caps =
         state.tileTable.listConstraints(
             area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
@@ -242,7 +240,8 @@ final class SnapshotReader {
         int bit = Long.numberOfTrailingZeros(bits);
         long slot = Tiles.getStartSlot(area.getPeriod()) + bit / LayerSlots.BAND_LAYER_COUNT;
         int layer = LayerSlots.getLayer(area.getBand(), 0) + bit % LayerSlots.BAND_LAYER_COUNT;
-        long capacity = capacities.getCapacity(tileOffset, rest);
+        long capacity = state.capacities.getCapacity(area.getTile(), rest, slot, position);
+        isDecided &= state.capacities.findBlocker(area.getTile(), rest, slot, position) == null;
         for (TileConstraint cap : caps) {
           if ((cap.getMask(slot, layer) & Long.lowestOneBit(rest)) != 0) {
             PlanView.Presence presence = view.getPresence(cap.handle());

@@ -166,11 +166,13 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
 
   /**
    * Ends the evaluation, which counted the releases through {@code appendPosition}, and frees what
-   * only that needs.
+   * only that needs. No plan commutes with a rule change, so {@code lastRulePosition} limits its
+   * certificate.
    */
-  void setVote(Verdict newVote, long appendPosition) {
+  void setVote(Verdict newVote, long appendPosition, long lastRulePosition) {
     frontier = Math.min(appendPosition, position - 1);
-    if (path == Evidence.Path.CERTIFIED && getFootprint().isOrderDependent()) {
+    if (path == Evidence.Path.CERTIFIED
+        && (lastRulePosition > frontier || getFootprint().isOrderDependent())) {
       path = Evidence.Path.GUARDED;
     }
     enterPhase(Phase.EVALUATED);

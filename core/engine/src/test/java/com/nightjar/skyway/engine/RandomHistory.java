@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.FreezeExit;
@@ -54,6 +55,8 @@ final class RandomHistory {
   private final List<List<String>> corridorNames = new ArrayList<>();
   private final Map<PlanId, EncodedPlan> planById = new HashMap<>();
   private final List<PlanId> savedIds = new ArrayList<>();
+  private final boolean hasChanges;
+  private long configurationVersion;
   private int planCount;
 
   RandomHistory(long seed, int entryCount) {
@@ -62,6 +65,12 @@ final class RandomHistory {
 
   /** With {@code hasLargeNetworks}, most plans constrain some of up to 200 corridors. */
   RandomHistory(long seed, int entryCount, boolean hasLargeNetworks) {
+    this(seed, entryCount, hasLargeNetworks, false);
+  }
+
+  /** With {@code hasChanges}, some of the plans are changes of the configuration. */
+  RandomHistory(long seed, int entryCount, boolean hasLargeNetworks, boolean hasChanges) {
+    this.hasChanges = hasChanges;
     this.hasLargeNetworks = hasLargeNetworks;
     random = new Random(seed);
     int resolution = random.nextInt(4) == 0 ? random.nextInt(16) : 9;
@@ -87,11 +96,24 @@ final class RandomHistory {
   }
 
   EncodedPlan createPlan(long nowSeconds) {
+    if (hasChanges && random.nextInt(6) == 0) {
+      ConfigurationChange change =
+          RandomChanges.createChange(
+              random,
+              configurationVersion,
+              () -> chooseCells(3),
+              corridorNames.stream().flatMap(List::stream).toList(),
+              createWindow(nowSeconds));
+      Plan plan = change.toPlan("authority", "change-" + planCount++);
+      PlanValidator.validatePlan(plan, airspace);
+      return PlanCodec.encodePlan(plan, airspace);
+    }
     List<PlanId> targets = new ArrayList<>();
     while (!savedIds.isEmpty() && random.nextInt(4) == 0) {
       int range = random.nextInt(4) == 0 ? savedIds.size() : Math.min(savedIds.size(), 20);
       targets.add(savedIds.get(savedIds.size() - 1 - random.nextInt(range)));
     }
+    targets.removeIf(PlanId::isChange);
     List<Constraint> constraints = new ArrayList<>();
     while (random.nextDouble() < constraintShare) {
       constraints.add(createConstraint(nowSeconds));
@@ -241,6 +263,7 @@ final class RandomHistory {
       if (!isVoid && !savedIds.contains(plan.id())) {
         verdict = serialRule.applyPlan(plan, position);
         savedIds.add(plan.id());
+        configurationVersion = serialRule.getConfiguration().getVersion();
       }
       addEntry(stream, position, plan, isVoid, verdict);
     }

@@ -215,6 +215,7 @@ final class RandomReader {
             .orElseThrow();
     checks.add(
         new Check(
-            position, rule -> assertThat(answer).isEqualTo(rule.checkPlan(plan.decodePlan()))));
+            position,
+            rule -> assertThat(answer).isEqualTo(rule.checkPlan(plan.decodePlan(), position))));
   }
 }

@@ -30,6 +30,14 @@ class SerialEquivalenceTest {
     }
   }
 
+  @Property(tries = 500, seed = SEED, shrinking = ShrinkingMode.OFF)
+  void givesSerialVerdictsAndReadsAcrossConfigurationChanges(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 4) int shardCount) {
+    RandomHistory history = new RandomHistory(seed, 150, seed % 7 == 0, true);
+    checkSchedule(history, shardCount, ClassCertificates.STANDARD, seed);
+    checkReads(history, shardCount, seed + 1);
+  }
+
   @Property(tries = 40, seed = SEED, shrinking = ShrinkingMode.OFF)
   void givesSerialVerdictsWithLargeBuckets(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 2) int shardCount) {
@@ -51,7 +59,10 @@ class SerialEquivalenceTest {
   @Property(tries = 300, seed = SEED, shrinking = ShrinkingMode.OFF)
   void readsSerialStateAtAnyPosition(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 3) int shardCount) {
-    RandomHistory history = new RandomHistory(seed, 120);
+    checkReads(new RandomHistory(seed, 120), shardCount, seed);
+  }
+
+  private static void checkReads(RandomHistory history, int shardCount, long seed) {
     RandomRegion region = new RandomRegion(history, shardCount, ClassCertificates.STANDARD, seed);
     RandomReader reader = new RandomReader(region, seed);
     region.runSchedule(seed % 2 == 0, reader::readSometimes);
@@ -125,12 +136,7 @@ class SerialEquivalenceTest {
         assertThat(serialRule.checkPlan(plan, evidence.frontier())).isEqualTo(Verdict.ADMITTED);
         assertThat(evidence.worstCaseUnits())
             .isGreaterThanOrEqualTo(serialRule.getPeakUnits(plan, evidence.frontier()))
-            .isLessThanOrEqualTo(
-                plan.reservations().stream()
-                    .flatMapToLong(reservation -> reservation.cells().stream())
-                    .map(region.history.airspace::getCapacity)
-                    .max()
-                    .orElse(0));
+            .isLessThanOrEqualTo(serialRule.getRules().getMaxCapacity(plan, entry.position()));
       }
       serialRule.applyPlan(entry.plan(), entry.position());
     }

@@ -138,6 +138,11 @@ class TestShard implements EngineListener, PlanHistory {
   }
 
   @Override
+  public List<DecidedPlan> listChanges() {
+    return appliedPlans.values().stream().filter(DecidedPlan::isAdmittedChange).toList();
+  }
+
+  @Override
   public Replacement findReplacement(PlanId target) {
     return replacementByTarget.get(target);
   }

@@ -20,7 +20,7 @@ public final class Airspace {
   /** A corridor's network, and its index in that network. */
   public record CorridorIndex(int networkIndex, int corridorIndex) {}
 
-  private static final long NO_CAPACITY = -1;
+  private static final long NO_CAPACITY = RuleChange.NO_CAPACITY;
   private static final long NO_NETWORK = -1;
   private static final int FILTER_WORD_COUNT = 1 << 15;
 
@@ -118,10 +118,15 @@ public final class Airspace {
     return slot * config.slotSeconds();
   }
 
-  /** Returns the capacity of each layer of {@code cell}, before caps. */
+  /** Returns the capacity of each layer of {@code cell}, before caps and {@link AirspaceRules}. */
   public long getCapacity(long cell) {
     long capacity = capacityByCell.get(cell);
     return capacity == NO_CAPACITY ? config.defaultCapacity() : capacity;
+  }
+
+  /** Returns the capacity of the cell's own entry, or {@link RuleChange#NO_CAPACITY}. */
+  long getOwnCapacity(long cell) {
+    return capacityByCell.get(cell);
   }
 
   /** Returns the corridors that contain {@code cell}. All are of one network. */
@@ -149,6 +154,10 @@ public final class Airspace {
           "corridors has \"%.128s\", which is not a corridor of the airspace", name);
     }
     return corridor;
+  }
+
+  public String getCorridorName(int networkIndex, int corridorIndex) {
+    return config.corridorNetworks().get(networkIndex).corridors().get(corridorIndex).name();
   }
 
   public String getNetworkName(int networkIndex) {

@@ -40,6 +40,19 @@ public record AirspaceConfig(
         corridorNetworks);
   }
 
+  public AirspaceConfig withCapacities(long newDefaultCapacity, List<Capacity> newCapacities) {
+    return new AirspaceConfig(
+        cellResolution,
+        layerCount,
+        layerHeightMeters,
+        slotSeconds,
+        newDefaultCapacity,
+        defaultNoiseDb,
+        maxLinkedCorridors,
+        newCapacities,
+        corridorNetworks);
+  }
+
   /** The capacity of each layer of each of {@code cells}. */
   public record Capacity(CellSet cells, long capacity) {}
 

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -143,6 +144,10 @@ public final class BinaryReader {
 
   public <T> @Nullable T readOptional(Function<BinaryReader, T> readValue) {
     return readBoolean() ? readValue.apply(this) : null;
+  }
+
+  public Instant readInstant() {
+    return Instant.EPOCH.plusNanos(readLong());
   }
 
   public boolean hasRemaining() {

@@ -4,6 +4,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -40,6 +42,11 @@ public final class BinaryWriter {
   /** Writes {@code value} in zigzag encoding. */
   public BinaryWriter writeSignedVarint(long value) {
     return writeVarint((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes a time between the years 1678 and 2261. */
+  public BinaryWriter writeInstant(Instant time) {
+    return writeLong(Duration.between(Instant.EPOCH, time).toNanos());
   }
 
   public BinaryWriter writeBoolean(boolean value) {

@@ -30,13 +30,6 @@ public record CellDemand(long load, long limit, boolean needsOpen, boolean isClo
     return new CellDemand(0, limit, false, false);
   }
 
-  /** Returns the limit that {@code airspace} itself sets at {@code location}. */
-  public static CellDemand ofAirspace(Airspace airspace, Conflict location) {
-    return location.rule() == Rule.CAPACITY
-        ? ofCapacity(airspace.getCapacity(location.cell()))
-        : NONE;
-  }
-
   public CellDemand addDemand(CellDemand other) {
     return new CellDemand(
         load + other.load,

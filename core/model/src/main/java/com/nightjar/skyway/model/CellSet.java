@@ -44,6 +44,16 @@ public final class CellSet implements Comparable<CellSet> {
     return new CellSet(cells);
   }
 
+  public static CellSet readFrom(BinaryReader reader) {
+    return readFrom(reader, reader.readInt(Cells.MAX_RESOLUTION), 0);
+  }
+
+  /** Writes the cells, which have one resolution, with that resolution. */
+  public void writeTo(BinaryWriter writer) {
+    int resolution = cells.length == 0 ? 0 : Cells.getResolution(cells[0]);
+    writeTo(writer.writeVarint(resolution), resolution, 0);
+  }
+
   /** Writes the differences between successive paths, starting from {@code basePath}. */
   public void writeTo(BinaryWriter writer, int resolution, long basePath) {
     writer.writeVarint(cells.length);

@@ -40,4 +40,9 @@ public record DecidedPlan(EncodedPlan plan, long position, Verdict verdict, Evid
   public PlanId getId() {
     return plan.id();
   }
+
+  /** Returns whether the plan created a version of the {@link Configuration}. */
+  public boolean isAdmittedChange() {
+    return getId().isChange() && verdict.status() == Status.ADMITTED;
+  }
 }

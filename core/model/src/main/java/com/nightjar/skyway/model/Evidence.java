@@ -32,7 +32,10 @@ public record Evidence(Path path, long frontier, long worstCaseUnits, long decis
     DOOMED,
     /** Decided in order with the plans that it conflicts with. */
     RESIDUE,
-    /** Passed the guard, but has a freeze or a release, so its position matters to other plans. */
+    /**
+     * Passed the guard, but its position matters: it has a freeze or a release, or the rules
+     * changed.
+     */
     GUARDED;
 
     public boolean hasPassedGuard() {

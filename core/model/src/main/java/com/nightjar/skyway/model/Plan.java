@@ -25,13 +25,24 @@ public record Plan(
    * @param ruleVersion the rules that judged a saved plan. A new plan gets the current ones
    * @param contingencyFor the airborne flight whose overstay or stray the plan's freeze declares
    * @param sparesStarted whether the plan is refused once a flight that it replaces has started
+   * @param change the change of the configuration that the plan carries instead of any effect
    */
   public record Options(
       RuleVersion ruleVersion,
       @Nullable FreezeExit exit,
       @Nullable PlanId contingencyFor,
-      boolean sparesStarted) {
+      boolean sparesStarted,
+      @Nullable ConfigurationChange change) {
     public static final Options DEFAULT = new Options(RuleVersion.CURRENT, null, null, false);
+
+    /** Creates the options of a plan that is no change of the configuration. */
+    public Options(
+        RuleVersion ruleVersion,
+        @Nullable FreezeExit exit,
+        @Nullable PlanId contingencyFor,
+        boolean sparesStarted) {
+      this(ruleVersion, exit, contingencyFor, sparesStarted, null);
+    }
   }
 
   /** Creates a plan with the default options. */

@@ -24,6 +24,7 @@ public final class PlanCodec {
   private static final int HAS_EXIT = 1 << 1;
   private static final int HAS_CONTINGENCY = 1 << 2;
   private static final int SPARES_STARTED = 1 << 3;
+  private static final int HAS_CHANGE = 1 << 4;
 
   // The type of a constraint, and the flags above it.
   private static final int CAPACITY_CAP = 0;
@@ -98,7 +99,8 @@ public final class PlanCodec {
                     RuleVersion.CURRENT,
                     options.exit(),
                     options.contingencyFor(),
-                    options.sparesStarted())),
+                    options.sparesStarted(),
+                    options.change())),
         airspace);
   }
 
@@ -135,6 +137,8 @@ public final class PlanCodec {
       homeZone = Zones.getCellZone(firstCell);
     } else if (!constraints.isEmpty()) {
       homeZone = Zones.getFirstZone(constraints.getFirst(), airspace);
+    } else if (plan.options().change() != null) {
+      homeZone = Zones.CONFIGURATION;
     } else {
       homeZone = replaces.getFirst().getHomeZone();
     }
@@ -273,21 +277,26 @@ public final class PlanCodec {
   private static void writeOptions(Plan plan, BinaryWriter writer) {
     FreezeExit exit = plan.options().exit();
     PlanId flight = plan.options().contingencyFor();
+    ConfigurationChange change = plan.options().change();
     writer.writeVarint(
         (plan.isEmergency() ? IS_EMERGENCY : 0)
             | (exit == null ? 0 : HAS_EXIT)
             | (flight == null ? 0 : HAS_CONTINGENCY)
-            | (plan.options().sparesStarted() ? SPARES_STARTED : 0));
+            | (plan.options().sparesStarted() ? SPARES_STARTED : 0)
+            | (change == null ? 0 : HAS_CHANGE));
     if (exit != null) {
       exit.writeTo(writer);
     }
     if (flight != null) {
       flight.writeTo(writer);
     }
+    if (change != null) {
+      change.writeTo(writer);
+    }
   }
 
   private static int readFlags(BinaryReader reader) {
-    return reader.readInt(2 * SPARES_STARTED - 1);
+    return reader.readInt(2 * HAS_CHANGE - 1);
   }
 
   private static Plan.Options readOptions(byte[] content, int flags, BinaryReader reader) {
@@ -299,7 +308,8 @@ public final class PlanCodec {
         version,
         (flags & HAS_EXIT) == 0 ? null : FreezeExit.readFrom(reader),
         (flags & HAS_CONTINGENCY) == 0 ? null : PlanId.readFrom(reader),
-        (flags & SPARES_STARTED) != 0);
+        (flags & SPARES_STARTED) != 0,
+        (flags & HAS_CHANGE) == 0 ? null : ConfigurationChange.readFrom(reader));
   }
 
   private static long readLatestEndSeconds(BinaryReader reader) {

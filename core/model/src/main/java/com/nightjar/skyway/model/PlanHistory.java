@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The decided plans that have been applied in position order. Lookups are synchronous. */
@@ -10,6 +11,9 @@ public interface PlanHistory {
   @Nullable DecidedPlan findPlanAtPosition(long position);
 
   @Nullable Replacement findReplacement(PlanId target);
+
+  /** Returns the admitted changes of the configuration, in position order. */
+  List<DecidedPlan> listChanges();
 
   /** Tells where a plan is that the last applied plan replaces. It only saves a lookup. */
   default void addPositionHint(PlanId target, long position) {}

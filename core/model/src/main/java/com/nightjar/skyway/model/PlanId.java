@@ -58,6 +58,11 @@ public record PlanId(long prefix, long hashHigh, long hashLow) implements Compar
     return (int) (prefix & ~REFERENCE_MASK);
   }
 
+  /** Returns whether the plan is a {@link ConfigurationChange}. */
+  public boolean isChange() {
+    return getHomeZone() == Zones.CONFIGURATION;
+  }
+
   @Override
   public int compareTo(PlanId other) {
     int order = Long.compareUnsigned(prefix, other.prefix);

@@ -55,7 +55,8 @@ public final class PlanParts {
   public static boolean isEmpty(Plan plan) {
     return plan.reservations().isEmpty()
         && plan.constraints().isEmpty()
-        && plan.replaces().isEmpty();
+        && plan.replaces().isEmpty()
+        && plan.options().change() == null;
   }
 
   private static List<Reservation> restrictReservations(

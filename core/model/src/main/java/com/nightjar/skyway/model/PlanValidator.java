@@ -30,6 +30,11 @@ public final class PlanValidator {
     if (plan.noiseDb() != Noise.UNSTATED) {
       requireRange("noise_db", plan.noiseDb(), 0, Noise.MAX_DECIBELS);
     }
+    ConfigurationChange change = plan.options().change();
+    if (change != null) {
+      validateChange(plan, change, airspace);
+      return;
+    }
     if (plan.reservations().isEmpty()
         && plan.constraints().isEmpty()
         && plan.replaces().isEmpty()) {
@@ -37,6 +42,13 @@ public final class PlanValidator {
           "reservations, constraints and replaces are all empty, expected at least one element");
     }
     requireLimit("replaces", plan.replaces().size(), MAX_REPLACES_COUNT);
+    for (PlanId target : plan.replaces()) {
+      if (target.isChange()) {
+        throw new RequestException(
+            ErrorCode.NOT_FOUND,
+            "replaces has %s, which is the id of no flight or constraint".formatted(target));
+      }
+    }
     requireLimit("constraints", plan.constraints().size(), MAX_CONSTRAINT_COUNT);
     for (Reservation reservation : plan.reservations()) {
       validateCells("reservations.cells", reservation.cells(), airspace);
@@ -120,7 +132,16 @@ public final class PlanValidator {
     }
   }
 
-  private static void validateText(String fieldName, String label, int minLength, int maxLength) {
+  private static void validateChange(Plan plan, ConfigurationChange change, Airspace airspace) {
+    if (!plan.equals(change.toPlan(plan.operator(), plan.reference()))) {
+      throw RequestException.createInvalid(
+          "a plan with change may have no other field than operator and reference");
+    }
+    requireRange("base_version", change.baseVersion(), 0, Integer.MAX_VALUE);
+    change.edit().validateEdit(airspace);
+  }
+
+  static void validateText(String fieldName, String label, int minLength, int maxLength) {
     int length = label.codePointCount(0, label.length());
     if (length < minLength || length > maxLength) {
       throw RequestException.createInvalid(

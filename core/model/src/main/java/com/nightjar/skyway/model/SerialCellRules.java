@@ -11,6 +11,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +39,12 @@ final class SerialCellRules {
     final List<OwnedConstraint> constraints = new ArrayList<>();
   }
 
-  private final Airspace airspace;
+  private final Supplier<AirspaceRules> getRules;
   private final List<AdmittedPlan> plans;
   private final Long2ObjectHashMap<CellRecords> recordsByCell = new Long2ObjectHashMap<>();
 
-  SerialCellRules(Airspace airspace, List<AdmittedPlan> plans) {
-    this.airspace = airspace;
+  SerialCellRules(Supplier<AirspaceRules> getRules, List<AdmittedPlan> plans) {
+    this.getRules = getRules;
     this.plans = plans;
   }
 
@@ -72,6 +73,42 @@ final class SerialCellRules {
     Conflict first = failures.first();
     List<PlanId> core = findCore(footprint, first, isCounted);
     return new Conflict(first.rule(), first.slot(), first.cell(), first.layer(), 0, null, core);
+  }
+
+  /** Returns the first triple in which the counted plans exceed a capacity of {@code change}. */
+  @Nullable Conflict findChangeConflict(RuleChange change, Predicate<AdmittedPlan> isCounted) {
+    AirspaceRules rules = getRules.get();
+    TreeSet<Conflict> failures = new TreeSet<>(Conflict.REPORT_ORDER);
+    long[] cells =
+        change.getEdit().defaultCapacity() == null
+            ? change.getCells().stream().toArray()
+            : recordsByCell.keySet().stream().mapToLong(Long::longValue).toArray();
+    for (long cell : cells) {
+      visitReservedSlots(
+          cell,
+          change.getStartSlot(),
+          Long.MAX_VALUE,
+          slot -> {
+            CellDemand limit = CellDemand.ofCapacity(change.getNewCapacity(rules, cell, slot));
+            for (int layer = 0; layer < rules.getAirspace().getConfig().layerCount(); layer++) {
+              List<Term> terms =
+                  listLoadsAndCaps(
+                      Conflict.createCapacity(slot, cell, layer, List.of()), isCounted);
+              terms.removeIf(term -> term.demand().load() == 0);
+              if (terms.stream()
+                  .map(Term::demand)
+                  .reduce(limit, CellDemand::addDemand)
+                  .isViolated()) {
+                List<PlanId> core =
+                    limit.findCore(terms, Term::demand).stream()
+                        .map(term -> term.plan().id)
+                        .toList();
+                failures.add(Conflict.createCapacity(slot, cell, layer, core));
+              }
+            }
+          });
+    }
+    return failures.pollFirst();
   }
 
   /**
@@ -105,9 +142,11 @@ final class SerialCellRules {
         own.addDemand(sumDemands(location, listTerms(footprint, location, isCounted))));
   }
 
-  /** Returns the demand of the airspace and the counted plans under the capacity or noise rule. */
+  /** Returns the demand of the counted plans under the capacity or noise rule. */
   CellDemand getDemand(Conflict location, Predicate<AdmittedPlan> isCounted) {
-    return sumDemands(location, listLoadsAndCaps(location, isCounted));
+    return listLoadsAndCaps(location, isCounted).stream()
+        .map(Term::demand)
+        .reduce(CellDemand.NONE, CellDemand::addDemand);
   }
 
   /** Visits, in no fixed order, the slots of a range in which {@code cell} was ever reserved. */
@@ -177,15 +216,14 @@ final class SerialCellRules {
     for (Term term : listTerms(footprint, location, isCounted)) {
       demandByPlan.merge(term.plan(), term.demand(), CellDemand::addDemand);
     }
-    CellDemand base =
-        footprint.getDemand(location).addDemand(CellDemand.ofAirspace(airspace, location));
+    CellDemand base = footprint.getDemand(location).addDemand(sumDemands(location, List.of()));
     return base.findCore(List.copyOf(demandByPlan.entrySet()), Map.Entry::getValue).stream()
         .map(entry -> entry.getKey().id)
         .toList();
   }
 
   private CellDemand sumDemands(Conflict location, List<Term> terms) {
-    CellDemand sum = CellDemand.ofAirspace(airspace, location);
+    CellDemand sum = getRules.get().getDemand(location, AirspaceRules.LATEST);
     for (Term term : terms) {
       sum = sum.addDemand(term.demand());
     }
@@ -262,7 +300,7 @@ final class SerialCellRules {
     }
     return records.constraints.stream()
         .filter(entry ->
-            entry.constraint().coversSlot(location.slot(), airspace)
+            entry.constraint().coversSlot(location.slot(), getRules.get().getAirspace())
                 && isCounted.test(entry.plan()))
         .toList();
   }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.model;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The corridor rule of {@link SerialRule}. A predicate selects the plans that count. */
 final class SerialCorridorRule {
@@ -55,7 +57,45 @@ final class SerialCorridorRule {
     }
   }
 
-  /** Returns the verdict that this rule alone gives. */
+  /**
+   * Returns the first slot in which a counted constraint names a corridor that {@code change}
+   * retires.
+   */
+  @Nullable Conflict findChangeConflict(RuleChange change, Predicate<AdmittedPlan> isCounted) {
+    return change.getEdit().retiredCorridors().stream()
+        .map(airspace::getCorridor)
+        .flatMap(index -> getRecords(index.networkIndex(), index.corridorIndex()).clauses.stream())
+        .filter(clause ->
+            isCounted.test(clause.plan()) && clause.interval().endSlot() > change.getStartSlot())
+        .sorted(Comparator.comparing(OwnedClause::plan, AdmittedPlan.POSITION_ORDER))
+        .map(clause ->
+            Conflict.createCorridor(
+                Math.max(clause.interval().startSlot(), change.getStartSlot()),
+                clause.interval().value().networkIndex(),
+                List.of(clause.plan().id)))
+        .min(Conflict.REPORT_ORDER)
+        .orElse(null);
+  }
+
+  /** Excludes a plan in the first slot in which one of its constraints names a retired corridor. */
+  Verdict checkRetirements(Footprint footprint, AirspaceRules rules) {
+    Verdict verdict = Verdict.ADMITTED;
+    for (var clause : footprint.getClauses()) {
+      int networkIndex = clause.value().networkIndex();
+      for (int corridor : clause.value().corridors().stream().toArray()) {
+        String name = airspace.getCorridorName(networkIndex, corridor);
+        long slot = rules.findRetiredSlot(name, clause.startSlot(), AirspaceRules.LATEST);
+        if (slot < clause.endSlot()) {
+          verdict =
+              verdict.combineVotes(
+                  Verdict.createExcluded(Conflict.createCorridor(slot, networkIndex, List.of())));
+        }
+      }
+    }
+    return verdict;
+  }
+
+  /** Returns the verdict that this rule alone gives, apart from retirements. */
   Verdict checkPlan(Footprint footprint, Predicate<AdmittedPlan> isCounted) {
     Verdict verdict = Verdict.ADMITTED;
     NavigableSet<Footprint.NetworkSlot> locations = listOwnLocations(footprint);

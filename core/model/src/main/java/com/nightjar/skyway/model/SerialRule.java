@@ -29,10 +29,13 @@ public final class SerialRule {
   private final SerialCellRules cellRules;
   private final SerialCorridorRule corridorRule;
   private long lastPosition = Long.MIN_VALUE;
+  private final List<Configuration.Version> versions = new ArrayList<>();
+  private @Nullable AirspaceRules rules;
 
   public SerialRule(Airspace airspace) {
     this.airspace = airspace;
-    cellRules = new SerialCellRules(airspace, plans);
+
+    cellRules = new SerialCellRules(this::getRules, plans);
     corridorRule = new SerialCorridorRule(airspace);
   }
 
@@ -51,7 +54,7 @@ public final class SerialRule {
       throw new IllegalArgumentException("plan %s is already admitted".formatted(id));
     }
     Footprint footprint = new Footprint(plan, airspace);
-    Verdict verdict = checkFootprint(footprint, lastPosition);
+    Verdict verdict = checkFootprint(footprint, lastPosition, position);
     lastPosition = position;
     if (verdict.status() == Status.ADMITTED) {
       addPlan(id, footprint, position);
@@ -75,7 +78,8 @@ public final class SerialRule {
    * released no reservation or constraint.
    */
   public Verdict checkPlan(Plan plan, long frontier) {
-    return checkFootprint(new Footprint(plan, airspace), frontier);
+    return checkFootprint(
+        new Footprint(plan, airspace), frontier, Math.max(frontier, lastPosition) + 1);
   }
 
   /**
@@ -109,6 +113,18 @@ public final class SerialRule {
 
   public Airspace getAirspace() {
     return airspace;
+  }
+
+  /** Returns the rules after the changes so far. */
+  public AirspaceRules getRules() {
+    if (rules == null) {
+      rules = new AirspaceRules(airspace, versions);
+    }
+    return rules;
+  }
+
+  public Configuration getConfiguration() {
+    return new Configuration(versions);
   }
 
   public boolean isActive(PlanId id) {
@@ -167,7 +183,10 @@ public final class SerialRule {
       for (long slot : slots) {
         for (int layer = 0; layer < airspace.getConfig().layerCount(); layer++) {
           Conflict location = Conflict.createCapacity(slot, cell, layer, List.of());
-          CellDemand demand = cellRules.getDemand(location, isCounted);
+          CellDemand demand =
+              cellRules
+                  .getDemand(location, isCounted)
+                  .addDemand(getRules().getDemand(location, Math.min(position, lastPosition) + 1));
           if (demand.load() > 0) {
             entries.add(
                 new OccupancyEntry(cell, layer, slot, demand.load(), demand.getOrdinaryLimit()));
@@ -179,6 +198,12 @@ public final class SerialRule {
   }
 
   private void addPlan(PlanId id, Footprint footprint, long position) {
+    if (footprint.getPlan().options().change() != null) {
+      versions.add(
+          Configuration.Version.of(
+              id, footprint.getPlan(), position, Positions.getMicros(position)));
+      rules = null;
+    }
     footprint.getPlan().replaces().stream()
         .map(planById::get)
         .filter(Objects::nonNull)
@@ -190,8 +215,23 @@ public final class SerialRule {
     corridorRule.addPlan(admitted, footprint);
   }
 
-  private Verdict checkFootprint(Footprint footprint, long frontier) {
+  private Verdict checkChange(Plan plan, ConfigurationChange change, long position) {
+    Conflict conflict = getConfiguration().findVersionConflict(change);
+    RuleChange ruleChange = RuleChange.findChange(plan.options(), position, airspace);
+    Predicate<AdmittedPlan> isCounted = selectPlans(plan, position);
+    if (conflict == null && ruleChange != null) {
+      conflict = cellRules.findChangeConflict(ruleChange, isCounted);
+      conflict =
+          conflict != null ? conflict : corridorRule.findChangeConflict(ruleChange, isCounted);
+    }
+    return conflict == null ? Verdict.ADMITTED : Verdict.createExcluded(conflict);
+  }
+
+  private Verdict checkFootprint(Footprint footprint, long frontier, long position) {
     Plan plan = footprint.getPlan();
+    if (plan.options().change() != null) {
+      return checkChange(plan, plan.options().change(), position);
+    }
     Optional<PlanId> inactiveTarget =
         plan.replaces().stream().filter(id -> !isActive(id)).min(Comparator.naturalOrder());
     if (inactiveTarget.isPresent()) {
@@ -201,7 +241,9 @@ public final class SerialRule {
     Conflict conflict = cellRules.findConflict(footprint, isCounted);
     return conflict != null
         ? Verdict.createExcluded(conflict)
-        : corridorRule.checkPlan(footprint, isCounted);
+        : corridorRule
+            .checkRetirements(footprint, getRules())
+            .combineVotes(corridorRule.checkPlan(footprint, isCounted));
   }
 
   private boolean isViolated(
@@ -210,8 +252,9 @@ public final class SerialRule {
       return cellRules.isViolated(footprint, conflict, isCounted);
     }
     var location = new Footprint.NetworkSlot(conflict.slot(), conflict.networkIndex());
-    return corridorRule.solve(footprint, location, isCounted)
-        == CorridorSolver.Result.UNSATISFIABLE;
+    return conflict.equals(corridorRule.checkRetirements(footprint, getRules()).conflict())
+        || corridorRule.solve(footprint, location, isCounted)
+            == CorridorSolver.Result.UNSATISFIABLE;
   }
 
   /** Selects the plans replaced neither by {@code plan} nor at or below {@code frontier}. */

@@ -210,6 +210,9 @@ public final class ShardMap {
     if (zones.length == 0) {
       return new int[0];
     }
+    if (includesAllZones(zones)) {
+      return IntStream.range(0, getPartitionCount()).toArray();
+    }
     int firstPartition = getPartition(zones[0]);
     for (int index = 1; index < zones.length; index++) {
       if (getPartition(zones[index]) != firstPartition) {
@@ -221,7 +224,9 @@ public final class ShardMap {
 
   /** Returns the sorted, distinct shards of {@code zones}. */
   public int[] listShards(int[] zones) {
-    return listOwners(zones, this::getShard);
+    return includesAllZones(zones)
+        ? IntStream.range(0, shardCount()).toArray()
+        : listOwners(zones, this::getShard);
   }
 
   @Override
@@ -251,6 +256,10 @@ public final class ShardMap {
       range += half & (int) ((firstZones[range + half - 1] - 1L - zone) >> (Long.SIZE - 1));
     }
     return range;
+  }
+
+  private static boolean includesAllZones(int[] zones) {
+    return zones.length > 0 && zones[zones.length - 1] == Zones.ALL;
   }
 
   private static int[] convertToArray(List<Integer> values) {

@@ -52,10 +52,12 @@ public record StateSummary(
       high += hashActiveChange(HIGH_SEED, plan, targets);
       low += hashActiveChange(LOW_SEED, plan, targets);
     }
+    // The counts are those of the listing, which omits the changes of the configuration.
+    int count = plan.getId().isChange() ? 0 : 1;
     return new StateSummary(
-        admittedCount + (status == Status.ADMITTED ? 1 : 0),
-        excludedCount + (status == Status.EXCLUDED ? 1 : 0),
-        quarantinedCount + (status == Status.QUARANTINED ? 1 : 0),
+        admittedCount + (status == Status.ADMITTED ? count : 0),
+        excludedCount + (status == Status.EXCLUDED ? count : 0),
+        quarantinedCount + (status == Status.QUARANTINED ? count : 0),
         digestHigh + high,
         digestLow + low);
   }

@@ -9,6 +9,12 @@ import java.util.List;
 public final class Zones {
   public static final int ZONE_BITS = 26;
 
+  /** Stands for every zone, and so for every partition. It is the last of a sorted list. */
+  public static final int ALL = (1 << ZONE_BITS) - 1;
+
+  /** The home zone of every change of the configuration. No network has it. */
+  public static final int CONFIGURATION = ALL - 1;
+
   /** The finest resolution of a zone: about 36 square kilometres. */
   private static final int ZONE_RESOLUTION = 6;
 
@@ -112,6 +118,9 @@ public final class Zones {
 
   private static void addPlanZones(PlanId id, Plan plan, Airspace airspace, ZoneSetBuilder zones) {
     zones.addZone(id.getHomeZone());
+    if (id.isChange()) {
+      zones.addZone(ALL);
+    }
     for (Reservation reservation : plan.reservations()) {
       addCellZones(reservation.cells(), zones);
       airspace.addNetworkZones(reservation.cells(), zones);

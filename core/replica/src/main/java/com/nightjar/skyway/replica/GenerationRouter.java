@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica;
 
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.replication.OperatorStatement;
 import java.util.Objects;
@@ -76,6 +77,16 @@ public final class GenerationRouter implements ReplicaService {
   @Override
   public NodeLoad measureLoad(NodeLoad apiLoad) {
     return getCurrent().measureLoad(apiLoad);
+  }
+
+  @Override
+  public Configuration getConfiguration() {
+    return getCurrent().getConfiguration();
+  }
+
+  @Override
+  public long getConfigurationThrough() {
+    return getCurrent().getConfigurationThrough();
   }
 
   @Override

@@ -66,7 +66,8 @@ public sealed interface Query<T> {
       case ActivePlans area ->
           countCellSlots(area.cells(), area.window(), airspace) > MAX_SLICE_SIZE;
       case DryRun dryRun ->
-          dryRun.plan().content().length > MAX_SLICE_SIZE
+          dryRun.plan().id().isChange()
+              || dryRun.plan().content().length > MAX_SLICE_SIZE
               || needsSlices(dryRun.plan().decodePlan(), airspace);
       default -> false;
     };

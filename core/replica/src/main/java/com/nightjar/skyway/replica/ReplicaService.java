@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica;
 
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.replication.OperatorStatement;
 
 /** What the APIs call. The runtime implements it, thread-safely and without blocking. */
@@ -33,6 +34,12 @@ public interface ReplicaService {
   default boolean hasStableMajority() {
     return getStatus().replication().hasMajority();
   }
+
+  /** Returns the admitted changes, which include those through {@link #getConfigurationThrough}. */
+  Configuration getConfiguration();
+
+  /** Returns the position through which this node knows the outcome of every change. */
+  long getConfigurationThrough();
 
   /** Returns a report that is at most about 100 ms old. */
   NodeStatus getStatus();

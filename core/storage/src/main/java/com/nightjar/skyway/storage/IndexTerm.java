@@ -27,6 +27,7 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   private static final long WITHDRAWAL = 7;
   private static final long CLOSURE = 8;
   private static final long INACTIVE_TARGET = 9;
+  private static final long CHANGE = 10;
 
   private static final long DAY_SECONDS = 86_400;
   private static final int SIGNATURE_BIT_COUNT = 8;
@@ -34,6 +35,9 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
 
   /** Admitted plans with a freeze or a capacity cap of 0. */
   public static final IndexTerm CLOSURES = new IndexTerm(combineHash(CLOSURE, 0), 0, false);
+
+  /** Admitted changes of the configuration. */
+  public static final IndexTerm CHANGES = new IndexTerm(combineHash(CHANGE, 0), 0, false);
 
   public static IndexTerm ofLabel(String operator, String reference) {
     long prefix = PlanCodec.hashReference(operator, reference);

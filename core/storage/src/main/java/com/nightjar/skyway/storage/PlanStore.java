@@ -2,8 +2,10 @@ package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanHistory;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -82,6 +84,17 @@ public interface PlanStore extends PlanHistory {
    */
   void scanCandidates(
       List<IndexTerm> terms, long after, long through, Predicate<DecidedPlan> visitor);
+
+  @Override
+  default List<DecidedPlan> listChanges() {
+    List<DecidedPlan> changes = new ArrayList<>();
+    scanCandidates(
+        List.of(IndexTerm.CHANGES),
+        Positions.ORIGIN,
+        getAppendPosition(),
+        plan -> !plan.isAdmittedChange() || changes.add(plan));
+    return changes;
+  }
 
   /** Returns the replacements of stored {@code plans}, which are in position order, by position. */
   Map<Long, Replacement> findReplacements(List<DecidedPlan> plans);

@@ -108,6 +108,9 @@ final class TermExtractor implements PlanCodec.ReservationVisitor {
           IndexTerm.getFlightsKey(zones.getInt(index)), startSeconds, endSeconds, visitor);
     }
     effects.constraints().forEach(this::visitConstraint);
+    if (plan.getId().isChange()) {
+      visitor.accept(IndexTerm.CHANGES.key());
+    }
     for (PlanId id : effects.replaces()) {
       DecidedPlan target =
           findOperatorKey.applyAsLong(id) == operatorKey ? null : findTarget.apply(id);

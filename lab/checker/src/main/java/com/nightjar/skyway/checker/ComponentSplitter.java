@@ -1,8 +1,10 @@
 package com.nightjar.skyway.checker;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.workload.Part;
 import java.util.ArrayList;
@@ -48,11 +50,19 @@ final class ComponentSplitter {
         zone ->
             componentByRoot.computeIfAbsent(
                 splitter.findRoot(zone), _ -> new Component(new ArrayList<>(), new ArrayList<>()));
-    plans.forEach(plan -> componentOfZone.apply(plan.getId().getHomeZone()).plans().add(plan));
+    plans.forEach(plan -> componentOfZone.apply(getAnchor(plan).getHomeZone()).plans().add(plan));
     reads.forEach(read -> componentOfZone.apply(getHomeZone(read)).reads().add(read));
     return componentByRoot.values().stream()
         .sorted(Comparator.comparingInt(component -> -component.plans().size()))
         .toList();
+  }
+
+  /** Returns the plan whose component judges {@code plan}: itself, or one that refused a change. */
+  static PlanId getAnchor(DecidedPlan plan) {
+    Conflict conflict = plan.verdict().conflict();
+    return plan.getId().isChange() && conflict != null && !conflict.core().isEmpty()
+        ? conflict.core().getFirst()
+        : plan.getId();
   }
 
   static int getHomeZone(HistoryEntry entry) {

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 public final class HistoryVerifier {
   private final Airspace airspace;
   private final List<DecidedPlan> plans;
+  private final List<DecidedPlan> admittedChanges;
   private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
 
   /** The first send and the first verdict of each plan, since histories may repeat one. */
@@ -33,6 +34,7 @@ public final class HistoryVerifier {
   private HistoryVerifier(Airspace airspace, List<DecidedPlan> plans) {
     this.airspace = airspace;
     this.plans = plans;
+    admittedChanges = plans.stream().filter(DecidedPlan::isAdmittedChange).toList();
   }
 
   /**
@@ -265,7 +267,7 @@ public final class HistoryVerifier {
         new RealTimeChecker(airspace, planById, submissionById, clockSkew, findings)
             .checkPlans(component.plans()));
     for (ComponentSplitter.Component period : PeriodSplitter.splitPeriods(airspace, component)) {
-      checks.add(() -> new RuleChecker(airspace, findings).checkComponent(period));
+      checks.add(() -> new RuleChecker(airspace, findings).checkComponent(period, admittedChanges));
     }
     return checks;
   }

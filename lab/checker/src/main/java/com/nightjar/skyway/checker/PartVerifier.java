@@ -48,7 +48,11 @@ public final class PartVerifier {
     plans.visitRecords(verifier::indexPlan);
     IntPredicate isOwnZone = verifier.splitter.selectZones(part);
     List<DecidedPlan> ownPlans =
-        selectRecords(plans, plan -> isOwnZone.test(plan.getId().getHomeZone()));
+        selectRecords(
+            plans,
+            plan ->
+                plan.isAdmittedChange()
+                    || isOwnZone.test(ComponentSplitter.getAnchor(plan).getHomeZone()));
     ownPlans.sort(Comparator.comparingLong(DecidedPlan::position));
     Findings findings =
         HistoryVerifier.verifyHistory(

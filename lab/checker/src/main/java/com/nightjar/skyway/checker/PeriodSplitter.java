@@ -40,7 +40,10 @@ final class PeriodSplitter {
                 splitter.joinedHours.nextClearBit(hour),
                 _ -> new Component(new ArrayList<>(), new ArrayList<>()));
     for (DecidedPlan plan : component.plans()) {
-      periodOfHour.apply(splitter.hourById.getOrDefault(plan.getId(), 0)).plans().add(plan);
+      periodOfHour
+          .apply(splitter.hourById.getOrDefault(ComponentSplitter.getAnchor(plan), 0))
+          .plans()
+          .add(plan);
     }
     for (var read : component.reads()) {
       periodOfHour.apply(splitter.addWindow(read.window())).reads().add(read);

@@ -12,9 +12,12 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Replays one component, and checks its ids, verdicts, conflicts, certificates and reads. */
 final class RuleChecker {
@@ -30,8 +33,13 @@ final class RuleChecker {
     certificateChecker = new CertificateChecker(rule);
   }
 
-  void checkComponent(ComponentSplitter.Component component) {
-    component.plans().forEach(listed -> checkPlan(listed, listed.plan().decodePlan()));
+  /** An admitted change concerns every component, and must be admitted in each. */
+  void checkComponent(ComponentSplitter.Component component, List<DecidedPlan> admittedChanges) {
+    Stream.concat(
+            component.plans().stream().filter(plan -> !plan.isAdmittedChange()),
+            admittedChanges.stream())
+        .sorted(Comparator.comparingLong(DecidedPlan::position))
+        .forEachOrdered(listed -> checkPlan(listed, listed.plan().decodePlan()));
     component.reads().forEach(this::checkRead);
     recordCoverage(component.plans(), component.reads().size());
   }
@@ -50,7 +58,8 @@ final class RuleChecker {
       reportDefect(Violation.WRONG_LISTING, listed, "the id is not that of the listed content");
     }
     Conflict conflict = listed.verdict().conflict();
-    String conflictDefect = conflict == null ? null : rule.findConflictDefect(plan, conflict);
+    String conflictDefect =
+        conflict == null ? null : findConflictDefect(plan, listed.position(), conflict);
     String certificateDefect =
         certificateChecker.findDefect(plan, listed.position(), listed.evidence());
     Verdict expected = rule.applyPlan(listed.getId(), plan, listed.position());
@@ -67,6 +76,16 @@ final class RuleChecker {
         && listed.evidence().path() == Evidence.Path.DOOMED) {
       reportDefect(Violation.INVALID_CERTIFICATE, listed, "it is admitted, but its path is doomed");
     }
+  }
+
+  private @Nullable String findConflictDefect(Plan plan, long position, Conflict conflict) {
+    if (plan.options().change() == null) {
+      return rule.findConflictDefect(plan, conflict);
+    }
+    Conflict expected = rule.checkPlan(plan, position - 1).conflict();
+    return conflict.equals(expected)
+        ? null
+        : "the conflict is %s, expected %s".formatted(conflict, expected);
   }
 
   private void checkRead(HistoryEntry.Read read) {

@@ -56,12 +56,7 @@ public final class CertificateChecker {
       return "worst_case_units is %d, but a triple holds %d in the worst case above frontier %s"
           .formatted(evidence.worstCaseUnits(), peakUnits, frontier);
     }
-    long maxCapacity =
-        plan.reservations().stream()
-            .flatMapToLong(reservation -> reservation.cells().stream())
-            .map(serialRule.getAirspace()::getCapacity)
-            .max()
-            .orElse(0);
+    long maxCapacity = serialRule.getRules().getMaxCapacity(plan, position);
     if (evidence.worstCaseUnits() > maxCapacity) {
       return "worst_case_units is %d, expected at most the capacity %d"
           .formatted(evidence.worstCaseUnits(), maxCapacity);

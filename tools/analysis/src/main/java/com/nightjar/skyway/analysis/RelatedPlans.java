@@ -3,18 +3,24 @@ package com.nightjar.skyway.analysis;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.CorridorSolver;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,6 +71,34 @@ public final class RelatedPlans {
   public static CompletableFuture<List<DecidedPlan>> collectPlans(
       DecidedPlan plan, Airspace airspace, Source source) {
     return new RelatedPlans(plan, airspace, source).readRelatedPlans();
+  }
+
+  /** Adds the lower rule changes that may concern {@code plan} to its {@code related} plans. */
+  public static List<DecidedPlan> addRuleChanges(
+      DecidedPlan plan, List<DecidedPlan> related, Configuration configuration, Airspace airspace) {
+    CellSet cells = PlanParts.listCells(plan.plan().decodePlan());
+    Stream<DecidedPlan> changes =
+        configuration.truncateAt(plan.position()).listVersions().stream()
+            .filter(
+                version -> version.edit() instanceof RuleEdit edit && mayConcernCells(edit, cells))
+            .map(version ->
+                new DecidedPlan(
+                    PlanCodec.encodeSavedPlan(version.toPlan(), airspace),
+                    version.position(),
+                    Verdict.ADMITTED,
+                    Evidence.EMPTY));
+    return Stream.concat(related.stream(), changes)
+        .sorted(Comparator.comparingLong(DecidedPlan::position))
+        .toList();
+  }
+
+  private static boolean mayConcernCells(RuleEdit edit, CellSet cells) {
+    return edit.defaultCapacity() != null
+        || !edit.retiredCorridors().isEmpty()
+        || !edit.reinstatedCorridors().isEmpty()
+        || cells.stream().anyMatch(edit.defaultCells()::contains)
+        || edit.capacities().stream()
+            .anyMatch(entry -> cells.stream().anyMatch(entry.cells()::contains));
   }
 
   private CompletableFuture<List<DecidedPlan>> readRelatedPlans() {

@@ -12,7 +12,9 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,9 +43,23 @@ public final class JsonRecords {
 
   /** Reads a record of {@code type}, whose constructor must accept all values. */
   public static <T> T readRecord(JsonInput input, Class<T> type) throws IOException {
+    return readFields(input, type, Map.of());
+  }
+
+  /** Reads as {@link #readRecord} does, but an absent list is empty and an absent flag false. */
+  static <T> T readSparseRecord(JsonInput input, Class<T> type) throws IOException {
+    return readFields(
+        input,
+        type,
+        Map.of(List.class, List.of(), CellSet.class, CellSet.of(), boolean.class, false));
+  }
+
+  private static <T> T readFields(
+      JsonInput input, Class<T> type, Map<Class<?>, Object> defaultByType) throws IOException {
     List<RecordComponent> components = List.of(type.getRecordComponents());
     List<String> names = components.stream().map(JsonRecords::getFieldName).toList();
-    Object[] values = new Object[names.size()];
+    Object[] values =
+        components.stream().map(component -> defaultByType.get(component.getType())).toArray();
     JsonInput.Fields fields = input.startObject(names);
     while (fields.advanceField()) {
       int index = names.indexOf(fields.getName());
@@ -54,6 +70,7 @@ public final class JsonRecords {
     fields.requireFields(
         components.stream()
             .filter(component -> !component.getAnnotatedType().isAnnotationPresent(Nullable.class))
+            .filter(component -> !defaultByType.containsKey(component.getType()))
             .map(JsonRecords::getFieldName)
             .toList());
     try {
@@ -83,6 +100,15 @@ public final class JsonRecords {
             "%s from %d to %d".formatted(range.unit(), range.minimum(), range.maximum()));
       }
       return value;
+    }
+    if (type.equals(Long.class)) {
+      return input.readLong(0, Long.MAX_VALUE);
+    }
+    if (type.equals(boolean.class)) {
+      return input.readBoolean();
+    }
+    if (type.equals(Instant.class)) {
+      return Instant.EPOCH.plusNanos(input.readTimeNanos());
     }
     if (type.equals(String.class)) {
       return input.readString();

@@ -3,6 +3,7 @@ package com.nightjar.skyway.api;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
@@ -38,7 +39,8 @@ public final class PlanReader {
           "exit",
           "contingency_for",
           "unless_started",
-          "rule_version");
+          "rule_version",
+          "change");
   private static final List<String> EXIT_FIELDS = List.of("cell", "layer", "time");
   private static final List<String> REQUIRED_PLAN_FIELDS = List.of("operator", "reference");
   private static final List<String> RESERVATION_FIELDS = List.of("cells", "layers", "start", "end");
@@ -93,6 +95,7 @@ public final class PlanReader {
     FreezeExit exit = null;
     PlanId contingencyFor = null;
     boolean sparesStarted = false;
+    ConfigurationChange change = null;
     JsonInput.Fields fields = input.startObject(PLAN_FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -111,6 +114,7 @@ public final class PlanReader {
         case "unless_started" -> sparesStarted = input.readBoolean();
         case "rule_version" ->
             ruleVersion = RuleVersion.ofNumber(input.readInt(1, RuleVersion.CURRENT.getNumber()));
+        case "change" -> change = ChangeJson.readChange(input);
         case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
         default -> throw fields.createUnhandled();
       }
@@ -125,7 +129,7 @@ public final class PlanReader {
         reservations,
         constraints,
         parseTargets(replaces),
-        new Plan.Options(ruleVersion, exit, contingencyFor, sparesStarted));
+        new Plan.Options(ruleVersion, exit, contingencyFor, sparesStarted, change));
   }
 
   /** Parses the ids in {@code replaces}. Ids are opaque, so a malformed one is an unknown one. */

@@ -86,6 +86,10 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     if (options.sparesStarted()) {
       generator.writeBooleanField("unless_started", true);
     }
+    if (options.change() != null) {
+      generator.writeFieldName("change");
+      ChangeJson.writeChange(generator, options.change());
+    }
   }
 
   private void writeReservation(JsonGenerator generator, Reservation reservation)

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 
 /**
  * The reserved cells and corridors, in {@link Buckets} of one tile, band and period. Callers add
@@ -243,19 +244,16 @@ public final class ReservationIndex {
     return period == Long.MAX_VALUE ? period : Tiles.getStartSlot(period);
   }
 
+  /** Visits the buckets of all cells in {@code period}. The visitor adds no entry. */
+  public void visitCellBuckets(long period, BucketVisitor visitor) {
+    visitSelectedBuckets(getPeriod(period), tile -> !Tiles.isCorridorTile(tile), visitor);
+  }
+
   /** Visits the buckets of {@code sortedTiles} in {@code period}. The visitor adds no entry. */
   public void visitBuckets(long period, long[] sortedTiles, BucketVisitor visitor) {
     RowTable table = getPeriod(period);
     if (table.getRowCount() < sortedTiles.length) {
-      table.visitRows(
-          0,
-          table.getSlotCount(),
-          row -> {
-            long tile = Area.getKeyTile(table.getKey(row));
-            if (Arrays.binarySearch(sortedTiles, tile) >= 0) {
-              visitor.visitBucket(tile, Area.getKeyBand(table.getKey(row)));
-            }
-          });
+      visitSelectedBuckets(table, tile -> Arrays.binarySearch(sortedTiles, tile) >= 0, visitor);
       return;
     }
     for (long tile : sortedTiles) {
@@ -304,6 +302,19 @@ public final class ReservationIndex {
     RowTable table = getPeriod(filter.getPeriod());
     return cursor.openBucket(
         table.getWords(), table.findRow(filter.getBucketKey()), filter, shouldPurge);
+  }
+
+  private static void visitSelectedBuckets(
+      RowTable table, LongPredicate isSelectedTile, BucketVisitor visitor) {
+    table.visitRows(
+        0,
+        table.getSlotCount(),
+        row -> {
+          long tile = Area.getKeyTile(table.getKey(row));
+          if (isSelectedTile.test(tile)) {
+            visitor.visitBucket(tile, Area.getKeyBand(table.getKey(row)));
+          }
+        });
   }
 
   private RowTable getPeriod(long period) {

@@ -38,8 +38,9 @@ public final class TileTable {
    */
   private final BitSet restrictedTiles = new BitSet(FILTER_SIZE);
 
-  private final long defaultCapacity;
-  private final CapacityTable capacities;
+  private final Tiles tiles;
+  private long defaultCapacity;
+  private CapacityTable capacities;
   private final Long2ObjectHashMap<ConstraintIntervals> intervalsByTile =
       new Long2ObjectHashMap<>();
   private final ConstraintRecords records = new ConstraintRecords();
@@ -47,9 +48,19 @@ public final class TileTable {
   private final ClauseIndex clauses;
 
   public TileTable(AirspaceConfig config, Tiles tiles) {
-    defaultCapacity = config.defaultCapacity();
+    this.tiles = tiles;
     clauses = new ClauseIndex(config);
+    setCapacities(config);
+  }
+
+  /** Replaces the capacities by those of {@code config}. */
+  public void setCapacities(AirspaceConfig config) {
+    defaultCapacity = config.defaultCapacity();
     capacities = new CapacityTable(config, tiles);
+    rows.visitRows(
+        0,
+        rows.getSlotCount(),
+        row -> rows.setWord(row + MIN_CAPACITY, capacities.getMinCapacity(rows.getKey(row))));
     for (AirspaceConfig.Capacity entry : config.capacities()) {
       if (entry.capacity() < defaultCapacity) {
         tiles.groupCells(entry.cells()).forEachLong((tile, _) -> getOrCreateRow(tile));

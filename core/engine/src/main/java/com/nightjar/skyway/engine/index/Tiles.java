@@ -78,6 +78,11 @@ public final class Tiles {
     return Cells.createCell(tile << offsetBitCount | offset, resolution);
   }
 
+  /** Returns the mask of all cells of a tile. */
+  public long getAllCellsMask() {
+    return getGroupMask(-1L >>> (Long.SIZE - (1 << offsetBitCount)));
+  }
+
   /** Returns the mask of each tile that contains one of {@code cells}. */
   public Long2LongHashMap groupCells(CellSet cells) {
     Long2LongHashMap maskByTile = new Long2LongHashMap(0);

@@ -242,6 +242,7 @@ public final class Partition {
   }
 
   private void publishProgress(long nowMicros) {
+    registry.publishConfiguration(engine.getConfiguration(), engine.getConfigurationThrough());
     registry.publishProgress(
         id,
         new PartitionProgress(

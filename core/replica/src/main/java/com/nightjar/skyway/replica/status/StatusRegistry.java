@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.status;
 
 import com.nightjar.skyway.engine.EngineStatistics;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.GenerationStatus;
@@ -12,11 +13,14 @@ import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -50,6 +54,9 @@ public final class StatusRegistry {
   private volatile long majorityRegainedMicros;
   private volatile long highestEntryPosition;
   private volatile boolean hasDurableStart;
+  private final AtomicReference<Configuration> configuration =
+      new AtomicReference<>(Configuration.INITIAL);
+  private final AtomicLong configurationThrough = new AtomicLong(Positions.ORIGIN);
   private volatile long apiDelayMicros;
   private volatile long groupDelayMicros;
   private volatile MemoryLevels memoryLevels = new MemoryLevels(List.of());
@@ -143,6 +150,27 @@ public final class StatusRegistry {
   /** Reports that the group's origin, below which no store may end, is the generation's start. */
   public void publishDurableStart() {
     hasDurableStart = true;
+  }
+
+  /** Any partition's thread calls this. */
+  public void publishConfiguration(Configuration decided, long through) {
+    if (decided.getVersion() > getConfiguration().getVersion()) {
+      configuration.accumulateAndGet(
+          decided, BinaryOperator.maxBy(Comparator.comparingLong(Configuration::getVersion)));
+    }
+    configurationThrough.accumulateAndGet(through, Math::max);
+  }
+
+  /** Returns the highest version that a partition has decided. */
+  public Configuration getConfiguration() {
+    return Objects.requireNonNull(configuration.get());
+  }
+
+  /**
+   * Returns a position through which a later {@link #getConfiguration} has every admitted change.
+   */
+  public long getConfigurationThrough() {
+    return configurationThrough.get();
   }
 
   public void publishStatistics(int worker, WorkerStatistics newStatistics) {

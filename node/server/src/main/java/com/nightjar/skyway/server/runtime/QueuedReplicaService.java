@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -62,6 +63,16 @@ final class QueuedReplicaService implements ReplicaService {
   @Override
   public NodeLoad measureLoad(NodeLoad apiLoad) {
     return workers.measureLoad(apiLoad);
+  }
+
+  @Override
+  public Configuration getConfiguration() {
+    return workers.getRegistry().getConfiguration();
+  }
+
+  @Override
+  public long getConfigurationThrough() {
+    return workers.getRegistry().getConfigurationThrough();
   }
 
   @Override

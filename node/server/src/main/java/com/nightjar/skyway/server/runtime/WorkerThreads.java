@@ -104,6 +104,10 @@ final class WorkerThreads implements WorkerLoop.StepListener {
     return registry.hasStableMajority();
   }
 
+  StatusRegistry getRegistry() {
+    return registry;
+  }
+
   NodeLoad measureLoad(NodeLoad apiLoad) {
     registry.publishApiDelay(apiLoad.delayMicros());
     return new NodeLoad(

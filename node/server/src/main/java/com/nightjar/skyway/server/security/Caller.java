@@ -29,6 +29,11 @@ public record Caller(@Nullable String operator, Set<Scope> scopes, Instant expir
     return isAuthority() || scopes.contains(Scope.READ);
   }
 
+  /** Returns whether the caller may read every change of the configuration. */
+  public boolean mayReadConfiguration() {
+    return mayReadAll() || scopes.contains(Scope.CONFIGURATION);
+  }
+
   /** Returns whether the caller may file, read and replace the flights of its own operator. */
   public boolean mayManageFlights() {
     return scopes.contains(Scope.PLANS) || scopes.contains(Scope.EMERGENCY);
@@ -46,6 +51,10 @@ public record Caller(@Nullable String operator, Set<Scope> scopes, Instant expir
           "operator is \"%.128s\", expected the token's subject \"%s\""
               .formatted(plan.operator(), operator));
     }
+    requireScope(
+        plan.options().change() == null || scopes.contains(Scope.CONFIGURATION),
+        Scope.CONFIGURATION,
+        "change");
     requireScope(plan.reservations().isEmpty() || mayManageFlights(), Scope.PLANS, "reservations");
     requireScope(!plan.isContingency() || mayManageFlights(), Scope.PLANS, "contingency_for");
     requireScope(

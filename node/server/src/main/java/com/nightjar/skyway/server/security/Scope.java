@@ -12,6 +12,8 @@ public enum Scope {
   EMERGENCY,
   /** Replaces and reads any operator's plans, and marks flights as emergencies. */
   AUTHORITY,
+  /** Reads and changes the configuration, which includes whose tokens are valid. */
+  CONFIGURATION,
   /** Reads any operator's plans, and changes nothing. */
   READ,
   /** Grants only what every valid token has. */

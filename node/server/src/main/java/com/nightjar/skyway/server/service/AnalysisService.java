@@ -36,8 +36,14 @@ public final class AnalysisService {
   private final Airspace airspace;
   private final ReplicaCalls replica;
   private final Executor workers;
+  private final ConfigurationService configurations;
 
-  AnalysisService(Airspace airspace, ReplicaCalls replica, Executor workers) {
+  AnalysisService(
+      Airspace airspace,
+      ReplicaCalls replica,
+      ConfigurationService configurations,
+      Executor workers) {
+    this.configurations = configurations;
     this.airspace = airspace;
     this.replica = replica;
     this.workers = workers;
@@ -79,11 +85,18 @@ public final class AnalysisService {
         });
   }
 
+  static void refuseChange(PlanId id) {
+    if (id.isChange()) {
+      throw new RequestException(ErrorCode.NOT_FOUND, "no flight or constraint has id " + id);
+    }
+  }
+
   private <T> CompletableFuture<T> analyzePlan(
       RequestContext context,
       PlanId id,
       BiFunction<DecidedPlan, List<DecidedPlan>, T> createAnswer) {
     context.caller().authorizeReading();
+    refuseChange(id);
     return replica
         .runQuery(context, new Query.PlanById(id))
         .thenCompose(result -> {
@@ -95,7 +108,13 @@ public final class AnalysisService {
           context.caller().authorizeReading(plan);
           return RelatedPlans.collectPlans(
                   plan, airspace, new StoreSource(context, plan.position()))
-              .thenApplyAsync(related -> createAnswer.apply(plan, related), workers);
+              .thenCombineAsync(
+                  configurations.awaitConfiguration(plan.position()),
+                  (related, configuration) ->
+                      createAnswer.apply(
+                          plan,
+                          RelatedPlans.addRuleChanges(plan, related, configuration, airspace)),
+                  workers);
         });
   }
 

@@ -24,6 +24,7 @@ public record ApiServices(
     PlanService plans,
     ReadService reads,
     AnalysisService analysis,
+    ConfigurationService configurations,
     ListingService listings,
     FeedService feed,
     FlightService flights,
@@ -60,6 +61,8 @@ public record ApiServices(
     WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
     AdmissionGate admission = new AdmissionGate(registry);
     PlanService plans = new PlanService(airspace, calls, admission, registry);
+    ConfigurationService configurations =
+        new ConfigurationService(airspace, replica, calls, workers);
     ListingService listings = new ListingService(airspace, calls);
     return new ApiServices(
         config,
@@ -68,8 +71,9 @@ public record ApiServices(
         admission,
         new OpenRequests(),
         plans,
-        new ReadService(config, calls, workers),
-        new AnalysisService(airspace, calls, workers),
+        new ReadService(config, calls, configurations, workers),
+        new AnalysisService(airspace, calls, configurations, workers),
+        configurations,
         listings,
         new FeedService(airspace, calls, scheduler, workers),
         new FlightService(airspace, calls, scheduler, plans, workers),

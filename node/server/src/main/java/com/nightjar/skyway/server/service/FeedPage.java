@@ -110,6 +110,9 @@ final class FeedPage {
   }
 
   private void addVerdict(PlanRecord record, Map<PlanId, DecidedPlan> targets) {
+    if (record.decided().getId().isChange()) {
+      return;
+    }
     var _ = getNotices(record, record.decided());
     for (PlanId id : listReplaced(record.decided())) {
       DecidedPlan target = targets.get(id);

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
@@ -28,13 +29,18 @@ public record GridAnswer(Cell center, List<Cell> cells) {
    *
    * @param center a cell of the airspace's resolution, or "LATITUDE,LONGITUDE"
    */
-  public static GridAnswer create(String center, long ringCount, Airspace airspace) {
+  static GridAnswer create(String center, long ringCount, AirspaceRules rules, long slot) {
     PlanValidator.requireRange("rings", ringCount, 0, MAX_RING_COUNT);
-    long centerCell = parseCenter(center, airspace.getCellResolution());
+    long centerCell = parseCenter(center, rules.getAirspace().getCellResolution());
     return new GridAnswer(
-        describeCell(centerCell, airspace),
+        describeCell(centerCell, rules, slot),
         new MappedList<>(
-            Cells.H3.gridDisk(centerCell, (int) ringCount), cell -> describeCell(cell, airspace)));
+            Cells.H3.gridDisk(centerCell, (int) ringCount),
+            cell -> describeCell(cell, rules, slot)));
+  }
+
+  public static GridAnswer create(String center, long ringCount, Airspace airspace) {
+    return create(center, ringCount, new AirspaceRules(airspace, List.of()), 0);
   }
 
   private static long parseCenter(String text, int resolution) {
@@ -56,10 +62,10 @@ public record GridAnswer(Cell center, List<Cell> cells) {
         text, resolution);
   }
 
-  private static Cell describeCell(long cell, Airspace airspace) {
+  private static Cell describeCell(long cell, AirspaceRules rules, long slot) {
     return new Cell(
         Cells.formatCell(cell),
-        airspace.getCapacity(cell),
+        rules.getCapacity(cell, slot, AirspaceRules.LATEST),
         Cells.H3.cellToBoundary(cell).stream()
             .map(vertex -> List.of(roundDegrees(vertex.lng), roundDegrees(vertex.lat)))
             .toList());

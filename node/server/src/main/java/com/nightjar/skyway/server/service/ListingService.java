@@ -87,6 +87,7 @@ public final class ListingService {
             includesPlan,
             record ->
                 caller.mayRead(record.decided())
+                    && (request.includesChanges() || !record.decided().getId().isChange())
                     && (record.isActive() || !request.requiresActive())));
   }
 
@@ -103,7 +104,9 @@ public final class ListingService {
             context,
             page.limit(),
             includesPlan,
-            record -> context.caller().mayRead(record.decided())));
+            record ->
+                context.caller().mayRead(record.decided())
+                    && !record.decided().getId().isChange()));
   }
 
   /** Lists the active plans that reserve or constrain {@code area}, apart from rivals' flights. */

@@ -49,8 +49,14 @@ public final class ReadService {
   private final long originPosition;
   private final Disclosure disclosure;
   private final ClosureFinder closures;
+  private final ConfigurationService configurations;
 
-  ReadService(ApiConfig config, ReplicaCalls replica, Executor workers) {
+  ReadService(
+      ApiConfig config,
+      ReplicaCalls replica,
+      ConfigurationService configurations,
+      Executor workers) {
+    this.configurations = configurations;
     airspace = config.airspace();
     shardMap = config.shardMap();
     originPosition = config.originPosition();
@@ -67,6 +73,7 @@ public final class ReadService {
 
   /** Explains a decided plan's verdict. Other operators' flights are redacted. */
   public CompletableFuture<ExplainedPlan> explainPlan(RequestContext context, PlanId id) {
+    AnalysisService.refuseChange(id);
     return readPlanState(context, id)
         .thenCompose(result -> {
           DecidedPlan decided = result.value().decided();
@@ -78,14 +85,17 @@ public final class ReadService {
                 createAppliedSet(result));
           }
           context.caller().authorizeReading(decided);
-          return readRelatedPlans(context, decided)
+          return configurations
+              .awaitConfiguration(
+                  decided.verdict().conflict() == null ? Positions.ORIGIN : decided.position())
+              .thenCompose(_ -> readRelatedPlans(context, decided))
               .thenApplyAsync(
                   related ->
                       new ExplainedPlan(
                           Explainer.explainPlan(
                               decided,
                               related,
-                              airspace,
+                              configurations.getRules(),
                               member -> Disclosure.isIdVisible(context.caller(), member),
                               originPosition),
                           result.value().replacedBy(),

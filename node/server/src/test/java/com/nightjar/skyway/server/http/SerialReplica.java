@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -56,6 +57,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   private final AtomicInteger submissionCount = new AtomicInteger();
   private StateSummary summary = StateSummary.EMPTY;
   private long through = 100;
+  private volatile Configuration configuration = Configuration.INITIAL;
   private volatile RequestException failure;
   private volatile List<OccupancyEntry> occupancy;
   private volatile long lastSession;
@@ -159,6 +161,16 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   }
 
   @Override
+  public Configuration getConfiguration() {
+    return configuration;
+  }
+
+  @Override
+  public long getConfigurationThrough() {
+    return Positions.createPosition(getServiceMicros(), 0);
+  }
+
+  @Override
   public long getServiceMicros() {
     return TimeUnit.SECONDS.toMicros(TestServer.WINDOW.getStartSeconds() - 600);
   }
@@ -228,6 +240,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
         targets.forEach(target -> replacementByTarget.put(target, plan.id()));
       }
       through += 2;
+      configuration = rule.getConfiguration();
     }
     return new Acknowledgement(
         plan.id(),

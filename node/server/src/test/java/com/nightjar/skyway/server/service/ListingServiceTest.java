@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -120,6 +121,16 @@ class ListingServiceTest {
     @Override
     public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
       throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Configuration getConfiguration() {
+      return Configuration.INITIAL;
+    }
+
+    @Override
+    public long getConfigurationThrough() {
+      return Long.MAX_VALUE;
     }
 
     @Override

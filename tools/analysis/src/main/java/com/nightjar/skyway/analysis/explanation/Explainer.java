@@ -3,6 +3,7 @@ package com.nightjar.skyway.analysis.explanation;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.CellDemand;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Conflict;
@@ -39,6 +40,7 @@ public final class Explainer {
   private final Footprint footprint;
   private final Map<PlanId, PlanState> related;
   private final Airspace airspace;
+  private final AirspaceRules rules;
   private final Predicate<DecidedPlan> isVisible;
   private final boolean isCapacityKnown;
   private final List<String> details = new ArrayList<>();
@@ -50,15 +52,16 @@ public final class Explainer {
   private Explainer(
       DecidedPlan decided,
       Map<PlanId, PlanState> related,
-      Airspace airspace,
+      AirspaceRules rules,
       Predicate<DecidedPlan> isVisible,
       long originPosition) {
     this.isVisible = isVisible;
     isCapacityKnown = decided.position() > originPosition;
     this.decided = decided;
-    this.footprint = new Footprint(decided.plan().decodePlan(), airspace);
+    this.footprint = new Footprint(decided.plan().decodePlan(), rules.getAirspace());
     this.related = related;
-    this.airspace = airspace;
+    this.rules = rules;
+    airspace = rules.getAirspace();
   }
 
   /** Returns the plans that {@link #explainPlan} needs: the core, or the inactive target. */
@@ -76,7 +79,8 @@ public final class Explainer {
    */
   public static Explanation explainPlan(
       DecidedPlan decided, Map<PlanId, PlanState> related, Airspace airspace) {
-    return explainPlan(decided, related, airspace, _ -> true, Long.MIN_VALUE);
+    return explainPlan(
+        decided, related, new AirspaceRules(airspace, List.of()), _ -> true, Long.MIN_VALUE);
   }
 
   /**
@@ -87,10 +91,10 @@ public final class Explainer {
   public static Explanation explainPlan(
       DecidedPlan decided,
       Map<PlanId, PlanState> related,
-      Airspace airspace,
+      AirspaceRules rules,
       Predicate<DecidedPlan> isVisible,
       long originPosition) {
-    return new Explainer(decided, related, airspace, isVisible, originPosition).createExplanation();
+    return new Explainer(decided, related, rules, isVisible, originPosition).createExplanation();
   }
 
   private PlanId redactId(PlanId id) {
@@ -146,7 +150,7 @@ public final class Explainer {
     }
     if (evidence.path() == Evidence.Path.GUARDED) {
       details.add(
-          "It freezes or releases airspace, so its position can decide other plans' verdicts.");
+          "It freezes or releases airspace, or coincided with a change of the rules, so its position can decide verdicts.");
       return "it fit whatever the plans still in flight came to, and waited for none of them";
     }
     return "it was certified independent of the plans still in flight, and waited for none of them";
@@ -228,7 +232,9 @@ public final class Explainer {
     long total = 0;
     int flightCount = 0;
     long limit =
-        isNoise || !isCapacityKnown ? Footprint.NO_LIMIT : airspace.getCapacity(conflict.cell());
+        isNoise || !isCapacityKnown
+            ? Footprint.NO_LIMIT
+            : rules.getCapacity(conflict.cell(), conflict.slot(), decided.position());
     PlanId limitSource = null;
     boolean needsOpen =
         members.stream().anyMatch(member -> getFootprint(member).getDemand(conflict).needsOpen());
@@ -293,6 +299,15 @@ public final class Explainer {
   private String explainCorridors(Conflict conflict) {
     var location = new Footprint.NetworkSlot(conflict.slot(), conflict.networkIndex());
     CorridorDemand own = footprint.getCorridorDemand(location);
+    for (CorridorClause clause : own.clauses()) {
+      for (int corridor : clause.corridors().stream().toArray()) {
+        String name = airspace.getCorridorName(conflict.networkIndex(), corridor);
+        if (rules.isRetired(name, conflict.slot(), decided.position())) {
+          return "in %s, corridor %s is retired, so no constraint may name it"
+              .formatted(formatNetworkSlot(location), name);
+        }
+      }
+    }
     if (!own.reserved().isEmpty()) {
       details.add(
           "This plan's reservations need these corridors open: %s."

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.analysis.order;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.CellDemand;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
@@ -47,23 +48,25 @@ final class CellEdges {
   }
 
   /** A rule can fail only in a reserved cell and slot. */
-  void addEdges() {
+  void addEdges(AirspaceRules rules) {
     reserversByLocation.forEach((location, reservers) -> {
       long cell = location.cell();
       Set<Vertex> members = new TreeSet<>(Comparator.comparingLong(Vertex::getPosition));
       members.addAll(reservers);
       members.addAll(constrainersByCell.getOrDefault(cell, List.of()));
+      // The lowest capacity of any version may give needless edges, but omits none.
+      CellDemand base = CellDemand.ofCapacity(rules.getLowestCapacity(cell, location.slot()));
       for (int layer = 0; layer < airspace.getConfig().layerCount(); layer++) {
         Conflict triple = Conflict.createCapacity(location.slot(), cell, layer, List.of());
-        addLoadEdges(members, triple);
+        addLoadEdges(members, triple, base);
       }
-      addLoadEdges(members, Conflict.createNoise(location.slot(), cell, List.of()));
+      addLoadEdges(
+          members, Conflict.createNoise(location.slot(), cell, List.of()), CellDemand.NONE);
       addFreezeEdges(members, Conflict.createFreeze(location.slot(), cell, List.of()));
     });
   }
 
-  private void addLoadEdges(Set<Vertex> candidates, Conflict location) {
-    CellDemand base = CellDemand.ofAirspace(airspace, location);
+  private void addLoadEdges(Set<Vertex> candidates, Conflict location, CellDemand base) {
     List<Vertex> members =
         candidates.stream()
             .filter(member -> !base.addDemand(member.footprint.getDemand(location)).equals(base))

@@ -37,6 +37,8 @@ public record PartialOrder(List<Mark> plans, List<Hyperedge> hyperedges, List<Ed
     /** Both fit on one resource only after releases that precede the first. */
     REUSE,
     /** Both affect a corridor component that may exceed the limit. */
-    COMPONENT
+    COMPONENT,
+    /** One is a change of the configuration, which decides the rules of the plans after it. */
+    CONFIGURATION
   }
 }

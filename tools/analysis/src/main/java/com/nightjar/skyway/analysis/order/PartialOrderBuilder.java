@@ -2,6 +2,8 @@ package com.nightjar.skyway.analysis.order;
 
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceRules;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Footprint;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Derives the {@link PartialOrder} of a range. It reads contents, positions and verdicts but no
@@ -53,7 +56,7 @@ public final class PartialOrderBuilder {
       PlanCodec.Header header = PlanCodec.decodeHeader(plan.plan().content());
       header.replaces().forEach(earlierPlans::remove);
       long endSlot = airspace.getEndSlot(Window.ofSeconds(0, header.latestEndSeconds()));
-      if (endSlot > earliestSlot || targets.contains(plan.getId())) {
+      if (endSlot > earliestSlot || targets.contains(plan.getId()) || plan.getId().isChange()) {
         earlierPlans.put(plan.getId(), plan);
       }
     }
@@ -84,7 +87,8 @@ public final class PartialOrderBuilder {
             .forEach(target -> target.replacement = vertex);
       }
     }
-    cellEdges.addEdges();
+    cellEdges.addEdges(createRules());
+    addConfigurationEdges(edges);
     corridorEdges.addEdges();
 
     List<PartialOrder.Mark> marks = new ArrayList<>();
@@ -100,6 +104,26 @@ public final class PartialOrderBuilder {
       }
     }
     return new PartialOrder(marks, hyperedges, edges.listEdges());
+  }
+
+  private AirspaceRules createRules() {
+    return new AirspaceRules(
+        airspace,
+        Stream.concat(earlierPlans.values().stream(), range.stream().map(vertex -> vertex.decided))
+            .filter(DecidedPlan::isAdmittedChange)
+            .map(Configuration.Version::of)
+            .toList());
+  }
+
+  /** Keeps every plan between the changes of the configuration around it. */
+  private void addConfigurationEdges(EdgeSet edges) {
+    for (List<Vertex> vertices : List.of(range, range.reversed())) {
+      Vertex change = null;
+      for (Vertex vertex : vertices) {
+        edges.addEdge(change, vertex, PartialOrder.Reason.CONFIGURATION);
+        change = vertex.decided.getId().isChange() ? vertex : change;
+      }
+    }
   }
 
   /** Keeps a plan's targets, and an excluded plan's core, as they were at its position. */

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -143,7 +144,12 @@ class ExplainerTest {
     DecidedPlan excluded = history.addPlan(createFlight("alone", 0, 5, 50));
 
     Explanation explanation =
-        Explainer.explainPlan(excluded, Map.of(), AIRSPACE, _ -> true, excluded.position());
+        Explainer.explainPlan(
+            excluded,
+            Map.of(),
+            new AirspaceRules(AIRSPACE, List.of()),
+            _ -> true,
+            excluded.position());
 
     assertThat(explanation.summary())
         .endsWith("1 flight, 5 units, exceeded the cell's capacity at that time.");

@@ -1,0 +1,118 @@
+package com.nightjar.skyway.model;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The admitted {@link ConfigurationChange}s. Version 0 has none, and is what the cluster directory
+ * states. It is immutable and thread-safe.
+ */
+public final class Configuration {
+  public static final Configuration INITIAL = new Configuration(List.of());
+
+  /** The admitted change that created version {@code number}. */
+  public record Version(
+      long number,
+      long position,
+      Instant filedAt,
+      PlanId id,
+      String operator,
+      String reference,
+      ConfigurationEdit edit) {
+    /** Returns the version that {@code plan}, which has a change, creates if it is admitted. */
+    public static Version of(PlanId id, Plan plan, long position, long filedMicros) {
+      ConfigurationChange change = Objects.requireNonNull(plan.options().change());
+      return new Version(
+          change.baseVersion() + 1,
+          position,
+          Instant.EPOCH.plus(filedMicros, ChronoUnit.MICROS),
+          id,
+          plan.operator(),
+          plan.reference(),
+          change.edit());
+    }
+
+    public static Version of(DecidedPlan plan) {
+      return of(plan.getId(), plan.plan().decodePlan(), plan.position(), plan.getFiledMicros());
+    }
+
+    public Plan toPlan() {
+      return new ConfigurationChange(number - 1, edit).toPlan(operator, reference);
+    }
+  }
+
+  private final List<Version> versions;
+  private final Map<String, OperatorSettings> settingsByOperator = new LinkedHashMap<>();
+
+  /** Creates the configuration after {@code versions}, whose numbers count up from 1. */
+  public Configuration(List<Version> versions) {
+    this.versions = List.copyOf(versions);
+    for (int index = 0; index < versions.size(); index++) {
+      Version version = versions.get(index);
+      if (version.number() != index + 1) {
+        throw new IllegalArgumentException(
+            "configuration version is %d, expected %d".formatted(version.number(), index + 1));
+      }
+      if (version.edit() instanceof OperatorSettings settings) {
+        settingsByOperator.put(settings.operator(), settings);
+      }
+    }
+    settingsByOperator
+        .values()
+        .removeIf(settings -> settings.equals(OperatorSettings.createDefault(settings.operator())));
+  }
+
+  public long getVersion() {
+    return versions.size();
+  }
+
+  public List<Version> listVersions() {
+    return versions;
+  }
+
+  /** Returns the configuration after the changes at or below {@code position}. */
+  public Configuration truncateAt(long position) {
+    return versions.isEmpty() || versions.getLast().position() <= position
+        ? this
+        : new Configuration(
+            versions.stream().filter(version -> version.position() <= position).toList());
+  }
+
+  /** Returns the last edit of {@code type}, or null if there is none. */
+  public <T extends ConfigurationEdit> @Nullable T findLatest(Class<T> type) {
+    for (Version version : versions.reversed()) {
+      if (type.isInstance(version.edit())) {
+        return type.cast(version.edit());
+      }
+    }
+    return null;
+  }
+
+  /** Returns the settings of {@code operator}, or null if it has the defaults. */
+  public @Nullable OperatorSettings findOperatorSettings(String operator) {
+    return settingsByOperator.isEmpty() ? null : settingsByOperator.get(operator);
+  }
+
+  /** Returns the settings that differ from the defaults. */
+  public Map<String, OperatorSettings> getSettingsByOperator() {
+    return Collections.unmodifiableMap(settingsByOperator);
+  }
+
+  /**
+   * Returns the conflict of {@code change} if its base is another version than this. The target is
+   * the latest change, if there is one.
+   */
+  public @Nullable Conflict findVersionConflict(ConfigurationChange change) {
+    if (change.baseVersion() == getVersion()) {
+      return null;
+    }
+    PlanId latestId = versions.isEmpty() ? null : versions.getLast().id();
+    return new Conflict(Rule.TARGET_INACTIVE, 0, 0, 0, 0, latestId, List.of());
+  }
+}

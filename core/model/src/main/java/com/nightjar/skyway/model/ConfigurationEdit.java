@@ -1,0 +1,51 @@
+package com.nightjar.skyway.model;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** What one {@link ConfigurationChange} changes. */
+public sealed interface ConfigurationEdit
+    permits RuleEdit, OperatorSettings, TokenKeySet, TokenIssuers {
+  /** The kinds of edits. The ordinals are stored. */
+  @SuppressWarnings("ImmutableEnumChecker") // The readers have no state.
+  enum Kind {
+    AIRSPACE(RuleEdit.class, RuleEdit::readFrom),
+    OPERATOR(OperatorSettings.class, OperatorSettings::readFrom),
+    TOKEN_KEYS(TokenKeySet.class, TokenKeySet::readFrom),
+    TOKEN_ISSUERS(TokenIssuers.class, TokenIssuers::readFrom);
+
+    public static final List<Kind> ALL = List.of(values());
+
+    private final Class<? extends ConfigurationEdit> type;
+    private final Function<BinaryReader, ConfigurationEdit> readEdit;
+
+    Kind(
+        Class<? extends ConfigurationEdit> type,
+        Function<BinaryReader, ConfigurationEdit> readEdit) {
+      this.type = type;
+      this.readEdit = readEdit;
+    }
+
+    public static Kind of(ConfigurationEdit edit) {
+      return ALL.stream().filter(kind -> kind.type.isInstance(edit)).findFirst().orElseThrow();
+    }
+
+    public Class<? extends ConfigurationEdit> getType() {
+      return type;
+    }
+
+    public String getApiName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    ConfigurationEdit readEdit(BinaryReader reader) {
+      return readEdit.apply(reader);
+    }
+  }
+
+  void writeTo(BinaryWriter writer);
+
+  /** Raises {@link RequestException} for a field that is invalid whatever the plans are. */
+  void validateEdit(Airspace airspace);
+}

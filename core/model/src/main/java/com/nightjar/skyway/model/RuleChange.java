@@ -1,0 +1,84 @@
+package com.nightjar.skyway.model;
+
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link RuleEdit} at a position, with an index of its cells. It is immutable. */
+public final class RuleChange {
+  /** The own capacity of a cell that follows the default. */
+  static final long NO_CAPACITY = -1;
+
+  private static final long UNCHANGED = -2;
+
+  private final RuleEdit edit;
+  private final long position;
+  private final long startSlot;
+  private final Long2LongHashMap capacityByCell = new Long2LongHashMap(UNCHANGED);
+  private final CellSet cells;
+
+  public RuleChange(RuleEdit edit, long position, Airspace airspace) {
+    this.edit = edit;
+    this.position = position;
+    Instant start = edit.start() == null ? Instant.EPOCH : edit.start();
+    startSlot =
+        Math.max(
+            airspace.getEndSlot(start.getEpochSecond() + Integer.signum(start.getNano())),
+            airspace.getStartSlot(TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position))));
+    edit.defaultCells().stream().forEach(cell -> capacityByCell.put(cell, NO_CAPACITY));
+    for (AirspaceConfig.Capacity entry : edit.capacities()) {
+      entry.cells().stream().forEach(cell -> capacityByCell.put(cell, entry.capacity()));
+    }
+    cells = CellSet.of(capacityByCell.keySet().stream().mapToLong(Long::longValue).toArray());
+  }
+
+  /** Returns the rule change of a plan with {@code options}, or null if it has none. */
+  public static @Nullable RuleChange findChange(
+      Plan.Options options, long position, Airspace airspace) {
+    return options.change() != null && options.change().edit() instanceof RuleEdit edit
+        ? new RuleChange(edit, position, airspace)
+        : null;
+  }
+
+  public RuleEdit getEdit() {
+    return edit;
+  }
+
+  public long getPosition() {
+    return position;
+  }
+
+  /** Returns the first slot to which the change applies. */
+  public long getStartSlot() {
+    return startSlot;
+  }
+
+  /** Returns the cells that the change names. */
+  public CellSet getCells() {
+    return cells;
+  }
+
+  /**
+   * Returns the capacity of a cell and slot if this change follows the lower ones of {@code rules}.
+   */
+  public long getNewCapacity(AirspaceRules rules, long cell, long slot) {
+    if (slot < startSlot) {
+      return rules.getCapacity(cell, slot, position);
+    }
+    long capacity = getOwnCapacity(cell);
+    if (capacity == UNCHANGED) {
+      capacity = rules.getOwnCapacity(cell, slot, position);
+    }
+    if (capacity != NO_CAPACITY) {
+      return capacity;
+    }
+    return edit.defaultCapacity() == null
+        ? rules.getDefaultCapacity(slot, position)
+        : edit.defaultCapacity();
+  }
+
+  long getOwnCapacity(long cell) {
+    return capacityByCell.get(cell);
+  }
+}

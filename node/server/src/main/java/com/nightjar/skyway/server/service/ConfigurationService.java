@@ -1,0 +1,170 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.AppliedSet;
+import com.nightjar.skyway.api.ConfigurationAnswer;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceRules;
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RuleEdit;
+import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.security.Caller;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the replicated configuration, and the airspace that follows from it. It is thread-safe. */
+public final class ConfigurationService {
+  private static final long POLL_INTERVAL_MILLIS = 10;
+  private static final int MAX_POLL_COUNT = 300;
+
+  private record IndexedRules(long version, AirspaceRules rules) {}
+
+  /** The airspace file of the slots that precede {@code endSlot} with equal rules. */
+  private record AirspaceFile(AirspaceRules rules, long endSlot, ByteBuffer json) {}
+
+  private final Airspace airspace;
+  private final ReplicaService replica;
+  private final ReplicaCalls calls;
+  private final Executor workers;
+  private volatile IndexedRules indexedRules;
+  private volatile @Nullable AirspaceFile currentFile;
+
+  ConfigurationService(
+      Airspace airspace, ReplicaService replica, ReplicaCalls calls, Executor workers) {
+    this.airspace = airspace;
+    this.replica = replica;
+    this.calls = calls;
+    this.workers = workers;
+    indexedRules = new IndexedRules(0, new AirspaceRules(airspace, List.of()));
+  }
+
+  /** A caller without further rights sees the rule changes and its own settings. */
+  public CompletableFuture<ConfigurationAnswer> getConfiguration(RequestContext context) {
+    Caller caller = context.caller();
+    return awaitRequest(context)
+        .thenApplyAsync(
+            through -> {
+              Configuration configuration = replica.getConfiguration().truncateAt(through);
+              return new ConfigurationAnswer(
+                  configuration.getVersion(),
+                  configuration.getSettingsByOperator().values().stream()
+                      .filter(settings ->
+                          caller.mayReadConfiguration()
+                              || settings.operator().equals(caller.operator()))
+                      .toList(),
+                  getRules().listRetiredCorridors(getCurrentSlot(), through + 1),
+                  configuration.listVersions().stream()
+                      .filter(version ->
+                          caller.mayReadConfiguration() || version.edit() instanceof RuleEdit)
+                      .map(ConfigurationAnswer.Entry::of)
+                      .toList(),
+                  AppliedSet.of(through));
+            },
+            workers);
+  }
+
+  /** Returns the airspace file with the capacities of the present slot. */
+  public CompletableFuture<byte[]> formatAirspace(RequestContext context) {
+    return awaitRequest(context).thenApplyAsync(_ -> formatCurrentAirspace(), workers);
+  }
+
+  /** Returns the airspace file as it is once all changes through {@code version} have started. */
+  public CompletableFuture<byte[]> formatAirspace(RequestContext context, long version) {
+    return awaitRequest(context)
+        .thenApplyAsync(
+            _ -> {
+              List<Configuration.Version> versions = replica.getConfiguration().listVersions();
+              PlanValidator.requireRange("version", version, 0, versions.size());
+              long position =
+                  version == 0 ? Positions.ORIGIN : versions.get((int) version - 1).position();
+              return AirspaceJson.formatAirspace(
+                  getRules().createConfig(AirspaceRules.LATEST, position + 1));
+            },
+            workers);
+  }
+
+  /** Returns the cells around {@code center} with their present capacities. */
+  public GridAnswer createGrid(String center, long ringCount) {
+    return GridAnswer.create(center, ringCount, getRules(), getCurrentSlot());
+  }
+
+  /** Completes once this node knows every change at or below {@code position}. */
+  CompletableFuture<Configuration> awaitConfiguration(long position) {
+    return awaitPosition(position, MAX_POLL_COUNT).thenApply(_ -> replica.getConfiguration());
+  }
+
+  /** Returns the rules of the latest version. After a change, it takes milliseconds once. */
+  AirspaceRules getRules() {
+    Configuration configuration = replica.getConfiguration();
+    IndexedRules indexed = indexedRules;
+    if (indexed.version() < configuration.getVersion()) {
+      indexed =
+          new IndexedRules(
+              configuration.getVersion(),
+              new AirspaceRules(airspace, configuration.listVersions()));
+      indexedRules = indexed;
+    }
+    return indexed.rules();
+  }
+
+  private byte[] formatCurrentAirspace() {
+    AirspaceRules rules = getRules();
+    long slot = getCurrentSlot();
+    long endSlot = rules.findNextStartSlot(slot);
+    AirspaceFile file = currentFile;
+    if (file == null || !file.rules().equals(rules) || file.endSlot() != endSlot) {
+      file =
+          new AirspaceFile(
+              rules,
+              endSlot,
+              ByteBuffer.wrap(
+                  AirspaceJson.formatAirspace(rules.createConfig(slot, AirspaceRules.LATEST))));
+      currentFile = file;
+    }
+    return file.json().array();
+  }
+
+  /** A change starts in the slot of its position, which may be just ahead of this node's clock. */
+  private long getCurrentSlot() {
+    long micros =
+        Math.max(
+            replica.getServiceMicros(), Positions.getMicros(replica.getConfigurationThrough()));
+    return airspace.getStartSlot(TimeUnit.MICROSECONDS.toSeconds(micros));
+  }
+
+  /** Only {@code consistency=latest} needs other nodes, so a recovering node still answers. */
+  private CompletableFuture<Long> awaitRequest(RequestContext context) {
+    ReadBound bound = context.getBound();
+    return bound.mode() == ReadBound.Mode.LATEST
+        ? calls
+            .awaitPosition(context, PlanFilter.ALL, Positions.ORIGIN, bound)
+            .thenCompose(result -> awaitPosition(result.through(), MAX_POLL_COUNT))
+        : awaitPosition(context.session(), MAX_POLL_COUNT);
+  }
+
+  private CompletableFuture<Long> awaitPosition(long position, int remainingCount) {
+    long through = replica.getConfigurationThrough();
+    if (through >= position) {
+      return CompletableFuture.completedFuture(through);
+    }
+    if (remainingCount == 0) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the node does not yet know the configuration at position "
+              + Positions.formatPosition(position));
+    }
+    return new CompletableFuture<Integer>()
+        .completeOnTimeout(remainingCount - 1, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+        .thenCompose(count -> awaitPosition(position, count));
+  }
+}

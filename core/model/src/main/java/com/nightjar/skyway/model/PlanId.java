@@ -1,6 +1,7 @@
 package com.nightjar.skyway.model;
 
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A plan's content-derived identifier.
@@ -68,6 +69,20 @@ public record PlanId(long prefix, long hashHigh, long hashLow) implements Compar
     int order = Long.compareUnsigned(prefix, other.prefix);
     order = order != 0 ? order : Long.compareUnsigned(hashHigh, other.hashHigh);
     return order != 0 ? order : Long.compareUnsigned(hashLow, other.hashLow);
+  }
+
+  /** The record's own method is not inlined. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof PlanId id
+        && hashLow == id.hashLow
+        && hashHigh == id.hashHigh
+        && prefix == id.prefix;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(hashLow);
   }
 
   @Override

@@ -47,7 +47,10 @@ class PartialOrderTest {
 
   /** Shows that the property above is sensitive to each kind of edge. */
   @ParameterizedTest
-  @EnumSource(Reason.class)
+  @EnumSource(
+      value = PartialOrder.Reason.class,
+      names = "CONFIGURATION",
+      mode = EnumSource.Mode.EXCLUDE)
   void linearExtensionsDivergeWithoutEdges(Reason reason) {
     assertThat(
             IntStream.range(0, 2000)

@@ -51,6 +51,7 @@ paths:
         - {name: end, in: query, schema: {$ref: "#/components/schemas/Time"}}
         - {name: filed_from, in: query, schema: {$ref: "#/components/schemas/Time"}}
         - {name: filed_to, in: query, description: Exclusive., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: changes, in: query, description: Also lists the changes of the configuration., schema: {type: string, enum: ["true"]}}
         - name: reference
           in: query
           description: Needs operator, and excludes the other filters.
@@ -299,11 +300,26 @@ paths:
   /v1/airspace:
     get:
       operationId: getAirspace
-      summary: Returns the airspace file, with every default stated.
+      summary: Returns the airspace file with the present capacities, and every default stated.
+      parameters:
+        - {name: version, in: query, description: The capacities once all changes through this version have started., schema: {type: integer, minimum: 0}}
+        - {$ref: "#/components/parameters/Consistency"}
       responses:
         "200":
           description: The airspace.
           content: {application/json: {schema: {$ref: "#/components/schemas/Airspace"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/configuration:
+    get:
+      operationId: getConfiguration
+      summary: Returns the replicated configuration and its history. A plan with the field change changes it.
+      parameters:
+        - {$ref: "#/components/parameters/Consistency"}
+      responses:
+        "200":
+          description: Without scope configuration, authority or read, only the rule changes and one's own settings.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Configuration"}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/routing:
@@ -518,6 +534,7 @@ components:
         contingency_for:
           description: The id of the airborne flight whose overstay or stray the plan's one freeze declares.
           type: string
+        change: {$ref: "#/components/schemas/Change"}
         unless_started:
           description: Refuses the plan if a flight that it replaces has started.
           type: boolean
@@ -854,8 +871,80 @@ components:
                 required: [id, reason]
                 properties:
                   id: {type: string}
-                  reason: {type: string, enum: [target, core, freeze, release, component]}
+                  reason: {type: string, enum: [target, core, freeze, release, component, configuration]}
             hyperedge: {$ref: "#/components/schemas/Conflict"}
+        applied_set: {$ref: "#/components/schemas/AppliedSet"}
+    Change:
+      description: A change of the configuration, with exactly one field besides base_version. It needs scope configuration.
+      type: object
+      required: [base_version]
+      properties:
+        base_version: {type: integer, minimum: 0}
+        airspace:
+          type: object
+          properties:
+            default_capacity: {type: integer, minimum: 0}
+            capacities:
+              type: array
+              items:
+                type: object
+                required: [cells, capacity]
+                properties:
+                  cells: {$ref: "#/components/schemas/Cells"}
+                  capacity: {type: integer, minimum: 0}
+            default_cells: {description: The cells that follow the default again., type: array, items: {type: string}}
+            retired_corridors: {type: array, items: {type: string}}
+            reinstated_corridors: {type: array, items: {type: string}}
+            start: {$ref: "#/components/schemas/Time"}
+        operator: {$ref: "#/components/schemas/OperatorSettings"}
+        token_keys:
+          type: object
+          required: [jwks]
+          properties:
+            jwks: {description: The text of token-keys.json., type: string}
+        token_issuers:
+          type: object
+          properties:
+            issuers:
+              type: array
+              items:
+                type: object
+                required: [issuer, audience]
+                properties:
+                  issuer: {type: string}
+                  audience: {type: string}
+                  jwks: {description: The text of a JWK set., type: string}
+                  jwks_url: {type: string}
+                  ca_certificates: {description: PEM., type: string}
+    OperatorSettings:
+      description: All settings of one operator. An absent field has its default.
+      type: object
+      required: [operator]
+      properties:
+        operator: {$ref: "#/components/schemas/Label"}
+        suspended: {type: boolean}
+        tokens_revoked_before: {$ref: "#/components/schemas/Time"}
+        max_request_rate: {type: integer, minimum: 1}
+        max_memory_bytes: {type: integer, minimum: 1}
+        max_zone_unit_triples: {type: integer, minimum: 1}
+    Configuration:
+      type: object
+      required: [version, operators, retired_corridors, history, applied_set]
+      properties:
+        version: {type: integer}
+        operators: {type: array, items: {$ref: "#/components/schemas/OperatorSettings"}}
+        retired_corridors: {type: array, items: {type: string}}
+        history:
+          type: array
+          items:
+            type: object
+            required: [version, id, position, filed_at, plan]
+            properties:
+              version: {type: integer}
+              id: {type: string}
+              position: {type: string}
+              filed_at: {$ref: "#/components/schemas/Time"}
+              plan: {$ref: "#/components/schemas/Plan"}
         applied_set: {$ref: "#/components/schemas/AppliedSet"}
     Explanation:
       type: object

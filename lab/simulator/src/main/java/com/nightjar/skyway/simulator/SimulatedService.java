@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.NodeStatus;
@@ -29,6 +30,16 @@ record SimulatedService(SimulatedProcess process) implements ReplicaService {
   @Override
   public void submitStatement(OperatorStatement statement) {
     process.postToSequencer(new SequencerMessage.SubmitStatement(statement));
+  }
+
+  @Override
+  public Configuration getConfiguration() {
+    return process.getRegistry().getConfiguration();
+  }
+
+  @Override
+  public long getConfigurationThrough() {
+    return process.getRegistry().getConfigurationThrough();
   }
 
   @Override

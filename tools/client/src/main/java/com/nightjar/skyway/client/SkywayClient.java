@@ -1,12 +1,14 @@
 package com.nightjar.skyway.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClusterAnswer;
+import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.ListedPlan;
@@ -228,6 +230,32 @@ public final class SkywayClient implements AutoCloseable {
             "include",
             includesPlans ? "plan" : null),
         ListingAnswer.class);
+  }
+
+  /** Returns one page of all plans and configuration changes above {@code after}, with content. */
+  public ListingAnswer listHistory(@Nullable String after, int limit) {
+    return readJson(
+        caller.createReadTarget(
+            "/v1/plans?include=plan&changes=true",
+            Consistency.DEFAULT,
+            "after",
+            after,
+            "limit",
+            limit),
+        ListingAnswer.class);
+  }
+
+  /** Reads the configuration. To change it, submit a plan with a change. */
+  public ConfigurationAnswer readConfiguration() {
+    return readJson(
+        caller.createReadTarget("/v1/configuration", Consistency.LATEST),
+        ConfigurationAnswer.class);
+  }
+
+  /** Reads the airspace of one version of the configuration. Version 0 has no change. */
+  public Airspace readAirspace(long version) {
+    return AirspaceJson.parseAirspace(
+        AnswerJson.formatAnswer(readJson("/v1/airspace?version=" + version, JsonNode.class)));
   }
 
   /** Returns one page of the quarantined plans above {@code after}, with their content. */

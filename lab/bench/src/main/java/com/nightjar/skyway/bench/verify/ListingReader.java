@@ -43,7 +43,7 @@ final class ListingReader {
   List<DecidedPlan> readPlans(long lastPosition) {
     long after;
     try (SkywayClient client = connectClient(0)) {
-      ListingAnswer firstPage = client.listPlans(null, 1, true);
+      ListingAnswer firstPage = client.listHistory(null, 1);
       if (firstPage.plans().isEmpty()) {
         return List.of();
       }
@@ -67,7 +67,7 @@ final class ListingReader {
     List<DecidedPlan> plans = new ArrayList<>();
     try (SkywayClient client = connectClient(rangeIndex)) {
       // A first page of one plan keeps an empty range cheap.
-      ListingAnswer page = client.listPlans(Positions.formatPosition(after), 1, true);
+      ListingAnswer page = client.listHistory(Positions.formatPosition(after), 1);
       while (!page.plans().isEmpty()) {
         for (var listed : page.plans()) {
           DecidedPlan plan = listed.toDecidedPlan(cluster.airspace());
@@ -80,7 +80,7 @@ final class ListingReader {
             progress.accept("listed %d plans".formatted(count));
           }
         }
-        page = client.listPlans(page.plans().getLast().position(), PAGE_SIZE, true);
+        page = client.listHistory(page.plans().getLast().position(), PAGE_SIZE);
       }
     }
     return plans;

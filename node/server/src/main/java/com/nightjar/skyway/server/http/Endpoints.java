@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
-import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AnswerWriter;
 import com.nightjar.skyway.api.AreaRequest;
@@ -60,7 +59,7 @@ final class Endpoints {
   private final ApiConfig config;
   private final PrometheusMeterRegistry registry;
   private final PlanReader planReader;
-  private final byte[] airspaceJson;
+
   private final byte[] clusterJson;
 
   Endpoints(ApiServices services, PrometheusMeterRegistry registry) {
@@ -68,7 +67,7 @@ final class Endpoints {
     this.config = services.config();
     this.registry = registry;
     planReader = new PlanReader(config.airspace().getConfig());
-    airspaceJson = AirspaceJson.formatAirspace(config.airspace().getConfig());
+
     clusterJson =
         AnswerJson.formatAnswer(
             new ClusterAnswer(
@@ -143,7 +142,12 @@ final class Endpoints {
               .thenApply(answer -> createListingResponse(context, answer));
       case GET_FEED -> openFeed(request, context);
       case GET_STATE -> services.reads().getState(context).thenApply(Endpoints::createSuccess);
-      case GET_AIRSPACE -> returnJson(airspaceJson);
+      case GET_AIRSPACE -> getAirspace(request, context).thenCompose(Endpoints::returnJson);
+      case GET_CONFIGURATION ->
+          services
+              .configurations()
+              .getConfiguration(context)
+              .thenApplyAsync(Endpoints::createSuccess, services.workers());
       case GET_ROUTING ->
           returnJson(
               AnswerJson.formatAnswer(
@@ -238,12 +242,18 @@ final class Endpoints {
         Response.createJson(202, services.recovery().submitStatement(context.caller(), statement)));
   }
 
+  private CompletableFuture<byte[]> getAirspace(Request request, RequestContext context) {
+    return request.getParameter("version") == null
+        ? services.configurations().formatAirspace(context)
+        : services.configurations().formatAirspace(context, request.getLongParameter("version", 0));
+  }
+
   private CompletableFuture<Response> getGrid(Request request, RequestContext context) {
     String center = Objects.requireNonNullElse(request.getParameter("center"), "");
     long ringCount = request.getLongParameter("rings", 0);
     return CompletableFuture.supplyAsync(
         () -> {
-          GridAnswer grid = GridAnswer.create(center, ringCount, config.airspace());
+          GridAnswer grid = services.configurations().createGrid(center, ringCount);
           return streamArray(
               context, "cells", grid.cells(), () -> {}, Map.of("center", grid.center()));
         },
@@ -287,7 +297,8 @@ final class Endpoints {
         request.getChoiceParameter("active", List.of("true")) != null,
         startNanos == null || endNanos == null ? null : new Window(startNanos, endNanos),
         request.getTimeParameter("filed_from"),
-        request.getTimeParameter("filed_to"));
+        request.getTimeParameter("filed_to"),
+        request.getChoiceParameter("changes", List.of("true")) != null);
   }
 
   private CompletableFuture<Response> openFeed(Request request, RequestContext context) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanValidator;
@@ -37,10 +36,6 @@ public record GridAnswer(Cell center, List<Cell> cells) {
         new MappedList<>(
             Cells.H3.gridDisk(centerCell, (int) ringCount),
             cell -> describeCell(cell, rules, slot)));
-  }
-
-  public static GridAnswer create(String center, long ringCount, Airspace airspace) {
-    return create(center, ringCount, new AirspaceRules(airspace, List.of()), 0);
   }
 
   private static long parseCenter(String text, int resolution) {

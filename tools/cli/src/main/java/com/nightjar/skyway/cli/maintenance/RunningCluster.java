@@ -23,6 +23,7 @@ final class RunningCluster implements History {
 
   private final SkywayClient client;
   private final StateAnswer state;
+  private final Airspace airspace;
   private final StoreBase base;
   private final @Nullable BackupFile previous;
 
@@ -33,6 +34,7 @@ final class RunningCluster implements History {
   RunningCluster(SkywayClient client, @Nullable BackupFile previous) throws IOException {
     this.previous = previous;
     this.client = client;
+    airspace = client.readAirspace(0);
     state = client.readJson("/v1/state?consistency=latest", StateAnswer.class);
     client.getSession().advanceToken(state.appliedSet().through());
     base = previous == null ? StoreBase.NONE : readEnd(previous);
@@ -63,7 +65,7 @@ final class RunningCluster implements History {
 
   @Override
   public Airspace getAirspace() {
-    return client.getAirspace();
+    return airspace;
   }
 
   @Override
@@ -76,7 +78,7 @@ final class RunningCluster implements History {
     DigestCheck check = new DigestCheck(visitor, base);
     String through = state.appliedSet().through();
     for (String after = Positions.formatPosition(getAfter()); after.compareTo(through) < 0; ) {
-      ListingAnswer page = client.listPlans(after, PAGE_SIZE, true);
+      ListingAnswer page = client.listHistory(after, PAGE_SIZE);
       for (ListedPlan plan : page.plans()) {
         if (plan.position().compareTo(through) <= 0) {
           check.visitRecord(plan.toRecord(getAirspace()));

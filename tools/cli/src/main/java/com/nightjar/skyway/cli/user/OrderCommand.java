@@ -105,7 +105,7 @@ public final class OrderCommand implements Callable<Integer> {
     long count = 0;
     String nextAfter = Positions.formatPosition(afterPosition);
     while (nextAfter != null) {
-      ListingAnswer page = client.listPlans(nextAfter, PAGE_SIZE, true);
+      ListingAnswer page = client.listHistory(nextAfter, PAGE_SIZE);
       for (ListedPlan listed : page.plans()) {
         if (Positions.parsePosition("position", listed.position()) > throughPosition
             || count++ == maxCount) {

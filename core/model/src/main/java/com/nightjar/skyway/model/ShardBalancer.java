@@ -50,6 +50,9 @@ public final class ShardBalancer {
             partitionsPerShard, shardCount == 1 ? DEFAULT_PARTITION_COUNT : 1);
     PlanValidator.requireRange(
         "the number of partitions of a shard", count, 1, MAX_PARTITIONS_PER_SHARD);
+    if (shardCount > 1 && planCountByFootprint.isEmpty()) {
+      return createRegionalMap(shardCount * count, topology).groupPartitions(count);
+    }
     if (shardCount > 1) {
       return new ShardMapSearch(shardCount * count, topology, airspace, planCountByFootprint)
           .findShardMap()
@@ -60,5 +63,14 @@ public final class ShardBalancer {
         zones.forEach(
             zone -> weightByZone.merge(zone, (double) planCount / zones.size(), Double::sum)));
     return MetroPartitioner.createShardMap(count, topology.regions(), airspace, weightByZone);
+  }
+
+  /** Groups zones by their nearest region, or hashes them if the regions are too few for that. */
+  private ShardMap createRegionalMap(int partitionCount, Topology topology) {
+    ShardMap map =
+        MetroPartitioner.createShardMap(partitionCount, topology.regions(), airspace, Map.of());
+    return map.getPartitionCount() == partitionCount
+        ? map
+        : ShardMap.createHashed(partitionCount, airspace);
   }
 }

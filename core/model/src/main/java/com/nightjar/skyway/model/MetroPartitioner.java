@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Divides one shard into partitions whose borders lie halfway between metros, because a border
+ * Divides the airspace into partitions whose borders lie halfway between metros, because a border
  * through conflicting plans is costly. See journal/partitions.md.
  */
 final class MetroPartitioner {
@@ -18,6 +18,11 @@ final class MetroPartitioner {
   private static final double MIN_METRO_DISTANCE_KM = 250;
 
   private static final int MAX_METRO_COUNT = 128;
+
+  /** Without a sample, the cells at this resolution around each region stand for metros. */
+  private static final int AREA_RESOLUTION = 2;
+
+  private static final int AREA_RING_COUNT = 2;
 
   /** Further from every metro, a border may follow large cells, which keeps the map small. */
   private static final double MAX_EXACT_DISTANCE_KM = 1_000;
@@ -60,22 +65,53 @@ final class MetroPartitioner {
     MetroPartitioner partitioner = new MetroPartitioner(airspace);
     partitioner.findMetros(regions, weightByZone);
     int partitionCount = Math.min(maxPartitionCount, partitioner.metros.size());
-    ShardMap undivided = ShardMap.createHashed(1, airspace);
-    if (partitionCount == 1) {
-      return undivided;
+    if (partitionCount == 1) { return ShardMap.createHashed(1, airspace);
     }
     if (weightByZone.isEmpty()) {
       partitioner.assignByLongitude(partitionCount);
     } else {
       partitioner.assignByWeight(partitionCount);
     }
-    Cells.H3.getRes0Cells().stream().sorted().forEachOrdered(partitioner::addRanges);
+    return partitioner.buildMap(partitionCount);
+  }
+
+  /**
+   * Returns a map for unknown traffic. The areas around each region, of about 300 km, go to the
+   * partitions in turn, so that the region's requests reach several of its nodes. With too few
+   * areas the map is hashed.
+   */
+  static ShardMap createInterleavedMap(
+      int partitionCount, List<Topology.Region> regions, Airspace airspace) {
+    MetroPartitioner partitioner = new MetroPartitioner(airspace);
+    partitioner.findMetros(regions, Map.of());
+    if (partitioner.metros.size() < partitionCount) {
+      return ShardMap.createHashed(partitionCount, airspace);
+    }
+    partitioner.interleaveAreas(partitionCount);
+    return partitioner.buildMap(partitionCount);
+  }
+
+  private void interleaveAreas(int partitionCount) {
+    List<Metro> centers = List.copyOf(metros);
+    int[] areaCounts = new int[centers.size()];
+    centers.stream()
+        .map(metro -> Cells.H3.latLngToCell(metro.center.lat, metro.center.lng, AREA_RESOLUTION))
+        .flatMap(cell -> Cells.H3.gridDisk(cell, AREA_RING_COUNT).stream())
+        .forEachOrdered(cell -> addMetro(Cells.H3.cellToLatLng(cell)));
+    for (Metro metro : metros) {
+      int index = centers.indexOf(findNearestMetro(centers, metro.center));
+      metro.partition = (index + areaCounts[index]++) % partitionCount;
+    }
+  }
+
+  private ShardMap buildMap(int partitionCount) {
+    Cells.H3.getRes0Cells().stream().sorted().forEachOrdered(this::addRanges);
     return new ShardMap(
         ShardMap.FIRST_VERSION,
         Collections.nCopies(partitionCount, 0),
-        List.copyOf(partitioner.firstZones),
-        List.copyOf(partitioner.rangePartitions),
-        undivided.networkZones());
+        List.copyOf(firstZones),
+        List.copyOf(rangePartitions),
+        ShardMap.createHashed(1, airspace).networkZones());
   }
 
   private void findMetros(List<Topology.Region> regions, Map<Integer, Double> weightByZone) {
@@ -94,7 +130,7 @@ final class MetroPartitioner {
             .toList();
     points.forEach(point -> addMetro(point.getKey()));
     regions.forEach(region -> addMetro(new LatLng(region.latitude(), region.longitude())));
-    points.forEach(point -> findNearestMetro(point.getKey()).weight += point.getValue());
+    points.forEach(point -> findNearestMetro(metros, point.getKey()).weight += point.getValue());
   }
 
   private void addMetro(LatLng center) {
@@ -133,7 +169,7 @@ final class MetroPartitioner {
   /** Assigns the zones of {@code cell}, in the order of the curve. */
   private void addRanges(long cell) {
     LatLng center = Cells.H3.cellToLatLng(cell);
-    Metro nearest = findNearestMetro(center);
+    Metro nearest = findNearestMetro(metros, center);
     int resolution = Cells.getResolution(cell);
     if (resolution
             < Math.min(CELL_RADII_KM.length, Zones.getZoneResolution(airspace.getCellResolution()))
@@ -159,7 +195,7 @@ final class MetroPartitioner {
                     && getDistanceKm(other, center) < distanceKm + 2 * radiusKm);
   }
 
-  private Metro findNearestMetro(LatLng point) {
+  private static Metro findNearestMetro(List<Metro> metros, LatLng point) {
     return Collections.min(
         metros, Comparator.comparingDouble(metro -> getDistanceKm(metro, point)));
   }

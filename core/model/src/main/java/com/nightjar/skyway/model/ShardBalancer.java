@@ -51,7 +51,7 @@ public final class ShardBalancer {
     PlanValidator.requireRange(
         "the number of partitions of a shard", count, 1, MAX_PARTITIONS_PER_SHARD);
     if (shardCount > 1 && planCountByFootprint.isEmpty()) {
-      return createRegionalMap(shardCount * count, topology).groupPartitions(count);
+      return MetroPartitioner.createInterleavedMap(shardCount * count, topology.regions(), airspace).groupPartitions(count);
     }
     if (shardCount > 1) {
       return new ShardMapSearch(shardCount * count, topology, airspace, planCountByFootprint)
@@ -65,12 +65,5 @@ public final class ShardBalancer {
     return MetroPartitioner.createShardMap(count, topology.regions(), airspace, weightByZone);
   }
 
-  /** Groups zones by their nearest region, or hashes them if the regions are too few for that. */
-  private ShardMap createRegionalMap(int partitionCount, Topology topology) {
-    ShardMap map =
-        MetroPartitioner.createShardMap(partitionCount, topology.regions(), airspace, Map.of());
-    return map.getPartitionCount() == partitionCount
-        ? map
-        : ShardMap.createHashed(partitionCount, airspace);
-  }
+  
 }

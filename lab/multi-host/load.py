@@ -13,7 +13,8 @@ from bundle import start_lab_command
 from result_files import download_file, download_files, publish_text, retry_call
 from usage import format_report, measure_rates
 
-START_DELAY_SECONDS = 12
+START_DELAY_SECONDS = 10
+RAMP_SECONDS = 8
 
 # Each load books two days of its own, within the limit of 30 days.
 BOOKING_HOURS = 48
@@ -25,6 +26,7 @@ def sleep_until(wall_time):
 
 
 def agree_on_start_time(host, options):
+    """Returns the time at which the generators start."""
     run, name = host.run, f"start-{options.number}"
 
     def wait_until_healthy(node):
@@ -45,6 +47,7 @@ def run_generator(host, part, start_time, options, bench_options):
     summary_file = host.result_directory / f"summary-{name}.tmp"
     arguments = [
         *("bench", "run", "--cluster", host.run.cluster_directory, "--http2", "--threads", 1),
+        *("--ramp-seconds", RAMP_SECONDS),
         *("--seed", host.run.seed, "--run", options.number, "--rate", options.rate),
         *("--seconds", options.warm_up_seconds + options.seconds, "--warm-up-seconds", options.warm_up_seconds),
         *("--offset-hours", options.number % BOOKING_PERIOD_COUNT * BOOKING_HOURS),
@@ -58,13 +61,13 @@ def run_generator(host, part, start_time, options, bench_options):
     os.replace(summary_file, summary_file.with_suffix(".json"))
 
 
-def kill_node_if_drawn(host, start_time, options):
+def kill_node_if_drawn(host, measurement_time, options):
     """Returns the seconds that this host's node took to restart, or None if it was not drawn."""
     offsets = range(0, options.seconds, options.kill_every)
     drawn_nodes = random.Random(options.number).sample(host.run.nodes, len(offsets))
     if host.node not in drawn_nodes:
         return None
-    sleep_until(start_time + options.warm_up_seconds + offsets[drawn_nodes.index(host.node)])
+    sleep_until(measurement_time + offsets[drawn_nodes.index(host.node)])
     host.process.stop_process(signal.SIGKILL)
     return host.process.start_process()
 
@@ -98,13 +101,14 @@ def report_load(host, number):
 def run_load(host, options, bench_options):
     """Sends the rush once the nodes are healthy. Other options go to `skyway bench run`."""
     start_time = agree_on_start_time(host, options)
+    measurement_time = start_time + RAMP_SECONDS + options.warm_up_seconds
     parts = [part for part, name in enumerate(host.run.generator_hosts) if name == host.name]
     with ThreadPoolExecutor(len(parts) + 1) as executor:
         generators = [executor.submit(run_generator, host, part, start_time, options, bench_options) for part in parts]
-        restart = options.kill_every and executor.submit(kill_node_if_drawn, host, start_time, options)
+        restart = options.kill_every and executor.submit(kill_node_if_drawn, host, measurement_time, options)
         # Reading the counters takes CPU time, so it happens outside the measured period.
-        sleep_until(start_time + options.warm_up_seconds - 1)
-        usage = measure_rates(host.process, start_time + options.warm_up_seconds + options.seconds)
+        sleep_until(measurement_time - 1)
+        usage = measure_rates(host.process, measurement_time + options.seconds)
         usage["name"] = host.node["name"] if host.node else host.name
         if restart and restart.result():
             usage["restart"] = restart.result()

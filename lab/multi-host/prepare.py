@@ -13,6 +13,7 @@ from bundle import reset_jar_times, start_lab_command
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 CHECKOUT_DIRECTORY = SCRIPT_DIRECTORY.parent.parent
+MATRIX_FILE = SCRIPT_DIRECTORY / "link-delays.json"
 
 
 def create_build(options, _):
@@ -28,31 +29,42 @@ def create_build(options, _):
     subprocess.run([output / "bin/train"], check=True)
 
 
-def create_topology(regions, hosts):
+def run_bench(build_directory, arguments):
+    process = start_lab_command(build_directory, ["bench", *arguments], stdout=subprocess.PIPE, text=True)
+    output = process.communicate()[0]
+    if process.returncode != 0:
+        raise SystemExit(f"bench {arguments[0]} exited with code {process.returncode}")
+    return output
+
+
+def write_topology(file, node_count, host_by_name):
+    regions = json.loads(MATRIX_FILE.read_text())["regions"]
     nodes = []
-    for index, host in enumerate(hosts):
+    for index in range(node_count):
         shard, region = index // len(regions), regions[index % len(regions)]["name"]
-        ports = {"peer_port": 7000, "api_port": 8000}
-        nodes.append({"name": f"{region}-{shard}", "region": region, "shard": shard, "host": host, **ports})
-    return {"regions": regions, "nodes": nodes}
+        name = f"{region}-{shard}"
+        address = {"host": host_by_name.get(name, name), "peer_port": 7000, "api_port": 8000}
+        nodes.append({"name": name, "region": region, "shard": shard, **address})
+    file.write_text(json.dumps({"regions": regions, "nodes": nodes}))
 
 
 def create_cluster(options, init_options):
     """Creates a secure cluster of the reference regions for the rush. Other options go to `skyway init`."""
     skyway = options.build / "bin/skyway"
     cluster_directory = options.output / "cluster"
-    matrix_file = SCRIPT_DIRECTORY / "link-delays.json"
-    with tempfile.TemporaryDirectory() as sample_directory:
-        arguments = ["bench", "generate", "--rate", 40_000, "--seconds", 5, "--seed", options.seed]
-        if start_lab_command(options.build, [*arguments, "--output", sample_directory]).wait() != 0:
-            raise SystemExit("bench generate failed")
-        topology_file = Path(sample_directory, "topology.json")
-        regions = json.loads(matrix_file.read_text())["regions"]
-        topology_file.write_text(json.dumps(create_topology(regions, options.nodes)))
-        inputs = ["--airspace", f"{sample_directory}/airspace.json", "--sample", f"{sample_directory}/plans.jsonl"]
-        command = [skyway, "init", "--topology", topology_file, *inputs, "--output", cluster_directory]
-        subprocess.run([*command, *init_options], check=True)
-    shutil.copy(matrix_file, cluster_directory)
+    with tempfile.TemporaryDirectory() as directory:
+        sample_options = ["--rate", 40_000, "--seconds", 5, "--seed", options.seed, "--output", directory]
+        run_bench(options.build, ["generate", *sample_options])
+        topology_file = Path(directory, "topology.json")
+        inputs = [
+            *("--topology", topology_file),
+            *("--airspace", f"{directory}/airspace.json", "--sample", f"{directory}/plans.jsonl"),
+        ]
+        write_topology(topology_file, len(options.nodes), {})
+        ranked_names = run_bench(options.build, ["rank-nodes", *inputs]).split()
+        write_topology(topology_file, len(options.nodes), dict(zip(ranked_names, options.nodes, strict=True)))
+        subprocess.run([skyway, "init", *inputs, "--output", cluster_directory, *init_options], check=True)
+    shutil.copy(MATRIX_FILE, cluster_directory)
     command = [skyway, "token", "--cluster", cluster_directory, "--operator", "monitor", "--scope", "monitor"]
     token = subprocess.check_output([*command, "--hours", "24"], text=True).strip()
     settings = {"seed": options.seed, "generator_hosts": options.generators, "monitor_token": token}
@@ -68,7 +80,7 @@ def main():
     cluster = commands.add_parser("cluster", help=create_cluster.__doc__)
     cluster.add_argument("--build", type=Path, required=True, help="the output of the build command")
     cluster.add_argument("--output", type=Path, required=True, help="a new directory")
-    cluster.add_argument("--nodes", nargs="+", required=True, metavar="HOST", help="12 hosts for each shard")
+    cluster.add_argument("--nodes", nargs="+", required=True, metavar="HOST", help="12 for each shard, fastest first")
     cluster.add_argument("--generators", nargs="+", required=True, metavar="HOST", help="one for each process")
     cluster.add_argument("--seed", type=int, default=1, help="the seed of the workload")
     cluster.set_defaults(handler=create_cluster)

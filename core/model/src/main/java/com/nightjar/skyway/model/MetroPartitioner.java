@@ -65,7 +65,8 @@ final class MetroPartitioner {
     MetroPartitioner partitioner = new MetroPartitioner(airspace);
     partitioner.findMetros(regions, weightByZone);
     int partitionCount = Math.min(maxPartitionCount, partitioner.metros.size());
-    if (partitionCount == 1) { return ShardMap.createHashed(1, airspace);
+    if (partitionCount == 1) {
+      return ShardMap.createHashed(1, airspace);
     }
     if (weightByZone.isEmpty()) {
       partitioner.assignByLongitude(partitionCount);

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.model;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,7 +52,8 @@ public final class ShardBalancer {
     PlanValidator.requireRange(
         "the number of partitions of a shard", count, 1, MAX_PARTITIONS_PER_SHARD);
     if (shardCount > 1 && planCountByFootprint.isEmpty()) {
-      return MetroPartitioner.createInterleavedMap(shardCount * count, topology.regions(), airspace).groupPartitions(count);
+      return MetroPartitioner.createInterleavedMap(shardCount * count, topology.regions(), airspace)
+          .groupPartitions(count);
     }
     if (shardCount > 1) {
       return new ShardMapSearch(shardCount * count, topology, airspace, planCountByFootprint)
@@ -65,5 +67,18 @@ public final class ShardBalancer {
     return MetroPartitioner.createShardMap(count, topology.regions(), airspace, weightByZone);
   }
 
-  
+  /** Returns the nodes by their estimated CPU use for the sample, from the highest on. */
+  public List<Topology.Node> rankNodes(Topology topology, ShardMap map) {
+    ShardCostModel model =
+        new ShardMapSearch(map.shardCount(), topology, airspace, planCountByFootprint)
+            .createCostModel(map);
+    Comparator<Integer> byCores =
+        Comparator.comparingDouble(
+            node -> model.getCores(topology.getShard(node), topology.getRegion(node)));
+    return IntStream.range(0, topology.nodes().size())
+        .boxed()
+        .sorted(byCores.reversed())
+        .map(topology.nodes()::get)
+        .toList();
+  }
 }

@@ -13,25 +13,25 @@ final class ShardCostModel {
   static final double PLANS_PER_SECOND_PER_SHARD = 7_000;
 
   /** At the home node: parsing the request, and answering it. */
-  private static final double REQUEST_SECONDS = 64e-6;
+  private static final double REQUEST_SECONDS = 150e-6;
 
   /** At each node whose stream gets the entry. */
-  private static final double APPEND_SECONDS = 18e-6;
+  private static final double APPEND_SECONDS = 35e-6;
 
   /** At every node of each shard: replicating and deciding. */
-  private static final double ENTRY_SECONDS = 21e-6;
+  private static final double ENTRY_SECONDS = 24e-6;
 
   /** At every node of each shard, for each other shard of the plan. */
-  private static final double VOTE_SECONDS = 4e-6;
+  private static final double VOTE_SECONDS = 6e-6;
 
   /** A packet in each direction. */
-  private static final double EXCHANGE_SECONDS = 2 * 70e-6;
+  private static final double EXCHANGE_SECONDS = 2 * 165e-6;
 
   /** The most packets a second to one node, with parts or with votes that a client waits for. */
-  private static final double MAX_PART_PACKET_RATE = 400;
+  private static final double MAX_PART_PACKET_RATE = 250;
 
   /** The most packets a second to one node with the other votes. */
-  private static final double MAX_VOTE_PACKET_RATE = 60;
+  private static final double MAX_VOTE_PACKET_RATE = 42;
 
   /**
    * A plan that crosses waits for more nodes. With this weight, 1% more of them is as bad as 0.5%

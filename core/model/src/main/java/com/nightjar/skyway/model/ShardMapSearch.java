@@ -70,6 +70,21 @@ final class ShardMapSearch {
     return createShardMap();
   }
 
+  /** Returns the cost of the sample under {@code map}. */
+  ShardCostModel createCostModel(ShardMap map) {
+    ShardCostModel model = new ShardCostModel(shardCount, topology.regions().size());
+    planCountByFootprint.forEach((zones, count) -> {
+      int[] shards = zones.stream().mapToInt(map::getShard).distinct().toArray();
+      model.addPlans(
+          shards, shards.length, findNearestRegion(zones.getFirst()), getPlanRate(count));
+    });
+    return model;
+  }
+
+  private double getPlanRate(int sampledCount) {
+    return ShardCostModel.PLANS_PER_SECOND_PER_SHARD * shardCount / planCount * sampledCount;
+  }
+
   private void annealLevel(double maxGroupShare, RandomGenerator random) {
     List<List<Integer>> groups = new ArrayList<>();
     addGroups(List.copyOf(planCountByZone.keySet()), 1, maxGroupShare * planCount, groups);
@@ -125,13 +140,13 @@ final class ShardMapSearch {
                 regionByZone.computeIfAbsent(zones.getFirst(), this::findNearestRegion)),
             count,
             Integer::sum));
-    double ratePerPlan = ShardCostModel.PLANS_PER_SECOND_PER_SHARD * shardCount / planCount;
+
     return planCountByKey.entrySet().stream()
         .map(entry ->
             new ShardAnnealer.PlanClass(
                 entry.getKey().groups().stream().mapToInt(Integer::intValue).toArray(),
                 entry.getKey().region(),
-                ratePerPlan * entry.getValue()))
+                getPlanRate(entry.getValue())))
         .toList();
   }
 

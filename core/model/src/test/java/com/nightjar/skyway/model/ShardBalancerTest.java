@@ -60,7 +60,7 @@ class ShardBalancerTest {
   }
 
   @Test
-  void usesHashedMapWithoutSample() {
+  void usesHashedMapWithoutSampleIfRegionsAreFew() {
     assertThat(balancer.createShardMap(createTopology(1, 3), null))
         .isEqualTo(ShardMap.createHashed(3, AIRSPACE));
   }
@@ -71,18 +71,39 @@ class ShardBalancerTest {
 
     List<Integer> partitions = new ArrayList<>();
     for (Topology.Region region : ReferenceNetwork.REGIONS) {
-      // About 60 km around the centre.
-      int[] zones =
-          Cells.H3.gridDisk(Cells.H3.cellToParent(getCenterCell(region), 6), 10).stream()
-              .mapToInt(zone ->
-                  Zones.getCellZone(Cells.H3.cellToCenterChild(zone, AIRSPACE.getCellResolution())))
-              .toArray();
+      int[] zones = listZonesAround(region, 10);
       assertThat(map.listPartitions(zones)).as(region.name()).hasSize(1);
       partitions.add(map.getPartition(zones[0]));
     }
     assertThat(partitions).containsExactly(0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3);
     assertThat(map.shardCount()).isOne();
     assertThat(map.firstZones()).hasSizeLessThan(1_000);
+  }
+
+  @Test
+  void spreadsAreasAroundRegionOverShardsWithoutDividingItsMetro() {
+    ShardMap map = balancer.createShardMap(createTopology(12, 4), null);
+
+    for (Topology.Region region : ReferenceNetwork.REGIONS) {
+      assertThat(map.listShards(listZonesAround(region, 10))).as(region.name()).hasSize(1);
+      assertThat(map.listShards(listZonesAround(region, 80)))
+          .as(region.name())
+          .hasSizeGreaterThanOrEqualTo(3);
+    }
+  }
+
+  @Test
+  void ranksNodeWithRequestsAboveItsPeerAndOtherShard() {
+    long busyCell = getCenterCell(ReferenceNetwork.REGIONS.get(1));
+    addPlans(100, busyCell);
+    addPlans(1, getCenterCell(ReferenceNetwork.REGIONS.getFirst()));
+    Topology topology = createTopology(2, 2);
+    ShardMap map = balancer.createShardMap(topology, null);
+    int shard = map.getShard(Zones.getCellZone(busyCell));
+
+    assertThat(balancer.rankNodes(topology, map))
+        .map(Topology.Node::name)
+        .startsWith("san-francisco" + shard, "seattle" + shard, "seattle" + (1 - shard));
   }
 
   @Test
@@ -104,6 +125,14 @@ class ShardBalancerTest {
   @Test
   void doesNotDivideOnlyMetro() {
     assertThat(balancer.createShardMap(createTopology(1, 1), 4).getPartitionCount()).isOne();
+  }
+
+  /** A ring is about 6 km wide. */
+  private static int[] listZonesAround(Topology.Region region, int ringCount) {
+    return Cells.H3.gridDisk(Cells.H3.cellToParent(getCenterCell(region), 6), ringCount).stream()
+        .mapToInt(zone ->
+            Zones.getCellZone(Cells.H3.cellToCenterChild(zone, AIRSPACE.getCellResolution())))
+        .toArray();
   }
 
   private static long getCenterCell(Topology.Region region) {

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       ReportCommand.class,
       VerifyStoreCommand.class,
       ExportListingCommand.class,
+      RankNodesCommand.class,
       CompareCommand.class,
       IsolationCommand.class,
       FeaturesCommand.class,

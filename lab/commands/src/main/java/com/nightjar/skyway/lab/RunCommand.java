@@ -105,6 +105,14 @@ final class RunCommand implements Callable<Integer> {
               + " Default: ${DEFAULT-VALUE}.")
   private int batchIntervalMicros;
 
+  // Off by default, because it hides a cluster's first second. Use it when cold generators would
+  // start seconds late, and then send a burst. See journal/scaling.md.
+  @Option(
+      names = "--ramp-seconds",
+      description =
+          "Sends this many first seconds of the warm-up in twice the time, at a rising rate. Default: 0.")
+  private int rampSeconds;
+
   @Option(
       names = "--offset-hours",
       defaultValue = "0",
@@ -144,7 +152,7 @@ final class RunCommand implements Callable<Integer> {
             Duration.ofMillis(operationTimeoutMillis),
             threadCount,
             maxConnectionCount,
-            new LoadConfig.Sending(usesHttp2, batchIntervalMicros),
+            new LoadConfig.Sending(usesHttp2, batchIntervalMicros, rampSeconds),
             Duration.ofHours(offsetHours),
             historyFile);
     RunStatistics statistics;

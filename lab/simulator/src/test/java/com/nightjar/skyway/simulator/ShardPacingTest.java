@@ -7,13 +7,65 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.Submission;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class ShardPacingTest {
   private static final long FLUSH_INTERVAL_MICROS = 6_000;
+
+  @Test
+  void boundsPacketsOfNodeWithManyBusyLinks() {
+    ScriptedCluster script =
+        new ScriptedCluster(
+            new SimulationConfig(1, 3, 8, 1, FLUSH_INTERVAL_MICROS, 0, PlantedBug.NONE));
+    // These cells are in all 8 shards.
+    CellSet cells =
+        CellSet.of(
+            IntStream.range(0, 8)
+                .mapToLong(index -> script.cluster.getAirspace().getCell(index / 2, index % 2 * 2))
+                .toArray());
+    SimulatedNode node = script.getNode(0, 0);
+    long[] packetCount =
+        countPackets(
+            script, (sender, receiver) -> sender == node.getIndex() || receiver == node.getIndex());
+
+    List<History.Exchange<Submission, Acknowledgement>> exchanges =
+        sendPlans(script, node, _ -> cells);
+
+    // One packet for each poll, link and direction would be 4,600.
+    assertThat(packetCount[0]).isLessThan(2_500);
+    assertThat(exchanges).map(script::awaitStatus).containsOnly(Status.ADMITTED);
+    assertThat(script.checkPromises()).containsEntry("rejected_parts", 0L);
+  }
+
+  @Test
+  void stopsProbingOtherRegionsOnceLocalNodeAnswers() {
+    ScriptedCluster script =
+        new ScriptedCluster(
+            new SimulationConfig(1, 3, 2, 1, FLUSH_INTERVAL_MICROS, 0, PlantedBug.NONE));
+    SimulatedNode node = script.getNode(0, 0);
+    script.submitPlan(node, script.createFlight(1, script.getCell(1)));
+    long[] packetCount =
+        countPackets(
+            script,
+            (sender, receiver) ->
+                sender == node.getIndex() && receiver == script.getNode(1, 1).getIndex());
+
+    script.cluster.getNetwork().setCategoryDelay(MessageCategory.PROPOSAL, 150_000);
+    script.loop.runFor(600_000);
+    script.cluster.getNetwork().setCategoryDelay(MessageCategory.PROPOSAL, 0);
+    script.loop.runFor(ScriptedCluster.SECOND_MICROS);
+    long probeCount = packetCount[0];
+    script.loop.runFor(ScriptedCluster.SECOND_MICROS);
+
+    assertThat(packetCount[0]).isPositive().isEqualTo(probeCount);
+  }
 
   @Test
   void sendsRequestsPartsAndVotesInOnePacketForEachPoll() {
@@ -21,33 +73,55 @@ final class ShardPacingTest {
         new ScriptedCluster(
             new SimulationConfig(1, 3, 2, 1, FLUSH_INTERVAL_MICROS, 0, PlantedBug.NONE));
     SimulatedNode node = script.getNode(0, 0);
-    long[] packetCount = {0};
-    script
-        .cluster
-        .getNetwork()
-        .setFilter((sender, receiver, _) -> {
-          if (sender == node.getIndex() && receiver == script.getNode(1, 0).getIndex()) {
-            packetCount[0]++;
-          }
-          return false;
-        });
+    long[] packetCount =
+        countPackets(
+            script,
+            (sender, receiver) ->
+                sender == node.getIndex() && receiver == script.getNode(1, 0).getIndex());
 
-    // Each plan has a slot of its own. Half cross the shards, and half are for the other shard.
-    List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
-    for (int index = 0; index < 1_000; index++) {
-      long startSeconds = ScriptedCluster.WINDOW.getStartSeconds() + 60L * index;
-      CellSet cells =
-          index % 2 == 0
-              ? CellSet.of(script.getCell(1))
-              : CellSet.of(script.getCell(0), script.getCell(1));
-      Reservation reservation =
-          new Reservation(cells, 1, Window.ofSeconds(startSeconds, startSeconds + 60));
-      exchanges.add(script.sendPlan(node, script.createPlan(1, List.of(reservation), List.of())));
-      script.loop.runFor(997);
-    }
+    // Half cross the shards, and half are for the other shard.
+    List<History.Exchange<Submission, Acknowledgement>> exchanges =
+        sendPlans(
+            script,
+            node,
+            index ->
+                index % 2 == 0
+                    ? CellSet.of(script.getCell(1))
+                    : CellSet.of(script.getCell(0), script.getCell(1)));
 
     assertThat(packetCount[0]).isLessThan(400);
     assertThat(exchanges).map(script::awaitStatus).containsOnly(Status.ADMITTED);
     script.checkPromises();
+  }
+
+  /** Returns a counter of the packets on the selected links, apart from replication frames. */
+  private static long[] countPackets(
+      ScriptedCluster script, BiPredicate<Integer, Integer> isCounted) {
+    long[] packetCount = {0};
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, category) -> {
+          if (category != MessageCategory.LIVE && isCounted.test(sender, receiver)) {
+            packetCount[0]++;
+          }
+          return false;
+        });
+    return packetCount;
+  }
+
+  /** Sends 1,000 plans in a second, each for a slot of its own. */
+  private static List<History.Exchange<Submission, Acknowledgement>> sendPlans(
+      ScriptedCluster script, SimulatedNode node, IntFunction<CellSet> getCells) {
+    List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
+    for (int index = 0; index < 1_000; index++) {
+      long startSeconds = ScriptedCluster.WINDOW.getStartSeconds() + 60L * index;
+      Reservation reservation =
+          new Reservation(
+              getCells.apply(index), 1, Window.ofSeconds(startSeconds, startSeconds + 60));
+      exchanges.add(script.sendPlan(node, script.createPlan(1, List.of(reservation), List.of())));
+      script.loop.runFor(997);
+    }
+    return exchanges;
   }
 }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.warmup;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ReferenceNetwork;
 import com.nightjar.skyway.model.ShardBalancer;
+import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.runtime.NodeRuntime;
@@ -51,12 +52,7 @@ final class TemporaryCluster {
     Topology topology = createTopology(config);
     Path clusterPath = resourceConfig.directory().resolve("cluster");
     ClusterDirectory.create(
-        clusterPath,
-        topology,
-        airspace,
-        new ShardBalancer(airspace)
-            .createShardMap(topology, config.shardCount() == 1 ? PARTITION_COUNT : 1),
-        config.isSecure());
+        clusterPath, topology, airspace, createShardMap(topology, airspace), config.isSecure());
     // Parsed files have the collection classes that a real node has.
     cluster = ClusterDirectory.open(clusterPath);
   }
@@ -111,6 +107,13 @@ final class TemporaryCluster {
       stopNode(node);
     }
     Directories.deleteTree(resourceConfig.directory());
+  }
+
+  /** Shards are hashed, so that many plans cross them. */
+  private static ShardMap createShardMap(Topology topology, Airspace airspace) {
+    return topology.getShardCount() == 1
+        ? new ShardBalancer(airspace).createShardMap(topology, PARTITION_COUNT)
+        : ShardMap.createHashed(topology.getShardCount(), airspace);
   }
 
   /** All nodes bind the same two ports, each on its own random loopback address. */

@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.replica.MessageCategory;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** Collects messages for each node, so that a flush sends one batch to each. */
 public final class MessageBatcher<M extends WireMessage> {
@@ -48,13 +49,19 @@ public final class MessageBatcher<M extends WireMessage> {
   }
 
   public void flushBatches(long nowMicros) {
+    flushBatches(nowMicros, _ -> true);
+  }
+
+  /** Sends the due batches of the nodes that {@code isNodeReady} accepts. */
+  public void flushBatches(long nowMicros, IntPredicate isNodeReady) {
     if (batchByNode.isEmpty()) {
       return;
     }
     batchByNode
         .entrySet()
         .removeIf(entry -> {
-          boolean isDue = entry.getValue().dueMicros <= nowMicros;
+          boolean isDue =
+              entry.getValue().dueMicros <= nowMicros && isNodeReady.test(entry.getKey());
           if (isDue) {
             sender.sendBatch(entry.getKey(), entry.getValue().writer.toByteArray());
           }

@@ -11,6 +11,8 @@ public sealed interface ProposalMessage extends WireMessage {
           List.of(
               new MessageCodec.Type<>(Relay.class, reader -> new Relay(reader.readBytes())),
               new MessageCodec.Type<>(
+                  PacketInterval.class, reader -> new PacketInterval(reader.readVarint())),
+              new MessageCodec.Type<>(
                   ClockRequest.class, reader -> new ClockRequest(reader.readLong())),
               new MessageCodec.Type<>(
                   ClockResponse.class,
@@ -68,6 +70,14 @@ public sealed interface ProposalMessage extends WireMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
       writer.writeLong(requestedAtMicros).writeLong(serviceMicros).writeLong(positionMicros);
+    }
+  }
+
+  /** The minimum time between two packets to the sender, until its next such message. */
+  record PacketInterval(long micros) implements ProposalMessage {
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeVarint(micros);
     }
   }
 

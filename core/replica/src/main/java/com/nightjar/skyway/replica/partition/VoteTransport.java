@@ -265,11 +265,13 @@ final class VoteTransport {
   }
 
   /**
-   * Other plans wait for a vote on a conflict. A client may wait at the node that stamped or asked.
+   * Other plans wait for a vote in the residue, but rarely for one on a doomed attempt. A client
+   * may wait at the node that stamped or asked.
    */
   private static Urgency selectUrgency(
       SharedAttempt.Address target, SharedAttempt shared, boolean isRequest) {
-    if (shared.isInadmissible || !shared.combinedEvidence.path().hasPassedGuard()) {
+    Evidence.Path path = shared.combinedEvidence.path();
+    if (path == Evidence.Path.RESIDUE || (shared.isInadmissible && path != Evidence.Path.DOOMED)) {
       return Urgency.IMMEDIATE;
     }
     boolean isAwaited =

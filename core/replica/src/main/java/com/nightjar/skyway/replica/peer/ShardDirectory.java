@@ -20,10 +20,13 @@ public final class ShardDirectory {
   private static final long PING_INTERVAL_MICROS = 50_000;
   private static final long USE_TIMEOUT_MICROS = 10_000_000;
 
+  /** A node that answers, and has not been used for this long, is probed at this interval. */
+  private static final long IDLE_INTERVAL_MICROS = 250_000;
+
   // Suspicion counts pings, not time, so that this node's own pause does not cause it.
 
   /** With this many pings to the local node outstanding, the other regions are probed. */
-  private static final int LATE_UNANSWERED_COUNT = 2;
+  private static final int LATE_UNANSWERED_COUNT = 3;
 
   /** Above this count, a node that answers is preferred. */
   private static final int MAX_CONFIRMED_UNANSWERED_COUNT = 3;
@@ -34,6 +37,7 @@ public final class ShardDirectory {
   private static final class Peer {
     final int maxUnansweredCount;
     long lastUseMicros;
+    long lastAnswerMicros;
     boolean hasAnswered;
     boolean hasAnsweredInInterval;
     boolean isHealthy = true;
@@ -119,6 +123,7 @@ public final class ShardDirectory {
     Peer peer = peersByNode.get(node);
     if (peer != null) {
       peer.hasAnswered = true;
+      peer.lastAnswerMicros = nowMicros;
       peer.hasAnsweredInInterval = true;
       peer.isHealthy = isHealthy;
       peer.unansweredCount = 0;
@@ -130,7 +135,10 @@ public final class ShardDirectory {
     if (peersByNode.isEmpty() || !pingTimer.pollExpiry(nowMicros)) {
       return;
     }
-    peersByNode.values().removeIf(peer -> nowMicros - peer.lastUseMicros > USE_TIMEOUT_MICROS);
+    peersByNode
+        .entrySet()
+        .removeIf(entry ->
+            nowMicros - entry.getValue().lastUseMicros > getUseTimeoutMicros(entry.getKey()));
     for (int shard = 0; shard < config.topology().getShardCount(); shard++) {
       Peer local = peersByNode.get(getLocalNode(shard));
       if (local != null
@@ -141,12 +149,28 @@ public final class ShardDirectory {
       }
     }
     peersByNode.forEach((node, peer) -> {
-      if (!peer.hasAnsweredInInterval) {
+      boolean isIdle =
+          peer.isHealthy
+              && nowMicros - peer.lastUseMicros > IDLE_INTERVAL_MICROS
+              && nowMicros - peer.lastAnswerMicros < IDLE_INTERVAL_MICROS;
+      if (!peer.hasAnsweredInInterval && !isIdle) {
         peer.unansweredCount++;
         outbox.sendToNode(node, new PeerMessage.Ping(worker));
       }
       peer.hasAnsweredInInterval = false;
     });
+  }
+
+  /**
+   * Other regions are no longer probed once the local node answers. A busy node finds many shards
+   * late, and the probes' packets would keep it busy.
+   */
+  private long getUseTimeoutMicros(int node) {
+    int localNode = getLocalNode(config.topology().getShard(node));
+    Peer local = peersByNode.get(localNode);
+    return node != localNode && local != null && local.isConfirmed()
+        ? IDLE_INTERVAL_MICROS
+        : USE_TIMEOUT_MICROS;
   }
 
   private Optional<Integer> findNearestNode(int shard, Predicate<Peer> predicate) {

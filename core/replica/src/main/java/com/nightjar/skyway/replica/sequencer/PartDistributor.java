@@ -10,6 +10,7 @@ import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
 import com.nightjar.skyway.replication.Replicator;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /**
  * Stamps the plans that cross shards, sends each shard its part, and appends other nodes' parts.
@@ -34,6 +35,7 @@ final class PartDistributor {
   private final Stamper stamper;
   private final MessageBatcher<ProposalMessage> batcher;
   private final Counters counters;
+  private final IntToLongFunction getHoldMicros;
   private final TreeMap<Long, SentAttempt> sentAttemptsByPosition = new TreeMap<>();
   private final PartRedirects redirects;
   private long extraPartLeadMicros;
@@ -44,12 +46,14 @@ final class PartDistributor {
       Replicator replicator,
       Stamper stamper,
       MessageBatcher<ProposalMessage> batcher,
-      Counters counters) {
+      Counters counters,
+      IntToLongFunction getHoldMicros) {
     this.config = config;
     this.replicator = replicator;
     this.stamper = stamper;
     this.batcher = batcher;
     this.counters = counters;
+    this.getHoldMicros = getHoldMicros;
     redirects = new PartRedirects(config.topology());
   }
 
@@ -109,6 +113,7 @@ final class PartDistributor {
     partClockMicros = Math.max(partClockMicros, nowMicros + extraPartLeadMicros);
     long leadMicros =
         redirects.getStreamLeadMicros(payload)
+            + getLongestHoldMicros(payload)
             + ((getPartDelayMicros(payload) + partClockMicros - nowMicros)
                 << attempt.restampCount());
     long position =
@@ -125,6 +130,15 @@ final class PartDistributor {
     sentAttemptsByPosition.put(position, attempt);
     extraPartLeadMicros = Math.max(0, extraPartLeadMicros - PART_LEAD_STEP_MICROS / 64);
     return true;
+  }
+
+  /** See {@link PacketPacer#getHoldMicros}. */
+  private long getLongestHoldMicros(EntryPayload payload) {
+    long holdMicros = 0;
+    for (int node : payload.partNodes()) {
+      holdMicros = Math.max(holdMicros, getHoldMicros.applyAsLong(node));
+    }
+    return holdMicros;
   }
 
   /** Returns the usual time until the farthest part reaches its stream. */

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.sequencer;
 
 import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.IntervalTimer;
@@ -50,6 +51,7 @@ public final class Sequencer {
   private final StatusRegistry registry;
   private final EventPublisher events;
   private final MessageBatcher<ProposalMessage> batcher;
+  private final PacketPacer pacer;
   private final Stamper stamper;
   private final Forwarder forwarder;
   private final PartDistributor parts;
@@ -79,15 +81,19 @@ public final class Sequencer {
       // A disk from before the layout change is empty in this group.
       replicator.disableAutomaticFirstStart();
     }
-    batcher =
-        new MessageBatcher<>(
-            ProposalMessage.CODEC,
-            (node, messages) ->
-                environment.sendMessage(node, MessageCategory.PROPOSAL, ByteBuffer.wrap(messages)));
+    pacer = new PacketPacer(config.topology().nodes().size(), config.flushIntervalMicros());
+    batcher = new MessageBatcher<>(ProposalMessage.CODEC, this::sendBatch);
     stamper = new Stamper(config.nodeIndex(), replicator, registry);
     forwarder = new Forwarder(config, replicator, stamper, batcher, counters);
     shardClocks = new ShardClocks(config, replicator, batcher);
-    parts = new PartDistributor(config, replicator, stamper, batcher, counters);
+    parts =
+        new PartDistributor(
+            config,
+            replicator,
+            stamper,
+            batcher,
+            counters,
+            node -> pacer.getHoldMicros(node, environment.getMonotonicMicros()));
   }
 
   /** See {@link Replicator#replayRecord}. */
@@ -158,7 +164,8 @@ public final class Sequencer {
   public void flushOutput() {
     long nowMicros = environment.getMonotonicMicros();
     shardClocks.sendDueRequest(nowMicros);
-    batcher.flushBatches(nowMicros);
+    flushBatches(nowMicros);
+    pacer.adjustInterval();
     long durablePosition = registry.getMinimum(PartitionProgress::durablePosition);
     if (durablePosition > releasedPosition) {
       releasedPosition = durablePosition;
@@ -173,7 +180,7 @@ public final class Sequencer {
 
   /** Sends what cannot wait for the next flush, and publishes events. Called between flushes. */
   public void flushUrgentOutput() {
-    batcher.flushBatches(environment.getMonotonicMicros());
+    flushBatches(environment.getMonotonicMicros());
     replicator.sendDueFrames();
     if (registry.getReport().replication().pollIntervals().commitMicros()
         < config.flushIntervalMicros()) {
@@ -200,6 +207,24 @@ public final class Sequencer {
     return frameBuffer.clear().put(frame).flip();
   }
 
+  private void flushBatches(long nowMicros) {
+    batcher.flushBatches(nowMicros, node -> pacer.getHoldMicros(node, nowMicros) == 0);
+  }
+
+  private void sendBatch(int node, byte[] messages) {
+    BinaryWriter header = new BinaryWriter(Long.BYTES);
+    ProposalMessage.CODEC.writeMessage(
+        new ProposalMessage.PacketInterval(pacer.getIntervalMicros()), header);
+    pacer.recordPacket(node, environment.getMonotonicMicros());
+    environment.sendMessage(
+        node,
+        MessageCategory.PROPOSAL,
+        ByteBuffer.allocate(header.getByteCount() + messages.length)
+            .put(header.toByteArray())
+            .put(messages)
+            .flip());
+  }
+
   /** Returns false only if nothing was appended or sent, so that the attempt is never saved. */
   private boolean proposePlan(Proposal proposal) {
     if (forwarder.forwardProposal(proposal)) {
@@ -221,6 +246,8 @@ public final class Sequencer {
         case ProposalMessage.Relay(byte[] batch) ->
             environment.postToWorker(
                 WorkerLayout.NETWORK_WORKER, new WorkerMessage.RelayedBatch(senderNode, batch));
+        case ProposalMessage.PacketInterval(long micros) ->
+            pacer.recordRequestedInterval(senderNode, micros);
         case ProposalMessage.Part part -> parts.receivePart(senderNode, part);
         case ProposalMessage.ClockRequest request ->
             shardClocks.receiveRequest(senderNode, request);

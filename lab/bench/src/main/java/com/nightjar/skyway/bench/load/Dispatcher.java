@@ -68,7 +68,8 @@ final class Dispatcher {
     ScheduledOperation.Client client =
         clients.computeIfAbsent(
             new ClientKey(operation.operator(), operation.region()), this::createClient);
-    long dueMicros = context.getStartMicros() + operation.atMicros();
+    long dueMicros =
+        context.getStartMicros() + context.getConfig().sending().getDueMicros(operation.atMicros());
     if (!(operation instanceof Operation.Submit submit)) {
       return new ScheduledOperation(operation, dueMicros, client, null, List.of());
     }

@@ -34,22 +34,35 @@ public record LoadConfig(
    *
    * @param batchIntervalMicros operations that are due within this interval are sent together. The
    *     delay counts as latency
+   * @param rampSeconds the operations of this many first seconds take twice as long, at a rate that
+   *     rises from zero
    */
-  public record Sending(boolean usesHttp2, int batchIntervalMicros) {
+  public record Sending(boolean usesHttp2, int batchIntervalMicros, int rampSeconds) {
     public static final int DEFAULT_BATCH_INTERVAL_MICROS = 200;
     public static final int MAX_BATCH_INTERVAL_MICROS = 10_000;
-    public static final Sending DEFAULT = new Sending(false, DEFAULT_BATCH_INTERVAL_MICROS);
+    public static final Sending DEFAULT = new Sending(false, DEFAULT_BATCH_INTERVAL_MICROS, 0);
 
     /** Checks the range. */
     public Sending {
       PlanValidator.requireRange(
           "batch-interval-us", batchIntervalMicros, 1, MAX_BATCH_INTERVAL_MICROS);
     }
+
+    /**
+     * Returns the send time, after the start, of an operation at {@code atMicros} of a workload.
+     */
+    long getDueMicros(long atMicros) {
+      long rampMicros = rampSeconds * 1_000_000L;
+      return atMicros < rampMicros
+          ? Math.round(2 * Math.sqrt((double) atMicros * rampMicros))
+          : atMicros + rampMicros;
+    }
   }
 
   /** Checks the ranges. */
   public LoadConfig {
     PlanValidator.requireRange("warm-up-seconds", warmUp.toSeconds(), 0, Integer.MAX_VALUE);
+    PlanValidator.requireRange("ramp-seconds", sending.rampSeconds(), 0, warmUp.toSeconds());
     PlanValidator.requireRange("attempt-timeout-ms", attemptTimeout.toMillis(), 10, 60_000);
     PlanValidator.requireRange("timeout-ms", operationTimeout.toMillis(), 0, 600_000);
     PlanValidator.requireRange(
@@ -68,7 +81,7 @@ public record LoadConfig(
         Duration.ZERO,
         getDefaultThreadCount(),
         DEFAULT_MAX_CONNECTION_COUNT,
-        new Sending(usesHttp2, Sending.DEFAULT_BATCH_INTERVAL_MICROS),
+        new Sending(usesHttp2, Sending.DEFAULT_BATCH_INTERVAL_MICROS, 0),
         Duration.ZERO,
         historyFile);
   }

@@ -95,6 +95,13 @@ final class LoadRunnerTest {
     assertThat(listOutcomes()).containsExactly(Outcome.ANSWERED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 4", "4, 8", "10, 14"})
+  void rampRaisesRateLinearly(long atSeconds, long expectedSeconds) {
+    assertThat(new LoadConfig.Sending(true, 1, 4).getDueMicros(atSeconds * 1_000_000))
+        .isEqualTo(expectedSeconds * 1_000_000);
+  }
+
   @Test
   void refusalAfterUnknownOutcomeStaysUnknown() throws Exception {
     startNode("near", 504);

@@ -93,19 +93,27 @@ final class FetchResponder {
   }
 
   /**
-   * Returns the entries after the part that both logs share, or after the log's base. Only the last
-   * chunk is marked as a response, so that the peer then sends its next request.
+   * Returns the entries after the part that both logs share, or after an offered base. Only the
+   * last chunk is marked as a response, so that the peer then sends its next request.
    */
   private Frame createChunk(int peer, Response response) {
     StreamReplica stream = streams.get(response.request().stream());
-    LogBase base = stream.log.getBase();
+    long storedPosition = peers.getLink(peer).getReport().releasedPosition();
     long commonIndex = findCommonIndex(stream.log, response.request());
-    // The base moves on within a round trip, so the entries after it must come with the offer.
-    Segment segment = stream.createSegment(Math.max(commonIndex, base.index()), CHUNK_BYTES);
+    long previousIndex = findStoredIndex(stream, commonIndex, storedPosition);
     List<BaseOffer> offers =
-        commonIndex < base.index() ? List.of(new BaseOffer(stream.stream, base)) : List.of();
+        commonIndex < previousIndex
+            ? List.of(new BaseOffer(stream.stream, stream.log.createBase(previousIndex)))
+            : List.of();
+    // The base moves on within a round trip, so the entries after it must come with the offer,
+    // unless the peer needs a snapshot before it can install that base.
+    boolean needsSnapshot =
+        !offers.isEmpty() && stream.log.getBase().maxPayloadPosition() > storedPosition;
+    Segment segment = stream.createSegment(previousIndex, needsSnapshot ? 0 : CHUNK_BYTES);
     boolean isLast =
-        response.remainingChunkCount() == 1 || segment.getLastIndex() == stream.log.getLastIndex();
+        needsSnapshot
+            || response.remainingChunkCount() == 1
+            || segment.getLastIndex() == stream.log.getLastIndex();
     return frames.createFrame(
         peers.getLink(peer),
         frames.createSharedFields(),
@@ -113,6 +121,19 @@ final class FetchResponder {
         List.of(segment),
         List.of(),
         offers);
+  }
+
+  /**
+   * Returns the last index that a peer need not fetch: it has the entry, or this log has dropped
+   * it, or it is committed and the peer's store covers it.
+   */
+  private static long findStoredIndex(StreamReplica stream, long commonIndex, long storedPosition) {
+    long index = Math.max(commonIndex, stream.log.getBase().index());
+    while (index < stream.getCommitIndex()
+        && stream.log.getPackedEntries().getPosition(index + 1) <= storedPosition) {
+      index++;
+    }
+    return index;
   }
 
   private static long findCommonIndex(StreamLog log, FetchRequest request) {

@@ -90,13 +90,17 @@ final class FramePacer {
         computeSlackMicros(health.getQuorumRoundTripMicros() - delayMicros));
   }
 
-  /** A nearer peer's vote is early. A farther one's matters only if another is that much late. */
+  /**
+   * A nearer peer's vote is early. A farther one's matters only if another is that much late. Each
+   * peer between the two quorum round trips completes the majority when some of the others stall.
+   */
   private long getSlackMicros(int peer) {
     long roundTripMicros = peers.getLink(peer).delay.getMinRoundTripMicros();
-    return computeSlackMicros(
-        Math.min(
-            Math.abs(health.getQuorumRoundTripMicros() - roundTripMicros),
-            Math.abs(fallbackRoundTripMicros - roundTripMicros)));
+    long marginMicros =
+        Math.max(
+            health.getQuorumRoundTripMicros() - roundTripMicros,
+            roundTripMicros - fallbackRoundTripMicros);
+    return computeSlackMicros(Math.max(0, marginMicros));
   }
 
   /** Leaves a third of {@code marginMicros} to absorb jitter. */

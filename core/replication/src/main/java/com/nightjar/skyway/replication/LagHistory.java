@@ -1,13 +1,14 @@
 package com.nightjar.skyway.replication;
 
 /**
- * The highest lag of one peer's clock, as its latest frame showed it, in each of the last twelve
- * seconds. Stalls, delay, jitter and retransmissions all raise it. One outage, however long,
- * affects one window, and the highest window is ignored.
+ * The highest lag of one peer's clock, as its latest frame showed it, in each window of the last
+ * twelve seconds. Stalls, delay, jitter and retransmissions all raise it. One outage, however long,
+ * affects one window, and the highest window is no recurring lag.
  */
 final class LagHistory {
-  private static final long WINDOW_MICROS = 1_000_000;
-  private static final int WINDOW_COUNT = 12;
+  private static final long WINDOW_MICROS = 250_000;
+  private static final int WINDOW_COUNT = 48;
+  private static final int RECENT_WINDOW_COUNT = 12;
 
   private final long[] windowMaxima = new long[WINDOW_COUNT];
   private int windowIndex;
@@ -23,6 +24,16 @@ final class LagHistory {
     if (lagMicros <= Timing.MAX_SUSPICION_TIMEOUT_MICROS) {
       windowMaxima[windowIndex] = Math.max(windowMaxima[windowIndex], lagMicros);
     }
+  }
+
+  /** Returns the highest lag of the last three seconds. */
+  long findRecentLagMicros() {
+    long highestMicros = 0;
+    for (int age = 0; age < RECENT_WINDOW_COUNT; age++) {
+      highestMicros =
+          Math.max(highestMicros, windowMaxima[Math.floorMod(windowIndex - age, WINDOW_COUNT)]);
+    }
+    return highestMicros;
   }
 
   /** Returns the lag of the second-highest window. */

@@ -41,7 +41,7 @@ final class LeadershipPolicy {
       if (stream.stream == member.memberIndex && shouldLeadOwnStream(stream)) {
         leader.startElection(Ballots.OWNER_PRIORITY);
       } else if (detector.isSuspectedByMajority(stream) && !catchUp.isLagging(stream.stream)) {
-        leader.startElection(getSurrogatePriority());
+        leader.startElection(getSurrogatePriority(leaders.get(member.memberIndex)));
       }
     }
   }
@@ -65,8 +65,14 @@ final class LeadershipPolicy {
         && now - unfitAtMicros >= Timing.HAND_BACK_DELAY_MICROS;
   }
 
-  /** Every member that sees the suspicion stands, and the one nearest to a majority wins. */
-  private int getSurrogatePriority() {
+  /**
+   * Every member that sees the suspicion stands, and the one nearest to a majority wins. One that
+   * is rejoining or has a watermark lead may stall, so it ranks last.
+   */
+  private int getSurrogatePriority(StreamLeader ownLeader) {
+    if (!ownLeader.isLeader() || member.watermarkLeadMicros > 0) {
+      return 0;
+    }
     long steps = health.getQuorumRoundTripMicros() / PRIORITY_STEP_MICROS;
     return (int) Math.max(0, Ballots.OWNER_PRIORITY - 1 - steps);
   }

@@ -38,6 +38,10 @@ final class PeerLink {
     long nowMicros = clock.getNowMicros();
     if (report.isVoting()) {
       lags.recordLag(nowMicros, clock.getSteeredMicros() - clocks.steeredMicros());
+    } else if (delay.hasSample()) {
+      // A peer that stalls while it recovers then leads its stream with a watermark lead. Its
+      // position clock is not set yet.
+      lags.recordLag(nowMicros, getLatenessMicros(nowMicros) + delay.getMinRoundTripMicros() / 2);
     }
     sequence = frame.sequence();
     clocks = frame.clocks();

@@ -114,6 +114,9 @@ final class Recovery {
     if (member.isVoting) {
       return "";
     }
+    if (member.durableIncarnations[member.memberIndex] != member.ownIncarnation) {
+      return "syncing the log";
+    }
     if (!member.hasRecoveryQuorum) {
       return message.describeWait(new RecoveryQuorum(member, listReachableAnswers()), hasPromise());
     }

@@ -119,7 +119,13 @@ final class StreamLog {
 
   /** Drops the entries through {@code index} and adds them to the base. */
   void dropThrough(long index) {
-    long ballot = getBallot(index);
+    base = createBase(index);
+    releaseObjectsThrough(index);
+    packed.dropThrough(index);
+  }
+
+  /** Returns the summary of the entries through {@code index}. */
+  LogBase createBase(long index) {
     long maxPosition = base.maxPosition();
     long maxPayloadPosition = base.maxPayloadPosition();
     for (long next = base.index() + 1; next <= index; next++) {
@@ -129,9 +135,7 @@ final class StreamLog {
         maxPayloadPosition = Math.max(maxPayloadPosition, position);
       }
     }
-    releaseObjectsThrough(index);
-    packed.dropThrough(index);
-    base = new LogBase(index, ballot, maxPosition, maxPayloadPosition);
+    return new LogBase(index, getBallot(index), maxPosition, maxPayloadPosition);
   }
 
   /** Sets the base, and keeps the entries after it if the log contains its last entry. */

@@ -39,8 +39,11 @@ final class Timing {
 
   static final long SEAL_INTERVAL_MICROS = 50_000;
 
-  /** Covers a commit and one interval. The owner stamps above it after the hand-back. */
-  static final long SEAL_LEAD_MICROS = 220_000;
+  /**
+   * Covers the election and the first commit of a slow owner's hand-back. It stamps above this
+   * lead.
+   */
+  static final long SEAL_LEAD_MICROS = 550_000;
 
   /** How long a majority must find an owner live before it displaces a surrogate. */
   static final long HAND_BACK_DELAY_MICROS = 250_000;

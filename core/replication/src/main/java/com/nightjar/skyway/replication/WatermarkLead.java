@@ -57,8 +57,15 @@ final class WatermarkLead {
     long commitMicros = health.getQuorumRoundTripMicros();
     long acceptedMicros =
         Math.max(commitMicros, MIN_ACCEPTED_LAG_MICROS) + health.getCommonLatenessMicros();
-    return link.lags.sumRecurringExcessMicros(acceptedMicros) < MIN_EXCESS_SUM_MICROS
-        ? 0
-        : link.lags.findRecurringLagMicros() - commitMicros + MARGIN_MICROS;
+    long lagMicros =
+        link.lags.sumRecurringExcessMicros(acceptedMicros) < MIN_EXCESS_SUM_MICROS
+            ? 0
+            : link.lags.findRecurringLagMicros();
+    // A stall that causes a fence costs every region so much that one justifies a short-lived lead.
+    long recentMicros = link.lags.findRecentLagMicros();
+    if (recentMicros > acceptedMicros + Timing.FENCE_TIMEOUT_MICROS) {
+      lagMicros = Math.max(lagMicros, recentMicros);
+    }
+    return lagMicros == 0 ? 0 : lagMicros - commitMicros + MARGIN_MICROS;
   }
 }

@@ -82,6 +82,19 @@ class FrameTimingTest {
     group.verifyConvergence();
   }
 
+  @Test
+  void sendsNoEntriesThatSnapshotCovers() {
+    group.payloadBytes = 1_000;
+    group.appendIntervalMicros = 1_000;
+    group.getMember(1).crashProcess();
+    group.runFor(Timing.RETENTION_MICROS + SECOND_MICROS);
+    group.startAllMembers();
+    group.waitUntilAllCanAppend();
+    // The logs retain 8 MB.
+    assertThat(countBulkBytes()).isLessThan(2 << 20);
+    group.verifyConvergence();
+  }
+
   private long countBulkBytes() {
     return group.members.stream().mapToLong(member -> member.sentBulkByteCount).sum();
   }

@@ -33,13 +33,62 @@ class SlowMinorityTest {
     long[] delaysMicros = group.network.delayMicros[CHICAGO];
     Arrays.setAll(delaysMicros, peer -> delaysMicros[peer] + 60_000);
     timer.connections.jitterMicros[CHICAGO] = 40_000;
-    runLoadAfterAdaptation();
+    // The onset causes a takeover. The hand-back is measured.
+    timer.runLoad(300_000);
+    timer.clearLatencies();
+    timer.runLoad(3 * SECOND_MICROS);
     assertThat(timer.measureLatencyMicros(index -> index != CHICAGO, 1)).isLessThan(100_000);
   }
 
   @Test
-  void takesNoLeadAfterOnePause() {
+  void hidesPausesOfThreeMembers() {
+    List<Integer> pausedIndexes = List.of(4, CHICAGO, 8);
+    for (int index : pausedIndexes) {
+      timer.pauseRepeatedly(index, 150_000, 2 * SECOND_MICROS);
+      timer.runLoad(300_000);
+    }
+    runLoadAfterAdaptation();
+    assertThat(timer.measureLatencyMicros(index -> !pausedIndexes.contains(index), 1))
+        .isLessThan(99_000);
+  }
+
+  @Test
+  void returnsWithLeadAfterPausesDuringRecovery() {
+    chicago.restartProcess();
+    // Recovery needs several syncs.
+    chicago.syncMicros = 2 * SECOND_MICROS;
+    for (int count = 0; count < 3; count++) {
+      timer.runLoad(400_000);
+      chicago.pauseProcess(200_000);
+    }
+    timer.runLoad(400_000);
+    assertThat(chicago.isVoting()).isFalse();
+    chicago.syncMicros = 500;
+    group.waitUntilAllCanAppend();
+    assertThat(getLeadMicros(chicago)).isGreaterThan(150_000);
+  }
+
+  @Test
+  void electsNoSurrogateThatHasNotTakenItsOwnStreamBack() {
+    // Chicago is then clearly the nearest to a majority.
+    Arrays.fill(group.network.delayMicros[CHICAGO], 5_000);
+    chicago.crashProcess();
+    timer.runLoad(SECOND_MICROS);
+    chicago.startProcess();
+    chicago.replicator.setFailbackEnabled(false);
+    timer.runLoad(SECOND_MICROS);
+    assertThat(chicago.isVoting()).isTrue();
+    group.getMember(SEATTLE).crashProcess();
+    timer.runLoad(SECOND_MICROS);
+    assertThat(chicago.replicator.getStatus().streams().get(SEATTLE).leader())
+        .isNotIn(SEATTLE, CHICAGO);
+  }
+
+  @Test
+  void keepsLeadOnlyBrieflyAfterOnePause() {
     chicago.pauseProcess(400_000);
+    timer.runLoad(SECOND_MICROS);
+    assertThat(getLeadMicros(chicago)).isGreaterThan(300_000);
     timer.runLoad(3 * SECOND_MICROS);
     assertThat(chicago.replicator.selectAppendingMember(true)).isEqualTo(CHICAGO);
     assertThat(getLeadMicros(chicago)).isNotPositive();

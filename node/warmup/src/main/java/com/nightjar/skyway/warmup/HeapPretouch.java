@@ -34,14 +34,30 @@ final class HeapPretouch {
     HotSpotDiagnosticMXBean options =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     String freeRatio = options.getVMOption(FREE_RATIO_OPTION).getValue();
+    expandHeap(options, targetBytes);
     // The collector would otherwise add free space for the blocks.
     options.setVMOption(FREE_RATIO_OPTION, "0");
     List<byte[]> blocks = new ArrayList<>();
-    while (runtime.totalMemory() - runtime.freeMemory() < targetBytes && deadline.hasTimeLeft()) {
+    while (getUsedBytes() < targetBytes && deadline.hasTimeLeft()) {
       blocks.add(new byte[BLOCK_BYTES]);
     }
     blocks.clear();
     System.gc();
     options.setVMOption(FREE_RATIO_OPTION, freeRatio);
+  }
+
+  /**
+   * Commits the heap at once. Each step of a gradual growth takes several collections, which would
+   * stall the loading.
+   */
+  private static void expandHeap(HotSpotDiagnosticMXBean options, long targetBytes) {
+    System.gc();
+    long usedPercent = Math.ceilDiv(100 * getUsedBytes(), targetBytes);
+    options.setVMOption(FREE_RATIO_OPTION, Long.toString(Math.max(0, 100 - usedPercent)));
+    System.gc();
+  }
+
+  private static long getUsedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

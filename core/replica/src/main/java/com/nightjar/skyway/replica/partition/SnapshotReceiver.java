@@ -26,6 +26,7 @@ final class SnapshotReceiver {
   private static final long CHUNK_TIMEOUT_MICROS = 1_500_000;
 
   private static final long MIN_REQUEST_INTERVAL_MICROS = 50_000;
+  private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
 
   /**
    * An attempt this far below every watermark lacks a vote, or is behind a long chain of votes.
@@ -57,6 +58,8 @@ final class SnapshotReceiver {
 
   private int sourceRegion;
   private boolean isFirstRequest;
+  private boolean isRequiredByLog;
+  private long nextCheckpointMicros = Long.MIN_VALUE;
   private boolean isRequestOutstanding;
   private long progressMicros;
   private long nextRequestMicros = Long.MIN_VALUE;
@@ -99,7 +102,8 @@ final class SnapshotReceiver {
     }
     isRequestOutstanding = false;
     long appendPosition = engine.getAppendPosition();
-    if (appendPosition < requiredPosition) {
+    isRequiredByLog = appendPosition < requiredPosition;
+    if (isRequiredByLog) {
       sourceRegion = chooseSource();
       isFirstRequest = false;
       requestPlans(appendPosition);
@@ -165,7 +169,8 @@ final class SnapshotReceiver {
     }
     if (restoreElements(new BinaryReader(chunk.plans()))) {
       engine.skipThrough(lastPosition);
-      if (!hasMore && after < requiredPosition) {
+      // The log waits for the transfer's last checkpoint, which the earlier ones keep small.
+      if (isRequiredByLog && (!hasMore || health.getMonotonicMicros() >= nextCheckpointMicros)) {
         checkpointStore();
       }
     } else {
@@ -209,6 +214,7 @@ final class SnapshotReceiver {
   private void checkpointStore() {
     store.advanceThrough(engine.getAppendPosition());
     store.requestCheckpoint();
+    nextCheckpointMicros = health.getMonotonicMicros() + CHECKPOINT_INTERVAL_MICROS;
   }
 
   private void sendToSource(PartitionMessage message) {

@@ -78,6 +78,7 @@ record LoadedReplica(
       StoreRewinder.rewindStores(directory, partitions);
     }
     Map<Integer, DiskPlanStore> stores = new TreeMap<>();
+    WriteAheadLog log = null;
     try {
       for (int partition : partitions) {
         stores.put(
@@ -104,24 +105,36 @@ record LoadedReplica(
                       partition -> Objects.requireNonNull(stores.get(partition)),
                       Engines::createEngine))
               .toList();
-      loadWorkers(workers);
       Sequencer sequencer = new Sequencer(config, environment, registry);
       if (directory.hasDataSetAside() || requiresLog(stores.values(), config)) {
         sequencer.markDataLost();
       }
       LogObserver observer =
           new LogObserver(directory.getLogDirectory(), failure, new SyncProgress());
-      environment.attachLog(
-          WriteAheadLog.open(
-              directory.getLogDirectory(),
-              directory.getLogIdentity(),
-              sequencer::replayRecord,
-              observer));
+      List<Future<?>> loads = new ArrayList<>();
+
+      // The block ends when all workers have stopped reading, also after a failure.
+      try (ExecutorService threads =
+          Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("load-", 0).factory())) {
+        workers.forEach(worker -> loads.add(threads.submit(() -> loadWorker(worker))));
+        log =
+            WriteAheadLog.open(
+                directory.getLogDirectory(),
+                directory.getLogIdentity(),
+                sequencer::replayRecord,
+                observer);
+      }
+
+      loads.forEach(LoadedReplica::requireSuccess);
+      environment.attachLog(log);
       return new LoadedReplica(
           environment, stores, sequencer, registry, workers, observer.syncProgress());
     } catch (IOException | RuntimeException error) {
       try (Resources files = new Resources()) {
         stores.values().forEach(files::addResource);
+        if (log != null) {
+          files.addResource(log);
+        }
         throw error;
       }
     }
@@ -134,19 +147,17 @@ record LoadedReplica(
     return positions.getMax() > Math.max(positions.getMin(), config.recovery().originPosition());
   }
 
-  /** Loads the workers in parallel. It raises a failure only after all have stopped reading. */
-  private static void loadWorkers(List<Worker> workers) {
-    List<Future<?>> loads = new ArrayList<>();
-    try (ExecutorService threads =
-        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("load-", 0).factory())) {
-      workers.forEach(worker -> loads.add(threads.submit(worker::loadState)));
-    }
-    for (Future<?> load : loads) {
-      if (load.state() == Future.State.FAILED) {
-        throw load.exceptionNow() instanceof RuntimeException exception
-            ? exception
-            : new IllegalStateException("cannot load the stored plans", load.exceptionNow());
-      }
+  /** The load's threads yield to other nodes on the machine. */
+  private static void loadWorker(Worker worker) {
+    LinuxScheduler.markBackground();
+    worker.loadState();
+  }
+
+  private static void requireSuccess(Future<?> load) {
+    if (load.state() == Future.State.FAILED) {
+      throw load.exceptionNow() instanceof RuntimeException exception
+          ? exception
+          : new IllegalStateException("cannot load the stored plans", load.exceptionNow());
     }
   }
 

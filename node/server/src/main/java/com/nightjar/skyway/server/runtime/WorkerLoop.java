@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.replica.message.PartitionMessage;
+import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.worker.Worker;
 import java.util.Queue;
@@ -80,6 +82,12 @@ final class WorkerLoop {
     thread.getEventLoop().runNonBlockingTasks(0);
   }
 
+  private static boolean isSnapshotChunk(WorkerMessage message) {
+    return message instanceof WorkerMessage.PeerBatch batch
+        && batch.messages().getFirst()
+            instanceof PeerMessage.ForPartition(int _, PartitionMessage.SnapshotChunk _);
+  }
+
   private void processInputs() {
     int eventBatchCount = 0;
     for (int count = 0;
@@ -91,6 +99,11 @@ final class WorkerLoop {
       }
       eventBatchCount += message instanceof WorkerMessage.StreamEvents ? 1 : 0;
       worker.handleMessage(message);
+      // A chunk takes milliseconds. Its acknowledgement, and the other workers' chunks, wait for
+      // the end of the step.
+      if (isSnapshotChunk(message)) {
+        break;
+      }
     }
     requests.drain(worker::handleMessage, MAX_MESSAGES_PER_STEP);
     if (worker.decidePlans()) {

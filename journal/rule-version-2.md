@@ -22,7 +22,17 @@ schedule's time zone rules. Putting those into the id would give one plan two id
 each replica's database at evaluation would let replicas diverge. Expanding a schedule into windows costs memory for each week,
 and ends.
 
-`noise_db: 70` and no `noise_db` remain different plans, because stored plans of both kinds already have different ids.
+Stating a default must not change an id, but stored plans with `noise_db: 70` and without it already have different ids. At first
+they stayed different plans, which broke that rule.
+
+| option | result |
+|---|---|
+| Hash an absent level as the default | Every plan without a level, cancellations included, needs a second lookup, and one more for each earlier default |
+| Remove a stated default from the content | A lower default would later make that flight quieter than it said |
+| **Keep it in the content, hash it as absent, and look up the other hash first** | Chosen. The default can only fall, so only a plan at or above it can have another id. Quieter plans cost one field's decoding |
+
+The other id counts only if its plan states the same level. One case is lost: a plan that states 70 is taken for a stored silent plan that is
+otherwise identical.
 
 Corridor constraints take no schedule. Two weekly clauses in different time zones first conflict in a slot that may be years ahead,
 so admitting one would mean searching the calendar. A scheduled freeze of the corridor's cells closes it as well.

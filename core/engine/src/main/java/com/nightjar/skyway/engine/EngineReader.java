@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -45,6 +46,9 @@ public interface EngineReader {
 
   /** Returns whether the plan has an attempt that is neither decided nor dropped. */
   boolean hasUndecidedAttempt(PlanId id);
+
+/** Returns whether it has one under {@link PlanCodec#findAliasId}. */
+boolean hasUndecidedAlias(EncodedPlan plan);
 
   /**
    * Reads a plan at {@code position}. Returns null until that is indexed, and the plan's attempts

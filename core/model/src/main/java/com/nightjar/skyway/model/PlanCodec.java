@@ -1,5 +1,7 @@
 package com.nightjar.skyway.model;
 
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,7 +16,7 @@ import java.util.List;
  * relative to the latest end, and cells to the first cell. Each list is sorted and distinct.
  *
  * <p>The id omits what the receiving node adds: the hash reads version 1 and no {@link UtcOffsets}.
- * So a plan has one id under every release and time zone database.
+ * So a plan has one id under every release and time zone database. It also omits a stated default noise level; see {@link #findAliasId}.
  */
 public final class PlanCodec {
   private static final int HASHED_VERSION = 1;
@@ -106,6 +108,66 @@ public final class PlanCodec {
 
   /** Inverts {@link #decodePlan}. */
   public static EncodedPlan encodeSavedPlan(Plan plan, Airspace airspace) {
+    boolean omitsNoise = plan.noiseDb() == airspace.getConfig().defaultNoiseDb() && plan.options().ruleVersion() != RuleVersion.V1;
+    return encodeContent(plan, airspace, omitsNoise);
+  }
+
+  /**
+   * Returns the other id under which {@code plan} may be saved, or null. Version 1 hashed a stated
+   * default noise level, and a level above the default may have been the default before a change.
+   * The plan with that id is the same one only if {@link #decodeNoiseDb} is equal.
+   */
+  public static @Nullable PlanId findAliasId(EncodedPlan plan, Airspace airspace) {
+    int noiseDb = decodeNoiseDb(plan.content());
+if (noiseDb < airspace.getConfig().defaultNoiseDb()) {
+      return null;
+    }
+    PlanId withNoise = hashContent(plan, noiseDb);
+    PlanId withoutNoise = hashContent(plan, Noise.UNSTATED);
+    if (!plan.id().equals(withNoise) && !plan.id().equals(withoutNoise)) {
+      // The content has UtcOffsets.
+      withNoise = encodeContent(plan.decodePlan(), airspace, /* omitsNoiseFromId= */ false).id();
+      withoutNoise = encodeContent(plan.decodePlan(), airspace, /* omitsNoiseFromId= */ true).id();
+    }
+    return plan.id().equals(withNoise) ? withoutNoise : withNoise;
+  }
+
+  /** Returns whether a saved plan with this content can have {@code id}. */
+  public static boolean matchesId(Plan plan, PlanId id, Airspace airspace) {
+    EncodedPlan encoded = encodePlan(plan, airspace);
+    return id.equals(encoded.id()) || id.equals(findAliasId(encoded, airspace));
+  }
+
+  /** Decodes only {@link Plan#noiseDb}. */
+  public static int decodeNoiseDb(byte[] content) {
+    return (int) skipToNoise(content).readSignedVarint();
+  }
+
+  /** Hashes the content with another noise level, without decoding it. */
+  private static PlanId hashContent(EncodedPlan plan, int noiseDb) {
+    byte[] content = plan.content();
+    BinaryReader reader = skipToNoise(content);
+    int noiseOffset = reader.getOffset();
+    reader.readVarint();
+    byte[] noise = new BinaryWriter(16).writeSignedVarint(noiseDb).toByteArray();
+    int suffixLength = content.length - reader.getOffset();
+    byte[] input = Arrays.copyOf(content, noiseOffset + noise.length + suffixLength);
+    input[0] = HASHED_VERSION;
+    ByteBuffer.wrap(input).position(noiseOffset).put(noise).put(content, reader.getOffset(), suffixLength);
+    PlanHasher hasher = PlanHasher.getInstance();
+    hasher.hashBytes(input, 0, input.length);
+    return new PlanId(plan.id().prefix(), hasher.getHashWord(0), hasher.getHashWord(1));
+  }
+
+  private static BinaryReader skipToNoise(byte[] content) {
+    BinaryReader reader = skipPreamble(content);
+    reader.skipBytes();
+    reader.skipBytes();
+    reader.readVarint();
+    return reader;
+  }
+
+  private static EncodedPlan encodeContent(Plan plan, Airspace airspace, boolean omitsNoiseFromId) {
     Window window = plan.findEnclosingWindow();
     List<Reservation> reservations = sortDistinct(plan.reservations(), Comparator.naturalOrder());
     List<PlanId> replaces = sortDistinct(plan.replaces(), Comparator.naturalOrder());
@@ -120,12 +182,13 @@ public final class PlanCodec {
 
     PlanHasher hasher = PlanHasher.getInstance();
     BinaryWriter writer = hasher.startInput();
-    codec.writeLeadingFields(plan, replaces, reservations, writer);
+    codec.writeLeadingFields(plan, plan.noiseDb(), replaces, reservations, writer);
     codec.writeConstraints(constraints, true, writer);
     byte[] content = writer.toByteArray();
     content[0] = (byte) plan.options().ruleVersion().getNumber();
-    if (!constraints.isEmpty()) {
-      codec.writeLeadingFields(plan, replaces, reservations, hasher.startInput());
+    if (omitsNoiseFromId || !constraints.isEmpty()) {
+int hashedNoiseDb = omitsNoiseFromId ? Noise.UNSTATED : plan.noiseDb();
+codec.writeLeadingFields(plan, hashedNoiseDb, replaces, reservations, hasher.startInput());
       codec.writeConstraints(constraints, false, writer);
     }
     hasher.hashInput();
@@ -188,10 +251,7 @@ public final class PlanCodec {
 
   /** Decodes only {@link Plan#options}. */
   public static Plan.Options decodeOptions(byte[] content) {
-    BinaryReader reader = skipPreamble(content);
-    reader.skipBytes();
-    reader.skipBytes();
-    reader.readVarint();
+BinaryReader reader = skipToNoise(content);
     reader.readVarint();
     return readOptions(content, readFlags(reader), reader);
   }
@@ -260,13 +320,13 @@ public final class PlanCodec {
 
   /** Writes the fields that precede the constraints. */
   private void writeLeadingFields(
-      Plan plan, List<PlanId> replaces, List<Reservation> reservations, BinaryWriter writer) {
+      Plan plan, int noiseDb, List<PlanId> replaces, List<Reservation> reservations, BinaryWriter writer) {
     writer
         .writeVarint(HASHED_VERSION)
         .writeVarint(baseSeconds)
         .writeList(replaces, PlanId::writeTo);
     writer.writeString(plan.operator()).writeString(plan.reference());
-    writer.writeVarint(plan.units()).writeSignedVarint(plan.noiseDb());
+    writer.writeVarint(plan.units()).writeSignedVarint(noiseDb);
     writeOptions(plan, writer);
     writer.writeVarint(resolution).writeVarint(basePath).writeVarint(reservations.size());
     for (Reservation reservation : reservations) {

@@ -91,36 +91,6 @@ public final class ShardMap {
     return new ShardMap(shardCount, List.of(), listNetworkZones(airspace));
   }
 
-  /** Cuts the curve of zones into ranges of nearly equal weight. */
-  public static ShardMap createBalanced(
-      int shardCount, Airspace airspace, Map<Integer, Double> weightByZone) {
-    List<Integer> networkZones = listNetworkZones(airspace);
-    int[] networkZoneArray = convertToArray(networkZones);
-    TreeMap<Integer, Double> weights = new TreeMap<>();
-    weightByZone.forEach(
-        (zone, weight) -> weights.merge(getCurveZone(zone, networkZoneArray), weight, Double::sum));
-    if (weights.size() < shardCount) {
-      return createHashed(shardCount, airspace);
-    }
-    List<Integer> firstZones = new ArrayList<>();
-    double remainingWeight = weights.values().stream().mapToDouble(Double::doubleValue).sum();
-    int remainingZoneCount = weights.size();
-    double shardWeight = 0;
-    for (Map.Entry<Integer, Double> entry : weights.entrySet()) {
-      int openShardCount = shardCount - firstZones.size();
-      boolean isShardFull = shardWeight + entry.getValue() / 2 > remainingWeight / openShardCount;
-      if (openShardCount > 1
-          && remainingZoneCount < weights.size()
-          && (isShardFull || remainingZoneCount < openShardCount)) {
-        firstZones.add(entry.getKey());
-        remainingWeight -= shardWeight;
-        shardWeight = 0;
-      }
-      shardWeight += entry.getValue();
-      remainingZoneCount--;
-    }
-    return new ShardMap(shardCount, List.copyOf(firstZones), networkZones);
-  }
 
   /**
    * Returns the same partitions, with {@code partitionsPerShard} consecutive ones in each shard.

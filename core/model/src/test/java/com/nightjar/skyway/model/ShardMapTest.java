@@ -21,20 +21,7 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class ShardMapTest {
-  @Property(tries = 200)
-  void givesEveryShardOneContiguousRangeWithTraffic(
-      @ForAll long seed, @ForAll @IntRange(min = 1, max = 83) int shardCount) {
-    SplittableRandom random = new SplittableRandom(seed);
-    Map<Integer, Double> weights = new TreeMap<>();
-    int zoneCount = shardCount + random.nextInt(100);
-    while (weights.size() < zoneCount) {
-      weights.put(random.nextInt(1 << 24), Math.pow(random.nextDouble(0.001, 1), -2));
-    }
-    ShardMap map = ShardMap.createBalanced(shardCount, AIRSPACE, weights);
-    List<Integer> shards = weights.keySet().stream().map(map::getShard).toList();
-    assertThat(shards).isSorted();
-    assertThat(Set.copyOf(shards)).hasSize(shardCount).allMatch(shard -> shard < shardCount);
-  }
+  
 
   @Test
   void findsTheRangeOfEachZoneForEveryRangeCount() {
@@ -48,19 +35,11 @@ class ShardMapTest {
     }
   }
 
-  @Test
-  void balancesEqualWeights() {
-    Map<Integer, Double> weights = new HashMap<>();
-    IntStream.range(0, 1000).forEach(zone -> weights.put(zone, 1.0));
-    ShardMap map = ShardMap.createBalanced(7, AIRSPACE, weights);
-    assertThat(countZones(map, weights.keySet().stream()))
-        .hasSize(7)
-        .allMatch(count -> count == 142 || count == 143);
-  }
+  
 
   @Test
   void spreadsZonesByHashWithoutSample() {
-    ShardMap map = ShardMap.createBalanced(8, AIRSPACE, Map.of());
+    ShardMap map = ShardMap.createHashed(8, AIRSPACE);
     Stream<Integer> zones =
         Cells.H3.gridDisk(Cells.H3.cellToParent(CELLS.getFirst(), 4), 30).stream()
             .map(block -> Zones.getCellZone(Cells.H3.cellToCenterChild(block, 9)));

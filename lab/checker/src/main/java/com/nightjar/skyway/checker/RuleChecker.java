@@ -54,7 +54,7 @@ final class RuleChecker {
   }
 
   private void checkPlan(DecidedPlan listed, Plan plan) {
-    if (!PlanCodec.encodePlan(plan, airspace).id().equals(listed.getId())) {
+    if (!PlanCodec.matchesId(plan, listed.getId(), airspace)) {
       reportDefect(Violation.WRONG_LISTING, listed, "the id is not that of the listed content");
     }
     Conflict conflict = listed.verdict().conflict();

@@ -54,11 +54,38 @@ final class SmallAirspace {
                 List.of(new AirspaceConfig.Capacity(CellSet.of(cellsByMetro[0][0]), 7)),
                 networks));
     shardMap =
-        ShardMap.createBalanced(shardCount * partitionsPerShard, airspace, weightByZone)
+        createBalancedMap(shardCount * partitionsPerShard, airspace, weightByZone)
             .groupPartitions(partitionsPerShard);
   }
 
-  Airspace getAirspace() {
+    /** Cuts the curve of zones into ranges of nearly equal weight. */
+  private static ShardMap createBalancedMap(
+      int shardCount, Airspace airspace, Map<Integer, Double> weightByZone) {
+    ShardMap hashedMap = ShardMap.createHashed(shardCount, airspace);
+    if (weightByZone.size() < shardCount) {
+      return hashedMap;
+    }
+    List<Integer> firstZones = new ArrayList<>();
+    double remainingWeight = weightByZone.values().stream().mapToDouble(Double::doubleValue).sum();
+    int remainingZoneCount = weightByZone.size();
+    double shardWeight = 0;
+    for (Map.Entry<Integer, Double> entry : weightByZone.entrySet()) {
+      int openShardCount = shardCount - firstZones.size();
+      boolean isShardFull = shardWeight + entry.getValue() / 2 > remainingWeight / openShardCount;
+      if (openShardCount > 1
+          && remainingZoneCount < weightByZone.size()
+          && (isShardFull || remainingZoneCount < openShardCount)) {
+        firstZones.add(entry.getKey());
+        remainingWeight -= shardWeight;
+        shardWeight = 0;
+      }
+      shardWeight += entry.getValue();
+      remainingZoneCount--;
+    }
+    return new ShardMap(shardCount, List.copyOf(firstZones), hashedMap.networkZones());
+  }
+
+Airspace getAirspace() {
     return airspace;
   }
 

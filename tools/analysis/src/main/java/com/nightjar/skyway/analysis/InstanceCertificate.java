@@ -67,9 +67,7 @@ public record InstanceCertificate(
       DecidedPlan plan, List<DecidedPlan> related, Airspace airspace) {
     for (DecidedPlan member : Stream.concat(Stream.of(plan), related.stream()).toList()) {
       if (member.verdict().status() != Status.ADMITTED
-          || !PlanCodec.encodeSavedPlan(member.plan().decodePlan(), airspace)
-              .id()
-              .equals(member.getId())) {
+          || !PlanCodec.matchesId(member.plan().decodePlan(), member.getId(), airspace)) {
         return "plan %s is not admitted, or its content has another id".formatted(member.getId());
       }
     }

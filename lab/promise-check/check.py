@@ -54,8 +54,9 @@ class Checker:
         (self.cluster,) = self.events["cluster"]
         self.listings = defaultdict(list)
         for event in self.events["final_listing"]:
-            # Only the evidence may differ between replicas.
-            self.listings[event["node"]] += [entry | {"evidence": None} for entry in event["answer"]["plans"]]
+            # Only these fields may differ between replicas.
+            local_fields = {"evidence": None, "decided_at": None}
+            self.listings[event["node"]] += [entry | local_fields for entry in event["answer"]["plans"]]
         self.saved = self.listings[self.cluster["nodes"][0]]
         self.positions = [entry["position"] for entry in self.saved]
         self.saved_by_id = {entry["id"]: entry for entry in self.saved}

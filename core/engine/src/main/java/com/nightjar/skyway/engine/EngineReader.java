@@ -1,11 +1,11 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
@@ -47,8 +47,8 @@ public interface EngineReader {
   /** Returns whether the plan has an attempt that is neither decided nor dropped. */
   boolean hasUndecidedAttempt(PlanId id);
 
-/** Returns whether it has one under {@link PlanCodec#findAliasId}. */
-boolean hasUndecidedAlias(EncodedPlan plan);
+  /** Returns whether it has one under {@link PlanCodec#findAliasId}. */
+  boolean hasUndecidedAlias(EncodedPlan plan);
 
   /**
    * Reads a plan at {@code position}. Returns null until that is indexed, and the plan's attempts

@@ -234,9 +234,13 @@ final class ShardEngine implements Engine {
   public @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
     // The alias comes first, because version 1 may have saved a different plan under each id.
     PlanId aliasId = PlanCodec.findAliasId(plan, state.airspace);
-    DecidedPlan alias = aliasId == null ? null : reader.findDecidedPlan(new EncodedPlan(aliasId, plan.content()));
-    return alias != null && PlanCodec.decodeNoiseDb(alias.plan().content()) == PlanCodec.decodeNoiseDb(plan.content())
-        ? alias : reader.findDecidedPlan(plan);
+    DecidedPlan alias =
+        aliasId == null ? null : reader.findDecidedPlan(new EncodedPlan(aliasId, plan.content()));
+    return alias != null
+            && PlanCodec.decodeNoiseDb(alias.plan().content())
+                == PlanCodec.decodeNoiseDb(plan.content())
+        ? alias
+        : reader.findDecidedPlan(plan);
   }
 
   @Override

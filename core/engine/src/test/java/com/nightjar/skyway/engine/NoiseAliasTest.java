@@ -36,10 +36,13 @@ final class NoiseAliasTest {
 
   @Test
   void findsPlanThatStatedEarlierDefault() {
-    Airspace earlier = new Airspace(new AirspaceConfig(9, 4, 30, 60, 4, 75, 24, List.of(), List.of()));
+    Airspace earlier =
+        new Airspace(new AirspaceConfig(9, 4, 30, 60, 4, 75, 24, List.of(), List.of()));
     assertThat(earlier.getConfig().defaultNoiseDb()).isEqualTo(75);
     EncodedPlan plan = PlanCodec.encodePlan(createFlight(75), earlier);
-    Attempt attempt = shard.engine.addAttempt(ScriptedShard.getPosition(1), plan, new int[] {plan.id().getHomeZone()}, false);
+    Attempt attempt =
+        shard.engine.addAttempt(
+            ScriptedShard.getPosition(1), plan, new int[] {plan.id().getHomeZone()}, false);
     assertThat(shard.engine.hasUndecidedAlias(encodeFlight(75))).isTrue();
 
     shard.commitAttempt(attempt);
@@ -59,7 +62,8 @@ final class NoiseAliasTest {
   }
 
   private static Plan createFlight(int noiseDb) {
-    List<Reservation> reservations = ScriptedShard.createFlight("a", 1, ScriptedShard.CELL).reservations();
+    List<Reservation> reservations =
+        ScriptedShard.createFlight("a", 1, ScriptedShard.CELL).reservations();
     return new Plan("acme", "a", 1, noiseDb, false, reservations, List.of(), List.of());
   }
 }

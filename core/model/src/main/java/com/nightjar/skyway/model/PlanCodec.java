@@ -1,11 +1,11 @@
 package com.nightjar.skyway.model;
 
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The canonical encoding of a plan, from which its id derives. Ids are permanent, so the encoding
@@ -16,7 +16,8 @@ import java.util.List;
  * relative to the latest end, and cells to the first cell. Each list is sorted and distinct.
  *
  * <p>The id omits what the receiving node adds: the hash reads version 1 and no {@link UtcOffsets}.
- * So a plan has one id under every release and time zone database. It also omits a stated default noise level; see {@link #findAliasId}.
+ * So a plan has one id under every release and time zone database. It also omits a stated default
+ * noise level; see {@link #findAliasId}.
  */
 public final class PlanCodec {
   private static final int HASHED_VERSION = 1;
@@ -108,7 +109,9 @@ public final class PlanCodec {
 
   /** Inverts {@link #decodePlan}. */
   public static EncodedPlan encodeSavedPlan(Plan plan, Airspace airspace) {
-    boolean omitsNoise = plan.noiseDb() == airspace.getConfig().defaultNoiseDb() && plan.options().ruleVersion() != RuleVersion.V1;
+    boolean omitsNoise =
+        plan.noiseDb() == airspace.getConfig().defaultNoiseDb()
+            && plan.options().ruleVersion() != RuleVersion.V1;
     return encodeContent(plan, airspace, omitsNoise);
   }
 
@@ -119,7 +122,7 @@ public final class PlanCodec {
    */
   public static @Nullable PlanId findAliasId(EncodedPlan plan, Airspace airspace) {
     int noiseDb = decodeNoiseDb(plan.content());
-if (noiseDb < airspace.getConfig().defaultNoiseDb()) {
+    if (noiseDb < airspace.getConfig().defaultNoiseDb()) {
       return null;
     }
     PlanId withNoise = hashContent(plan, noiseDb);
@@ -153,7 +156,10 @@ if (noiseDb < airspace.getConfig().defaultNoiseDb()) {
     int suffixLength = content.length - reader.getOffset();
     byte[] input = Arrays.copyOf(content, noiseOffset + noise.length + suffixLength);
     input[0] = HASHED_VERSION;
-    ByteBuffer.wrap(input).position(noiseOffset).put(noise).put(content, reader.getOffset(), suffixLength);
+    ByteBuffer.wrap(input)
+        .position(noiseOffset)
+        .put(noise)
+        .put(content, reader.getOffset(), suffixLength);
     PlanHasher hasher = PlanHasher.getInstance();
     hasher.hashBytes(input, 0, input.length);
     return new PlanId(plan.id().prefix(), hasher.getHashWord(0), hasher.getHashWord(1));
@@ -187,8 +193,8 @@ if (noiseDb < airspace.getConfig().defaultNoiseDb()) {
     byte[] content = writer.toByteArray();
     content[0] = (byte) plan.options().ruleVersion().getNumber();
     if (omitsNoiseFromId || !constraints.isEmpty()) {
-int hashedNoiseDb = omitsNoiseFromId ? Noise.UNSTATED : plan.noiseDb();
-codec.writeLeadingFields(plan, hashedNoiseDb, replaces, reservations, hasher.startInput());
+      int hashedNoiseDb = omitsNoiseFromId ? Noise.UNSTATED : plan.noiseDb();
+      codec.writeLeadingFields(plan, hashedNoiseDb, replaces, reservations, hasher.startInput());
       codec.writeConstraints(constraints, false, writer);
     }
     hasher.hashInput();
@@ -251,7 +257,7 @@ codec.writeLeadingFields(plan, hashedNoiseDb, replaces, reservations, hasher.sta
 
   /** Decodes only {@link Plan#options}. */
   public static Plan.Options decodeOptions(byte[] content) {
-BinaryReader reader = skipToNoise(content);
+    BinaryReader reader = skipToNoise(content);
     reader.readVarint();
     return readOptions(content, readFlags(reader), reader);
   }
@@ -320,7 +326,11 @@ BinaryReader reader = skipToNoise(content);
 
   /** Writes the fields that precede the constraints. */
   private void writeLeadingFields(
-      Plan plan, int noiseDb, List<PlanId> replaces, List<Reservation> reservations, BinaryWriter writer) {
+      Plan plan,
+      int noiseDb,
+      List<PlanId> replaces,
+      List<Reservation> reservations,
+      BinaryWriter writer) {
     writer
         .writeVarint(HASHED_VERSION)
         .writeVarint(baseSeconds)

@@ -3,8 +3,6 @@ package com.nightjar.skyway.model;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +88,6 @@ public final class ShardMap {
   public static ShardMap createHashed(int shardCount, Airspace airspace) {
     return new ShardMap(shardCount, List.of(), listNetworkZones(airspace));
   }
-
 
   /**
    * Returns the same partitions, with {@code partitionsPerShard} consecutive ones in each shard.

@@ -122,7 +122,9 @@ class PlanCodecTest {
   void idIgnoresStatingDefaultNoiseButContentKeepsIt() {
     EncodedPlan stated = PlanCodec.encodePlan(createFlight("a", 0, 1, 70), AIRSPACE);
 
-    assertThat(stated.id()).isEqualTo(getId(createFlight("a", 0, 1, Noise.UNSTATED))).isNotEqualTo(getId(createFlight("a", 0, 1, 71)));
+    assertThat(stated.id())
+        .isEqualTo(getId(createFlight("a", 0, 1, Noise.UNSTATED)))
+        .isNotEqualTo(getId(createFlight("a", 0, 1, 71)));
     assertThat(stated.decodePlan().noiseDb()).isEqualTo(70);
     assertThat(PlanCodec.matchesId(createFlight("a", 0, 1, 69), stated.id(), AIRSPACE)).isFalse();
   }
@@ -132,7 +134,8 @@ class PlanCodecTest {
     Plan flight = createFlight("order-1842", 0, 2, 70);
     PlanId savedId = PlanId.parseId("ba1455fc4c4d9722f25454de009a02e458358fb7e948bc9d");
 
-    assertThat(PlanCodec.findAliasId(PlanCodec.encodePlan(flight, AIRSPACE), AIRSPACE)).isEqualTo(savedId);
+    assertThat(PlanCodec.findAliasId(PlanCodec.encodePlan(flight, AIRSPACE), AIRSPACE))
+        .isEqualTo(savedId);
     assertThat(PlanCodec.matchesId(flight, savedId, AIRSPACE)).isTrue();
   }
 

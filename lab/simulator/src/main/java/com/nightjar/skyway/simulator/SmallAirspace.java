@@ -58,7 +58,7 @@ final class SmallAirspace {
             .groupPartitions(partitionsPerShard);
   }
 
-    /** Cuts the curve of zones into ranges of nearly equal weight. */
+  /** Cuts the curve of zones into ranges of nearly equal weight. */
   private static ShardMap createBalancedMap(
       int shardCount, Airspace airspace, Map<Integer, Double> weightByZone) {
     ShardMap hashedMap = ShardMap.createHashed(shardCount, airspace);
@@ -85,7 +85,7 @@ final class SmallAirspace {
     return new ShardMap(shardCount, List.copyOf(firstZones), hashedMap.networkZones());
   }
 
-Airspace getAirspace() {
+  Airspace getAirspace() {
     return airspace;
   }
 

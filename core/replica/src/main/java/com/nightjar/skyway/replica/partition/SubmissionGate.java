@@ -50,9 +50,11 @@ final class SubmissionGate {
   /** Counts the plan as waiting until {@link #releasePlan}, or raises {@link RequestException}. */
   PendingPlan admitPlan(PartitionRequest.Submit submit, long appliedPosition, long nowMicros) {
     health.requireServing();
-if (engine.hasUndecidedAlias(submit.plan())) {
-throw new RequestException(ErrorCode.UNAVAILABLE, "the plan may be pending under an earlier id; this attempt is not saved");
-}
+    if (engine.hasUndecidedAlias(submit.plan())) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the plan may be pending under an earlier id; this attempt is not saved");
+    }
     boolean isExpired = health.isExpired(submit.expiryMicros());
     // An expired plan is invalid only if no attempt of it can still be decided.
     if (isExpired

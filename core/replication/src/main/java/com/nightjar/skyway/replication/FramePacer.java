@@ -45,7 +45,11 @@ final class FramePacer {
     int neededCount = member.majority - 1;
     fallbackRoundTripMicros =
         neededCount > 0 && count >= neededCount ? sortBuffer[neededCount - 1] : ownMicros;
-    toleranceMicros = Math.min((slowestMicros - ownMicros) / 3, member.flushIntervalMicros);
+    toleranceMicros =
+        Math.clamp(
+            (slowestMicros - ownMicros - member.flushIntervalMicros) / 3,
+            0,
+            member.flushIntervalMicros);
   }
 
   /** Returns the time between two frames to {@code peer} while entries for it wait. */

@@ -19,7 +19,7 @@ public record PollIntervals(long frameMicros, long commitMicros) {
   private static final int MAX_VOTER_POLL_COUNT = 3;
 
   /** A verdict waits for several polls, so each may take only this part of its slack. */
-  private static final int SLACK_DIVISOR = 6;
+  private static final int SLACK_DIVISOR = 12;
 
   /** From a slack of this many flush intervals on, commits wait for the flush. */
   private static final int BATCHING_SLACK_FACTOR = 3;

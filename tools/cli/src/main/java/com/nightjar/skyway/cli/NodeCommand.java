@@ -40,8 +40,8 @@ final class NodeCommand implements Callable<Integer> {
   /** The shorter interval's packets alone take most of one core. See journal/scaling.md. */
   private static final long SMALL_MACHINE_FLUSH_INTERVAL_MICROS = 6_000;
 
-  /** Each thread wakes at every poll, and two suffice for the peak. See journal/rush-tuning.md. */
-  private static final int DECIDING_THREAD_COUNT = 2;
+  /** Two would save wake-ups, but saturate in dense conflicts. See journal/node-cost.md. */
+  private static final int DECIDING_THREAD_COUNT = 4;
 
   private static final Duration FIRST_WARM_UP_LIMIT = Duration.ofSeconds(90);
 
@@ -96,7 +96,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "N",
       defaultValue = "${env:SKYWAY_DECIDING_THREADS}",
       description =
-          "The most threads that decide plans, from 1 to 64. A partition uses only one. Default: $$SKYWAY_DECIDING_THREADS, or 2, or 1 with under 4 processors.")
+          "The most threads that decide plans, from 1 to 64. A partition uses only one. Default: $$SKYWAY_DECIDING_THREADS, or one for every two processors, up to 4.")
   private @Nullable Integer decidingThreadCount;
 
   @Option(names = "--zone-policy", defaultValue = "${env:SKYWAY_ZONE_POLICY}", hidden = true)

@@ -53,7 +53,7 @@ final class AttemptIndexer {
       attempt.isLate = true;
       scheduler.removeFromWorstCase(attempt);
     }
-    queues.unindexed.add(attempt);
+    queues.unindexed.addAttempt(attempt);
   }
 
   /**
@@ -62,10 +62,10 @@ final class AttemptIndexer {
    */
   long indexAttempts(long closedPosition, long maxCost) {
     long cost = 0;
-    while (cost < maxCost && AttemptQueues.getFirstPosition(queues.unindexed) <= closedPosition) {
+    while (cost < maxCost && queues.unindexed.getFirstPosition() <= closedPosition) {
       cost += indexBatch(closedPosition);
     }
-    return Math.min(closedPosition, AttemptQueues.getFirstPosition(queues.unindexed) - 1);
+    return Math.min(closedPosition, queues.unindexed.getFirstPosition() - 1);
   }
 
   /** Returns the cost of the batch. */
@@ -77,7 +77,7 @@ final class AttemptIndexer {
     int cost = 0;
     for (TrackedAttempt attempt : attempts) {
       if (cost >= BATCH_COST) {
-        queues.unindexed.add(attempt);
+        queues.unindexed.addAttempt(attempt);
         continue;
       }
       queues.indexed.add(attempt);
@@ -109,8 +109,8 @@ final class AttemptIndexer {
   private List<TrackedAttempt> removeNextAttempts(long closedPosition) {
     List<TrackedAttempt> attempts = new ArrayList<>(MAX_BATCH_SIZE);
     while (attempts.size() < MAX_BATCH_SIZE
-        && AttemptQueues.getFirstPosition(queues.unindexed) <= closedPosition) {
-      attempts.add(queues.unindexed.remove());
+        && queues.unindexed.getFirstPosition() <= closedPosition) {
+      attempts.add(queues.unindexed.removeFirst());
     }
     return attempts;
   }

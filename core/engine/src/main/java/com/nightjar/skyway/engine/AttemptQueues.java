@@ -12,7 +12,7 @@ import java.util.TreeSet;
  * dropped attempt stays in a queue until it reaches the head.
  */
 final class AttemptQueues {
-  final PriorityQueue<TrackedAttempt> unindexed = new PriorityQueue<>();
+  final AttemptHeap unindexed = new AttemptHeap();
   final ArrayDeque<TrackedAttempt> indexed = new ArrayDeque<>();
   final TreeSet<TrackedAttempt> deferred = new TreeSet<>();
 
@@ -36,10 +36,10 @@ final class AttemptQueues {
   /** Returns the attempts of both queues at or below {@code position}. */
   List<TrackedAttempt> listQueuedAttempts(long position) {
     List<TrackedAttempt> attempts = new ArrayList<>();
-    while (!unindexed.isEmpty() && getFirstPosition(unindexed) <= position) {
-      attempts.add(unindexed.remove());
+    while (!unindexed.isEmpty() && unindexed.getFirstPosition() <= position) {
+      attempts.add(unindexed.removeFirst());
     }
-    unindexed.addAll(attempts);
+    attempts.forEach(unindexed::addAttempt);
     indexed.stream().takeWhile(attempt -> attempt.position <= position).forEach(attempts::add);
     return attempts;
   }

@@ -170,9 +170,14 @@ final class OperatorQuotas {
       Area area = footprint.areas().get(index);
       maxTripleCount += (long) Long.bitCount(area.getUnionMask()) * area.getLaneCount();
     }
-    return maxTripleCount * footprint.units() > MAX_SMALL_PLAN_AMOUNT
-        && footprint.areas().stream().mapToLong(Area::countTriples).sum() * footprint.units()
-            > MAX_SMALL_PLAN_AMOUNT;
+    if (maxTripleCount * footprint.units() <= MAX_SMALL_PLAN_AMOUNT) {
+      return false;
+    }
+    long amount = 0;
+    for (int index = 0; index < footprint.areas().size() && amount <= MAX_SMALL_PLAN_AMOUNT; index++) {
+      amount += (long) footprint.areas().get(index).countTriples() * footprint.units();
+    }
+    return amount > MAX_SMALL_PLAN_AMOUNT;
   }
 
   /** Returns pairs of a zone and the unit-triples in it, or none for a small plan. */

@@ -155,9 +155,9 @@ final class PlanLoader {
   PlanLoader(EngineState state, AttemptQueues queues, Retention retention) {
     this.state = state;
     this.retention = retention;
-    firstDeferredPosition = AttemptQueues.getFirstPosition(queues.unindexed);
+    firstDeferredPosition = queues.unindexed.getFirstPosition();
     while (!queues.unindexed.isEmpty()) {
-      TrackedAttempt attempt = queues.unindexed.remove();
+      TrackedAttempt attempt = queues.unindexed.removeFirst();
       queues.addDeferred(attempt);
       retention.retainForAttempt(attempt);
       attempt.footprint = state.footprints.buildFootprint(attempt.plan, attempt.handle);

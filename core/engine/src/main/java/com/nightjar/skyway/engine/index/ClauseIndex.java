@@ -34,7 +34,7 @@ public final class ClauseIndex {
   private static final long INTERVAL_BYTES = 48;
 
   private final WordArena arena = new WordArena();
-  private final Int2IntHashMap firstAddressByHandle = new Int2IntHashMap(WordArena.NULL);
+  private final AddressTable firstAddresses = new AddressTable();
   private final IntArrayList addresses = new IntArrayList();
 
   private final ClauseBuckets buckets = new ClauseBuckets();
@@ -166,7 +166,7 @@ public final class ClauseIndex {
 
   /** Removes the clauses of a plan, if it has any. */
   void removeClauses(int handle) {
-    int address = firstAddressByHandle.remove(handle);
+    int address = firstAddresses.replaceAddress(handle, WordArena.NULL);
     while (address != WordArena.NULL) {
       Clause clause = readClause(address);
       int networkIndex = (int) arena.getWord(address + NETWORK_INDEX);
@@ -187,7 +187,7 @@ public final class ClauseIndex {
     int address = arena.allocateRun(getRecordSize(clause));
     long[] words = arena.getChunk(address);
     int offset = WordArena.getOffset(address);
-    long nextAddress = firstAddressByHandle.put(constraint.handle(), address);
+    long nextAddress = firstAddresses.replaceAddress(constraint.handle(), address);
     words[offset + HANDLE] =
         nextAddress << Integer.SIZE | Integer.toUnsignedLong(constraint.handle());
     words[offset + START_SLOT] = constraint.startSlot();

@@ -28,7 +28,7 @@ final class ConstraintRecords {
   private static final int RECORD_SIZE = 8;
 
   private final WordArena arena = new WordArena();
-  private final Int2IntHashMap firstAddressByHandle = new Int2IntHashMap(WordArena.NULL);
+  private final AddressTable firstAddresses = new AddressTable();
   private final Int2ObjectHashMap<SlotSchedule> scheduleByAddress = new Int2ObjectHashMap<>();
 
   /** Returns the address of a new record. */
@@ -47,7 +47,7 @@ final class ConstraintRecords {
     words[offset + END_SLOT] = constraint.endSlot();
     words[offset + LIMIT] = constraint.limit();
     words[offset + HANDLE] = joinHalves(constraint.rule().ordinal(), constraint.handle());
-    words[offset + NEXT_ADDRESS] = firstAddressByHandle.put(constraint.handle(), address);
+    words[offset + NEXT_ADDRESS] = firstAddresses.replaceAddress(constraint.handle(), address);
     return address;
   }
 
@@ -70,17 +70,14 @@ final class ConstraintRecords {
 
   /** Returns the address of one of a plan's records, or {@link WordArena#NULL}. */
   int findAddress(int handle) {
-    return firstAddressByHandle.get(handle);
+    return firstAddresses.getAddress(handle);
   }
 
   /** Removes the record that {@link #findAddress} returns. */
   void removeFirstRecord(int handle) {
-    int address = firstAddressByHandle.remove(handle);
-    int nextAddress = (int) arena.getWord(address + NEXT_ADDRESS);
-    if (nextAddress != WordArena.NULL) {
-      firstAddressByHandle.put(handle, nextAddress);
-    }
-    scheduleByAddress.remove(address);
+    int address = findAddress(handle);
+firstAddresses.replaceAddress(handle, (int) arena.getWord(address + NEXT_ADDRESS));
+scheduleByAddress.remove(address);
     arena.freeRun(Runs.createRun(address, 0, RECORD_SIZE));
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.BitSet;
 import com.nightjar.skyway.model.AirspaceConfig;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,13 @@ public final class CorridorTable {
   /** The words of one corridor in one tile, in the order of the visitor's parameters. */
   private static final int CORRIDOR_SIZE = 3;
 
+private static final int FILTER_SIZE = 1 << 16;
+
   private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
   private final long[] corridorWords;
+
+  /** One bit for each hash of a tile with a row. It saves the other tiles a cache miss. */
+  private final BitSet corridorTiles = new BitSet(FILTER_SIZE);
 
   public CorridorTable(AirspaceConfig config, Tiles tiles) {
     Map<Long, LongArrayList> wordsByTile = new TreeMap<>();
@@ -35,7 +41,8 @@ public final class CorridorTable {
         tiles
             .groupCells(corridors.get(index).cells())
             .forEachLong((tile, mask) -> {
-              int row = rows.getOrCreateRow(tile);
+              corridorTiles.set(RowTable.hashKey(tile, FILTER_SIZE - 1));
+int row = rows.getOrCreateRow(tile);
               rows.setWord(row + CELL_MASK, rows.getWord(row + CELL_MASK) | mask);
               wordsByTile
                   .computeIfAbsent(tile, _ -> new LongArrayList())
@@ -53,13 +60,13 @@ public final class CorridorTable {
   }
 
   boolean hasCorridor(long tile, long cellMask) {
-    int row = rows.findRow(tile);
+    int row = findRow(tile);
     return row != RowTable.MISSING && (rows.getWord(row + CELL_MASK) & cellMask) != 0;
   }
 
   /** Visits the corridors that contain a cell of {@code area}. */
   void visitCorridors(Area area, CorridorVisitor visitor) {
-    int row = rows.findRow(area.getTile());
+    int row = findRow(area.getTile());
     if (row == RowTable.MISSING || (rows.getWord(row + CELL_MASK) & area.getUnionMask()) == 0) {
       return;
     }
@@ -72,5 +79,9 @@ public final class CorridorTable {
             area, corridorWords[offset], corridorWords[offset + 1], corridorWords[offset + 2]);
       }
     }
+  }
+
+  private int findRow(long tile) {
+    return corridorTiles.get(RowTable.hashKey(tile, FILTER_SIZE - 1)) ? rows.findRow(tile) : RowTable.MISSING;
   }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A map with ordered keys, for nearly consecutive keys that are read often and added rarely. */
 final class SortedLongMap<T> {
-  private static final int CACHE_SIZE = 256;
+  /** The booking horizon has 2,700 periods with the default slot length. */
+  private static final int CACHE_SIZE = 4096;
 
   /** The last value that was found for each remainder of a key, which saves hashing and probing. */
   private final List<@Nullable T> cachedValues =

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,7 +76,10 @@ public final class WordArena {
   /** By size, the free blocks. Runs use them up before the arena grows. */
   private final TreeMap<Integer, IntArrayList> freeBlocks = new TreeMap<>();
 
-  /** The unused words from which runs and blocks are cut. */
+  /** The last key of {@link #freeBlocks}, or 0. It saves most runs a search. */
+  private int maxFreeBlockSize;
+
+/** The unused words from which runs and blocks are cut. */
   private int nextAddress = FIRST_OFFSET;
 
   private int remainingCount = MIN_CHUNK_SIZE - FIRST_OFFSET;
@@ -167,8 +171,8 @@ public final class WordArena {
     if (address != NULL) {
       return address;
     }
-    Integer blockSize = size <= recycledCount ? null : freeBlocks.ceilingKey(size);
-    if (blockSize != null) {
+    if (size > recycledCount && size <= maxFreeBlockSize) {
+int blockSize = Objects.requireNonNull(freeBlocks.ceilingKey(size));
       freeRecycledWords();
       recycledCount = blockSize;
       recycledAddress = reuseBlock(blockSize);
@@ -294,6 +298,7 @@ public final class WordArena {
   private void addFreeBlock(int address, int size) {
     freeBlocks.computeIfAbsent(size, _ -> new IntArrayList()).addInt(address);
     freeWordCount += size;
+maxFreeBlockSize = Math.max(maxFreeBlockSize, size);
   }
 
   private int reuseBlock(int size) {
@@ -303,6 +308,7 @@ public final class WordArena {
     }
     if (addresses.size() == 1) {
       freeBlocks.remove(size);
+maxFreeBlockSize = freeBlocks.isEmpty() ? 0 : freeBlocks.lastKey();
     }
     freeWordCount -= size;
     return addresses.popInt();

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.service;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
@@ -46,6 +49,9 @@ public final class FeedService {
   private final ClosureFinder closures;
   private final FeedTail tail;
   private final SharedQuota subscribers = new SharedQuota("feed subscribers", MAX_SUBSCRIBER_COUNT);
+
+  /** An account reads one replay page at a time. This is the read that a new one follows. */
+  private final Map<String, CompletableFuture<?>> lastReplayByAccount = new ConcurrentHashMap<>();
 
   FeedService(Airspace airspace, ReplicaCalls replica, ReadScheduler scheduler, Executor workers) {
     this.airspace = airspace;
@@ -106,6 +112,14 @@ public final class FeedService {
     private final PlanFilter filter;
     private final Runnable releaseQuota;
     private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final AtomicReference<@Nullable FeedPage> replayPage = new AtomicReference<>();
+
+    /**
+     * The read of {@link #replayPage}. It may wait long enough to be tenured, and as its value the
+     * page would then survive every young collection.
+     */
+    private @Nullable CompletableFuture<?> replay;
+
     private long position;
 
     /** The position through which events were sent ahead of their order. */
@@ -145,7 +159,7 @@ public final class FeedService {
       hasStarted = true;
       return poll.thenCompose(_ ->
           scheduler.encodeOutput(
-              isLive ? liveContext : context, () -> encoder.apply(takeEvents()), getByteCount));
+              isLive || events.isEmpty() ? liveContext : context, () -> encoder.apply(takeEvents()), getByteCount));
     }
 
     @Override
@@ -176,18 +190,54 @@ public final class FeedService {
       return tail.readPage(position)
           .thenComposeAsync(
               shared -> {
-                isLive = shared.getStart() <= position;
-                return isLive
-                    ? CompletableFuture.completedFuture(shared)
-                    : readOwnPage(position, ReadBound.NONE);
-              },
-              workers)
-          .thenCompose(this::selectEvents)
+                isLive = replay == null && shared.getStart() <= position;
+                return isLive ? selectEvents(shared) : pollReplay();
+              }, workers)
           .thenApply(selected -> {
             events = selected;
             return events.isEmpty()
                 && !isClosed.get()
                 && System.nanoTime() - progressNanos < PROGRESS_INTERVAL_NANOS;
+          });
+    }
+
+    /**
+     * Yields no events if the next page takes longer than the progress interval. Writing the
+     * progress event then detects a client that has left, whose page is never read.
+     */
+    private CompletableFuture<List<FeedEvent>> pollReplay() {
+      if (replay == null) {
+        replay = queueReplay();
+      }
+      return replay
+          .thenApply(_ -> true)
+          .completeOnTimeout(false, PROGRESS_INTERVAL_NANOS, TimeUnit.NANOSECONDS)
+          .thenComposeAsync(
+              isRead -> {
+                if (!isRead) {
+                  return CompletableFuture.completedFuture(List.of());
+                }
+                replay = null;
+                FeedPage page = replayPage.getAndSet(null);
+                return page == null ? CompletableFuture.completedFuture(List.of()) : selectEvents(page);
+              },
+              workers);
+    }
+
+    private CompletableFuture<?> queueReplay() {
+      long after = position;
+      CompletableFuture<Boolean> end = new CompletableFuture<>();
+      CompletableFuture<?> previous = lastReplayByAccount.put(context.account(), end);
+      return (previous == null ? CompletableFuture.allOf() : previous)
+          .thenComposeAsync(
+              _ ->
+                  isClosed.get()
+                      ? CompletableFuture.allOf()
+                      : readOwnPage(after, ReadBound.NONE).thenAccept(replayPage::set),
+              workers)
+          .whenComplete((_, _) -> {
+            lastReplayByAccount.remove(context.account(), end);
+            end.complete(true);
           });
     }
 

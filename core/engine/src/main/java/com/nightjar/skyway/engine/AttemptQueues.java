@@ -3,7 +3,6 @@ package com.nightjar.skyway.engine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeSet;
 

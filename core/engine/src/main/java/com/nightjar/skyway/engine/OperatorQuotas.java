@@ -174,7 +174,9 @@ final class OperatorQuotas {
       return false;
     }
     long amount = 0;
-    for (int index = 0; index < footprint.areas().size() && amount <= MAX_SMALL_PLAN_AMOUNT; index++) {
+    for (int index = 0;
+        index < footprint.areas().size() && amount <= MAX_SMALL_PLAN_AMOUNT;
+        index++) {
       amount += (long) footprint.areas().get(index).countTriples() * footprint.units();
     }
     return amount > MAX_SMALL_PLAN_AMOUNT;

@@ -15,14 +15,9 @@ import java.util.List;
 public final class Training {
   private static final int MAX_PLANS_PER_SECOND = 20_000;
 
-  /** These rounds take the branches of plain connections, of shards and of dense conflicts. */
+  /** These rounds take the branches of plain connections and of shards. */
   private static final List<Round> SHORT_ROUNDS =
       List.of(
-          new Round(
-              new ClusterConfig(3, 1, true, 4_000),
-              Profile.DENSE_CONFLICTS,
-              18_000,
-              MAX_PLANS_PER_SECOND),
           new Round(
               new ClusterConfig(2, 2, true, 4_000),
               Profile.LONG_ROUTES,
@@ -34,12 +29,11 @@ public final class Training {
               12_000,
               MAX_PLANS_PER_SECOND));
 
-  /** The rush with incidents dominates the profiles, and is long enough for the tables to grow. */
-  private static final Round RUSH_ROUND =
-      new Round(
-          new ClusterConfig(5, 1, true, 2_000), Profile.INCIDENT, 150_000, MAX_PLANS_PER_SECOND);
+  /** This round dominates the profiles, and is long enough for the tables to grow. */
+  private static final Round MAIN_ROUND =
+      new Round(new ClusterConfig(5, 1, true, 2_000), Profile.MIXED, 150_000, MAX_PLANS_PER_SECOND);
 
-  /** One node of the rush is down for the part after this one. */
+  /** One node of that round is down for the part after this one. */
   private static final int CRASH_PART = 4;
 
   private Training() {}
@@ -54,7 +48,7 @@ public final class Training {
     for (Round round : SHORT_ROUNDS) {
       answerCount += round.runRound(resourceConfig, 0, deadline, (_, _) -> true);
     }
-    answerCount += RUSH_ROUND.runRound(resourceConfig, 1, deadline, Training::restartNode);
+    answerCount += MAIN_ROUND.runRound(resourceConfig, 1, deadline, Training::restartNode);
     WarmUp.waitForIdleCompiler(deadline);
     return answerCount;
   }

@@ -27,10 +27,10 @@ final class BookingScenario implements Scenario {
   private final RushScenario rush;
   private final Country country;
 
-  BookingScenario(WorkloadConfig config, SplittableRandom random) {
+  BookingScenario(WorkloadConfig config, RushScenario rush, SplittableRandom random) {
     this.config = config;
     this.random = random;
-    rush = new RushScenario(config, random);
+    this.rush = rush;
     country = rush.getCountry();
   }
 

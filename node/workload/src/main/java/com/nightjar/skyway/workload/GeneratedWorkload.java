@@ -37,11 +37,13 @@ public final class GeneratedWorkload implements Workload {
         switch (config.profile()) {
           case RUSH, CROWD -> new RushScenario(config, random);
           case CONFLICTS -> new ConflictScenario(config, Metro.ALL, random);
-          case DENSE_CONFLICTS -> new DenseConflictScenario(config, random);
-          case BOOKINGS -> new BookingScenario(config, random);
+          case DENSE_CONFLICTS ->
+              MixedScenario.addDenseConflicts(new RushScenario(config, random), config, random);
+          case MIXED -> MixedScenario.createMixed(config, random);
+          case BOOKINGS -> new BookingScenario(config, new RushScenario(config, random), random);
           case PERCOLATION -> new PercolationScenario(config, random);
-          case INCIDENT -> new IncidentScenario(config, random);
-          case LONG_ROUTES -> new LongRouteScenario(config, random);
+          case INCIDENT -> new IncidentScenario(config, new RushScenario(config, random), random);
+          case LONG_ROUTES -> new LongRouteScenario(new Country(config), random);
           case HOT_HUB -> new HotCellScenario(config, random, 1);
           case HOT_PAIR -> new HotCellScenario(config, random, 2);
           case CHAIN -> new ChainScenario(config);

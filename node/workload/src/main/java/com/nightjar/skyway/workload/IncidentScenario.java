@@ -39,9 +39,9 @@ final class IncidentScenario implements Scenario {
 
   private final Deque<Event> events = new ArrayDeque<>();
 
-  IncidentScenario(WorkloadConfig config, SplittableRandom random) {
+  IncidentScenario(WorkloadConfig config, RushScenario rush, SplittableRandom random) {
     this.random = random;
-    rush = new RushScenario(config, random);
+    this.rush = rush;
     operationCount = config.getOperationCount();
     quietSeconds = Plans.LEAD_SECONDS + rush.getCountry().getHorizonSeconds() + 7200;
     if (config.part().index() == 0) {

@@ -18,8 +18,8 @@ final class LongRouteScenario implements Scenario {
   private final Country country;
   private final SplittableRandom random;
 
-  LongRouteScenario(WorkloadConfig config, SplittableRandom random) {
-    this.country = new Country(config);
+  LongRouteScenario(Country country, SplittableRandom random) {
+    this.country = country;
     this.random = random;
   }
 

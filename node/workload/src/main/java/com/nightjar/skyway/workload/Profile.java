@@ -16,7 +16,8 @@ public enum Profile {
   CHAIN,
   DENSE_CONFLICTS,
   BOOKINGS,
-  CROWD;
+  CROWD,
+  MIXED;
 
   /** Returns the profile whose {@link #toString} is {@code name}. */
   public static Profile parseProfile(String name) {

@@ -6,7 +6,6 @@ import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
 
 /**

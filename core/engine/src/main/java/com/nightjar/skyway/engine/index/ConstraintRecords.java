@@ -1,7 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.model.Rule;
-import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -76,8 +75,8 @@ final class ConstraintRecords {
   /** Removes the record that {@link #findAddress} returns. */
   void removeFirstRecord(int handle) {
     int address = findAddress(handle);
-firstAddresses.replaceAddress(handle, (int) arena.getWord(address + NEXT_ADDRESS));
-scheduleByAddress.remove(address);
+    firstAddresses.replaceAddress(handle, (int) arena.getWord(address + NEXT_ADDRESS));
+    scheduleByAddress.remove(address);
     arena.freeRun(Runs.createRun(address, 0, RECORD_SIZE));
   }
 

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.BitSet;
 import com.nightjar.skyway.model.AirspaceConfig;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +23,7 @@ public final class CorridorTable {
   /** The words of one corridor in one tile, in the order of the visitor's parameters. */
   private static final int CORRIDOR_SIZE = 3;
 
-private static final int FILTER_SIZE = 1 << 16;
+  private static final int FILTER_SIZE = 1 << 16;
 
   private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
   private final long[] corridorWords;
@@ -42,7 +42,7 @@ private static final int FILTER_SIZE = 1 << 16;
             .groupCells(corridors.get(index).cells())
             .forEachLong((tile, mask) -> {
               corridorTiles.set(RowTable.hashKey(tile, FILTER_SIZE - 1));
-int row = rows.getOrCreateRow(tile);
+              int row = rows.getOrCreateRow(tile);
               rows.setWord(row + CELL_MASK, rows.getWord(row + CELL_MASK) | mask);
               wordsByTile
                   .computeIfAbsent(tile, _ -> new LongArrayList())
@@ -82,6 +82,8 @@ int row = rows.getOrCreateRow(tile);
   }
 
   private int findRow(long tile) {
-    return corridorTiles.get(RowTable.hashKey(tile, FILTER_SIZE - 1)) ? rows.findRow(tile) : RowTable.MISSING;
+    return corridorTiles.get(RowTable.hashKey(tile, FILTER_SIZE - 1))
+        ? rows.findRow(tile)
+        : RowTable.MISSING;
   }
 }

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.engine.index;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +79,7 @@ public final class WordArena {
   /** The last key of {@link #freeBlocks}, or 0. It saves most runs a search. */
   private int maxFreeBlockSize;
 
-/** The unused words from which runs and blocks are cut. */
+  /** The unused words from which runs and blocks are cut. */
   private int nextAddress = FIRST_OFFSET;
 
   private int remainingCount = MIN_CHUNK_SIZE - FIRST_OFFSET;
@@ -172,7 +172,7 @@ public final class WordArena {
       return address;
     }
     if (size > recycledCount && size <= maxFreeBlockSize) {
-int blockSize = Objects.requireNonNull(freeBlocks.ceilingKey(size));
+      int blockSize = Objects.requireNonNull(freeBlocks.ceilingKey(size));
       freeRecycledWords();
       recycledCount = blockSize;
       recycledAddress = reuseBlock(blockSize);
@@ -298,7 +298,7 @@ int blockSize = Objects.requireNonNull(freeBlocks.ceilingKey(size));
   private void addFreeBlock(int address, int size) {
     freeBlocks.computeIfAbsent(size, _ -> new IntArrayList()).addInt(address);
     freeWordCount += size;
-maxFreeBlockSize = Math.max(maxFreeBlockSize, size);
+    maxFreeBlockSize = Math.max(maxFreeBlockSize, size);
   }
 
   private int reuseBlock(int size) {
@@ -308,7 +308,7 @@ maxFreeBlockSize = Math.max(maxFreeBlockSize, size);
     }
     if (addresses.size() == 1) {
       freeBlocks.remove(size);
-maxFreeBlockSize = freeBlocks.isEmpty() ? 0 : freeBlocks.lastKey();
+      maxFreeBlockSize = freeBlocks.isEmpty() ? 0 : freeBlocks.lastKey();
     }
     freeWordCount -= size;
     return addresses.popInt();

@@ -1,8 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
@@ -16,11 +13,14 @@ import com.nightjar.skyway.server.security.Caller;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -159,7 +159,9 @@ public final class FeedService {
       hasStarted = true;
       return poll.thenCompose(_ ->
           scheduler.encodeOutput(
-              isLive || events.isEmpty() ? liveContext : context, () -> encoder.apply(takeEvents()), getByteCount));
+              isLive || events.isEmpty() ? liveContext : context,
+              () -> encoder.apply(takeEvents()),
+              getByteCount));
     }
 
     @Override
@@ -192,7 +194,8 @@ public final class FeedService {
               shared -> {
                 isLive = replay == null && shared.getStart() <= position;
                 return isLive ? selectEvents(shared) : pollReplay();
-              }, workers)
+              },
+              workers)
           .thenApply(selected -> {
             events = selected;
             return events.isEmpty()
@@ -219,7 +222,9 @@ public final class FeedService {
                 }
                 replay = null;
                 FeedPage page = replayPage.getAndSet(null);
-                return page == null ? CompletableFuture.completedFuture(List.of()) : selectEvents(page);
+                return page == null
+                    ? CompletableFuture.completedFuture(List.of())
+                    : selectEvents(page);
               },
               workers);
     }

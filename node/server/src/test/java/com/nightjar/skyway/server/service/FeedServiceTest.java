@@ -67,7 +67,9 @@ class FeedServiceTest {
 
   private void answerListing(Query.Listing listing, ResponseHandler<ReadResult<PlanPage>> handler) {
     Runnable answer =
-        () -> handler.onResult(new ReadResult<>(LAST_POSITION, new PlanPage(List.of(), LAST_POSITION)));
+        () ->
+            handler.onResult(
+                new ReadResult<>(LAST_POSITION, new PlanPage(List.of(), LAST_POSITION)));
     if (listing.limit() == 0 || listing.after() == LAST_POSITION) {
       answer.run();
     } else {

@@ -1,16 +1,6 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.model.Configuration;
-import com.nightjar.skyway.model.Conflict;
-import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.Evidence;
-import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanRecord;
-import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.PlanPage;
@@ -21,41 +11,48 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replication.OperatorStatement;
-import com.nightjar.skyway.server.http.TestServer;
-import com.nightjar.skyway.server.security.Caller;
 import java.util.function.BiConsumer;
 
 /** A replica that answers only listings. */
-record ListingReplica(BiConsumer<Query.Listing, ResponseHandler<ReadResult<PlanPage>>> answerListing)
+record ListingReplica(
+    BiConsumer<Query.Listing, ResponseHandler<ReadResult<PlanPage>>> answerListing)
     implements ReplicaService {
   @Override
   @SuppressWarnings("unchecked") // It is the type argument of Query.Listing.
-  public <T> void runQuery(Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
+  public <T> void runQuery(
+      Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
     ResponseHandler<?> listingHandler = handler;
-    answerListing.accept((Query.Listing) query, (ResponseHandler<ReadResult<PlanPage>>) listingHandler);
-}
-    @Override
-    public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
-      throw new UnsupportedOperationException();
-    }
-    @Override
-    public Configuration getConfiguration() {
-      return Configuration.INITIAL;
-    }
-    @Override
-    public long getConfigurationThrough() {
-      return Long.MAX_VALUE;
-    }
-    @Override
-    public long getServiceMicros() {
-      throw new UnsupportedOperationException();
-    }
-    @Override
-    public void submitStatement(OperatorStatement statement) {
-      throw new UnsupportedOperationException("submitStatement");
-    }
-    @Override
-    public NodeStatus getStatus() {
-      throw new UnsupportedOperationException();
-    }
+    answerListing.accept(
+        (Query.Listing) query, (ResponseHandler<ReadResult<PlanPage>>) listingHandler);
+  }
+
+  @Override
+  public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Configuration getConfiguration() {
+    return Configuration.INITIAL;
+  }
+
+  @Override
+  public long getConfigurationThrough() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public long getServiceMicros() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void submitStatement(OperatorStatement statement) {
+    throw new UnsupportedOperationException("submitStatement");
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    throw new UnsupportedOperationException();
+  }
 }

@@ -70,7 +70,6 @@ def create_parser():
     load.add_argument("--seconds", type=int, default=30, help="the measured duration")
     load.add_argument("--warm-up-seconds", type=int, default=15)
     load.add_argument("--kill-every", type=int, metavar="SECONDS", help="kill and restart random nodes")
-    load.add_argument("--down", nargs="+", default=[], metavar="NODE", help="do not wait for these nodes")
     add_command("export", export_listing).add_argument("label", help="a name that no earlier export had")
     collect = add_command("collect", collect_records)
     collect.add_argument("label")

@@ -10,11 +10,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from bundle import start_lab_command
-from result_files import download_file, download_files, publish_text, retry_call
+from result_files import download_available_files, download_file, download_files, publish_text, retry_call
 from usage import format_report, measure_rates
 
 START_DELAY_SECONDS = 10
 RAMP_SECONDS = 8
+HEALTH_TIMEOUT_SECONDS = 10
+MAJORITY_COUNT = 7
 
 # Each load books two days of its own, within the limit of 30 days.
 BOOKING_HOURS = 48
@@ -25,16 +27,35 @@ def sleep_until(wall_time):
     time.sleep(max(0, wall_time - time.time()))
 
 
+def wait_for_nodes(run):
+    """Returns when all nodes are healthy, or after a timeout if too few are missing to stop a shard."""
+
+    def is_healthy(node):
+        try:
+            run.call_api(node, "/v1/health", 3)
+        except OSError:
+            return False
+        return True
+
+    waiting_nodes, progress_time = run.nodes, time.monotonic()
+    while waiting_nodes:
+        with ThreadPoolExecutor(128) as executor:
+            results = list(executor.map(is_healthy, waiting_nodes))
+        waiting_nodes = [node for node, result in zip(waiting_nodes, results, strict=True) if not result]
+        if any(results):
+            progress_time = time.monotonic()
+        elif len(waiting_nodes) < MAJORITY_COUNT - 1 and time.monotonic() - progress_time > HEALTH_TIMEOUT_SECONDS:
+            print("starting without", *(node["name"] for node in waiting_nodes), flush=True)
+            return
+        else:
+            time.sleep(1)
+
+
 def agree_on_start_time(host, options):
     """Returns the time at which the generators start."""
     run, name = host.run, f"start-{options.number}"
-
-    def wait_until_healthy(node):
-        retry_call(lambda: run.call_api(node, "/v1/health"), f"the health check of {node['name']}", 400)
-
     if host.name == run.generator_hosts[0]:
-        with ThreadPoolExecutor(32) as executor:
-            list(executor.map(wait_until_healthy, (node for node in run.nodes if node["name"] not in options.down)))
+        wait_for_nodes(run)
         publish_text(host.result_directory / name, str(int(time.time()) + START_DELAY_SECONDS))
     start_time = int(download_file(run.generator_hosts[0], name, host.download_directory).read_text())
     if start_time + options.warm_up_seconds < time.time():
@@ -76,7 +97,7 @@ def report_load(host, number):
     run, directory = host.run, host.download_directory
 
     def download_usages(hosts):
-        files = download_files([(name, f"usage-{number}-{name}.json") for name in hosts], directory, 180)
+        files = download_available_files([(name, f"usage-{number}-{name}.json") for name in hosts], directory, 30)
         return [json.loads(file.read_text()) for file in files]
 
     sources = [(name, f"summary-{number}-{part}.json") for part, name in enumerate(run.generator_hosts)]

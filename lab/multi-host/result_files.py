@@ -4,6 +4,7 @@ import functools
 import http.server
 import os
 import shutil
+import sys
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -35,7 +36,7 @@ def retry_call(function, description, timeout_seconds):
             return function()
         except OSError as error:
             if time.monotonic() > deadline:
-                raise SystemExit(f"{description} failed for {timeout_seconds} s: {error}") from error
+                raise TimeoutError(f"{description} failed for {timeout_seconds} s: {error}") from error
             time.sleep(0.5)
 
 
@@ -43,13 +44,23 @@ def download_file(host, name, directory, timeout_seconds=600):
     """Waits until host has published the file name, and returns its copy in directory."""
 
     def copy_file():
-        with urllib.request.urlopen(f"http://{host}:{PORT}/{name}", timeout=30) as response:
+        with urllib.request.urlopen(f"http://{host}:{PORT}/{name}", timeout=10) as response:
             with open(directory / name, "wb") as output:
                 shutil.copyfileobj(response, output, 1 << 20)
         return directory / name
 
     directory.mkdir(parents=True, exist_ok=True)
     return retry_call(copy_file, f"downloading {name} from {host}", timeout_seconds)
+
+
+def download_available_files(sources, directory, timeout_seconds):
+    """Like download_files, but reports and omits a file that does not arrive, because a large cluster loses hosts."""
+    with ThreadPoolExecutor(32) as executor:
+        downloads = [executor.submit(download_file, *source, directory, timeout_seconds) for source in sources]
+    for download in downloads:
+        if download.exception():
+            print(download.exception(), file=sys.stderr)
+    return [download.result() for download in downloads if not download.exception()]
 
 
 def download_files(sources, directory, timeout_seconds=600):

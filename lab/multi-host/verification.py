@@ -7,7 +7,7 @@ import subprocess
 import sys
 
 from bundle import start_lab_command
-from result_files import download_files, publish_text, retry_call
+from result_files import download_available_files, download_files, publish_text, retry_call
 
 
 def export_listing(host, options, _):
@@ -35,7 +35,8 @@ def export_listing(host, options, _):
 def download_digests(host, label):
     """Each region's digest covers all shards, so no node may stop before they are recorded."""
     sources = [(node["host"], f"digest-{label}-{node['host']}") for node in host.run.list_shard_groups()[0]]
-    download_files(sources, host.download_directory / label)
+    if not download_available_files(sources, host.download_directory / label, 20):
+        sys.exit("no region has recorded its digest")
 
 
 def collect_records(host, options, _):

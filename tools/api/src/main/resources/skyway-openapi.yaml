@@ -357,6 +357,37 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatusAnswer"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/cluster/layout:
+    get:
+      operationId: getLayouts
+      summary: Returns the current layout and its successor. It serves `skyway layout`, and needs scope configuration.
+      responses:
+        "200":
+          description: The layouts, in a form that may change between releases.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: runLayoutStep
+      summary: Runs one step of `skyway layout change` on this node. It needs scope configuration.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200":
+          description: The step is done.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/cluster/layout/progress:
+    get:
+      operationId: getLayoutProgress
+      summary: Reports this node's part in a layout change to `skyway layout`. It needs scope configuration.
+      responses:
+        "200":
+          description: The report, in a form that may change between releases.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/grid:
     get:
       operationId: getGrid

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * A strict reader over a JSON token stream. Each read method consumes the value at the current
@@ -130,6 +131,14 @@ public final class JsonInput {
         .reader()
         .with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
         .readTree(parser);
+  }
+
+  public UUID readUuid() throws IOException {
+    try {
+      return UUID.fromString(readString());
+    } catch (IllegalArgumentException _) {
+      throw createMismatch("a UUID");
+    }
   }
 
   public boolean readBoolean() throws IOException {

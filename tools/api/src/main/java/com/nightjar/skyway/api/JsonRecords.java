@@ -3,6 +3,8 @@ package com.nightjar.skyway.api;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
 import java.io.IOException;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
@@ -15,6 +17,7 @@ import java.lang.reflect.Type;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +115,15 @@ public final class JsonRecords {
     }
     if (type.equals(String.class)) {
       return input.readString();
+    }
+    if (type.equals(UUID.class)) {
+      return input.readUuid();
+    }
+    if (type.equals(Topology.class)) {
+      return TopologyJson.readTopology(input);
+    }
+    if (type.equals(ShardMap.class)) {
+      return ShardMapJson.readShardMap(input);
     }
     return type.equals(CellSet.class) ? input.readCells() : readRecord(input, (Class<?>) type);
   }

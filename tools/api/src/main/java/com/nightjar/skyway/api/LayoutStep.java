@@ -1,6 +1,7 @@
 package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.RequestException;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -22,12 +23,13 @@ public record LayoutStep(
   /** {@code incarnation} is that of the replica's {@link RecoveryAnswer}. */
   public record Start(UUID id, String incarnation) {}
 
-  /** Raises {@link RequestException} unless there is one step. */
-  public LayoutStep {
-    if (Stream.of(prepare, start, drain).filter(Objects::nonNull).count() != 1) {
+  public static LayoutStep readStep(JsonInput input) throws IOException {
+    LayoutStep step = JsonRecords.readRecord(input, LayoutStep.class);
+    if (Stream.of(step.prepare, step.start, step.drain).filter(Objects::nonNull).count() != 1) {
       throw RequestException.createInvalid(
           "the request needs exactly one of prepare, start and drain");
     }
+    return step;
   }
 
   public static LayoutStep createPreparation(LayoutChange change) {

@@ -51,7 +51,7 @@ record ClusterManifest(
     while (fields.advanceField()) {
       switch (fields.getName()) {
         case "format_version" -> requireKnownVersion(input.readInt());
-        case "cluster_id" -> clusterId = readUuid(input);
+        case "cluster_id" -> clusterId = input.readUuid();
         case "secure" -> isSecure = input.readBoolean();
         case "configuration_hash" -> configurationHash = input.readLong(0, Long.MAX_VALUE);
         case "origin" -> origin = ClusterOrigin.readJson(input);
@@ -66,14 +66,6 @@ record ClusterManifest(
     if (version < 1 || version > FORMAT_VERSION) {
       throw RequestException.createInvalid(
           "format_version is %d, but this program reads versions 1 to %d", version, FORMAT_VERSION);
-    }
-  }
-
-  private static UUID readUuid(JsonInput input) throws IOException {
-    try {
-      return UUID.fromString(input.readString());
-    } catch (IllegalArgumentException _) {
-      throw input.createMismatch("a UUID");
     }
   }
 }

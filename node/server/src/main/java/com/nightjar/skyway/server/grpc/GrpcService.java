@@ -47,7 +47,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     listings = services.listings();
     flights = services.flights();
     quarantine = services.quarantine();
-    decoder = new RequestDecoder(services.config().airspace());
+    decoder = new RequestDecoder(services.config().layouts().getAirspace());
   }
 
   @Override

@@ -5,7 +5,6 @@ import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AnswerWriter;
 import com.nightjar.skyway.api.AreaRequest;
-import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
@@ -60,18 +59,15 @@ final class Endpoints {
   private final PrometheusMeterRegistry registry;
   private final PlanReader planReader;
 
-  private final byte[] clusterJson;
+  private final LayoutEndpoints layouts;
 
   Endpoints(ApiServices services, PrometheusMeterRegistry registry) {
     this.services = services;
     this.config = services.config();
     this.registry = registry;
-    planReader = new PlanReader(config.airspace().getConfig());
+    planReader = new PlanReader(config.layouts().getAirspace().getConfig());
 
-    clusterJson =
-        AnswerJson.formatAnswer(
-            new ClusterAnswer(
-                config.getNode().name(), config.topology(), config.shardMap(), 0, null));
+    layouts = new LayoutEndpoints(services);
   }
 
   CompletableFuture<Response> callEndpoint(Request request, RequestContext baseContext) {
@@ -148,13 +144,11 @@ final class Endpoints {
               .configurations()
               .getConfiguration(context)
               .thenApplyAsync(Endpoints::createSuccess, services.workers());
-      case GET_ROUTING ->
-          returnJson(
-              AnswerJson.formatAnswer(
-                  services
-                      .reads()
-                      .routeCells(request.body().parseJson(RoutingRequest::readRequest))));
-      case GET_CLUSTER -> returnJson(clusterJson);
+      case GET_ROUTING -> routeCells(request.body().parseJson(RoutingRequest::readRequest));
+      case GET_CLUSTER -> layouts.getCluster();
+      case GET_LAYOUTS -> layouts.getLayouts(context.caller());
+      case GET_LAYOUT_PROGRESS -> layouts.getProgress(context.caller());
+      case RUN_LAYOUT_STEP -> layouts.runStep(context.caller(), request);
       case GET_CLUSTER_STATUS ->
           services
               .statuses()
@@ -166,12 +160,7 @@ final class Endpoints {
       case SUBMIT_STATEMENT -> submitStatement(request, context);
       case GET_HEALTH -> getHealth();
       case GET_LIVENESS -> getLiveness();
-      case GET_METRICS ->
-          CompletableFuture.supplyAsync(
-              () ->
-                  Response.createComplete(
-                      200, METRICS_TYPE, registry.scrape().getBytes(StandardCharsets.UTF_8)),
-              services.workers());
+      case GET_METRICS -> CompletableFuture.supplyAsync(this::scrapeMetrics, services.workers());
     };
   }
 
@@ -201,6 +190,15 @@ final class Endpoints {
             answer ->
                 Response.createFormattedJson(
                     getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer)));
+  }
+
+  private Response scrapeMetrics() {
+    return Response.createComplete(
+        200, METRICS_TYPE, registry.scrape().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private CompletableFuture<Response> routeCells(RoutingRequest request) {
+    return returnJson(AnswerJson.formatAnswer(services.reads().routeCells(request)));
   }
 
   private CompletableFuture<Response> reviewPlan(Request request, RequestContext context) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.api.LayoutStep;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -45,6 +46,9 @@ enum Route {
   GET_ROUTING("POST", "/v1/routing"),
   GET_CLUSTER("GET", "/v1/cluster"),
   GET_CLUSTER_STATUS("GET", "/v1/cluster/status"),
+  GET_LAYOUTS("GET", LayoutStep.PATH),
+  RUN_LAYOUT_STEP("POST", LayoutStep.PATH),
+  GET_LAYOUT_PROGRESS("GET", LayoutStep.PATH + "/progress"),
   GET_GRID("GET", "/v1/grid", "center", "rings"),
   GET_STATUS("GET", "/v1/status"),
   GET_RECOVERY("GET", "/v1/recovery"),

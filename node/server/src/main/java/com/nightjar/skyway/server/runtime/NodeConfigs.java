@@ -10,6 +10,7 @@ import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.service.ApiConfig;
+import com.nightjar.skyway.server.service.LayoutService;
 import com.nightjar.skyway.server.transport.PeerAddress;
 import com.nightjar.skyway.server.transport.PeerTls;
 import com.nightjar.skyway.server.transport.TransportConfig;
@@ -106,14 +107,12 @@ final class NodeConfigs {
         settings.logger());
   }
 
-  ApiConfig createApiConfig(Layout layout) throws IOException {
+  ApiConfig createApiConfig(LayoutService layouts) throws IOException {
     return new ApiConfig(
-        layout.topology(),
-        layout.airspace(),
-        layout.shardMap(),
+        layouts,
         cluster.getOrigin().position(),
-        getNodeIndex(layout),
-        getListenHost(getNode(layout)),
+        settings.nodeName(),
+        getListenHost(getNode(layouts.getServingLayout())),
         loadApiSecurity());
   }
 

@@ -61,7 +61,7 @@ public final class NodeRuntime {
       isRecovering.set(false);
     }
     prepared.join();
-    ApiConfig apiConfig = configs.createApiConfig(generations.getCurrent().getLayout());
+    ApiConfig apiConfig = configs.createApiConfig(new LayoutSteps(layoutManager));
     api.startServer(
         () -> ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger));
     if (!isRejoining) {

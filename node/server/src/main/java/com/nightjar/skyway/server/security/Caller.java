@@ -96,6 +96,10 @@ public record Caller(@Nullable String operator, Set<Scope> scopes, Instant expir
     }
   }
 
+  public void authorizeLayoutChange() {
+    requireScope(scopes.contains(Scope.CONFIGURATION), Scope.CONFIGURATION, "the layout");
+  }
+
   public void authorizeAdministration() {
     requireScope(isAuthority(), Scope.AUTHORITY, "an operator's statement");
   }

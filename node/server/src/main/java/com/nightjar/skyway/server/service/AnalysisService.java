@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Serves a plan's certificate and its part of the partial order, from the plans below it. */
@@ -33,18 +34,18 @@ public final class AnalysisService {
   private static final int MAX_RELATED_COUNT = 10_000;
   private static final int MAX_RELATED_BYTES = 4 << 20;
 
-  private final Airspace airspace;
+  private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final Executor workers;
   private final ConfigurationService configurations;
 
   AnalysisService(
-      Airspace airspace,
+      Supplier<Airspace> airspace,
       ReplicaCalls replica,
       ConfigurationService configurations,
       Executor workers) {
-    this.configurations = configurations;
     this.airspace = airspace;
+    this.configurations = configurations;
     this.replica = replica;
     this.workers = workers;
   }
@@ -61,7 +62,7 @@ public final class AnalysisService {
                     .formatted(id));
           }
           return new CertificateAnswer(
-              InstanceCertificate.of(plan, related, airspace),
+              InstanceCertificate.of(plan, related, airspace.get()),
               context.caller().mayReadAll()
                   ? related.stream().map(CertificateAnswer.Member::of).toList()
                   : null,
@@ -80,7 +81,7 @@ public final class AnalysisService {
                   .map(DecidedPlan::getId)
                   .collect(Collectors.toSet());
           return new PlanOrderAnswer(
-              PlanOrder.of(plan, related, airspace).redactIds(visibleIds::contains),
+              PlanOrder.of(plan, related, airspace.get()).redactIds(visibleIds::contains),
               AppliedSet.of(plan.position()));
         });
   }
@@ -107,13 +108,14 @@ public final class AnalysisService {
           }
           context.caller().authorizeReading(plan);
           return RelatedPlans.collectPlans(
-                  plan, airspace, new StoreSource(context, plan.position()))
+                  plan, airspace.get(), new StoreSource(context, plan.position()))
               .thenCombineAsync(
                   configurations.awaitConfiguration(plan.position()),
                   (related, configuration) ->
                       createAnswer.apply(
                           plan,
-                          RelatedPlans.addRuleChanges(plan, related, configuration, airspace)),
+                          RelatedPlans.addRuleChanges(
+                              plan, related, configuration, airspace.get())),
                   workers);
         });
   }

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import java.time.Duration;
@@ -16,11 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param idleTimeout how long a client may take to send a request or to accept a part of an answer
  */
 public record ApiConfig(
-    Topology topology,
-    Airspace airspace,
-    ShardMap shardMap,
+    LayoutService layouts,
     long originPosition,
-    int nodeIndex,
+    String nodeName,
     String listenHost,
     @Nullable ApiSecurity security,
     int eventLoopCount,
@@ -28,19 +24,15 @@ public record ApiConfig(
 
   /** Creates the default settings. */
   public ApiConfig(
-      Topology topology,
-      Airspace airspace,
-      ShardMap shardMap,
+      LayoutService layouts,
       long originPosition,
-      int nodeIndex,
+      String nodeName,
       String listenHost,
       @Nullable ApiSecurity security) {
     this(
-        topology,
-        airspace,
-        shardMap,
+        layouts,
         originPosition,
-        nodeIndex,
+        nodeName,
         listenHost,
         security,
         Integer.getInteger(
@@ -49,6 +41,6 @@ public record ApiConfig(
   }
 
   public Topology.Node getNode() {
-    return topology.nodes().get(nodeIndex);
+    return layouts.getServingLayout().findNode(nodeName).orElseThrow();
   }
 }

@@ -46,7 +46,7 @@ public record ApiServices(
 
   public static ApiServices create(
       ApiConfig config, ReplicaService replica, MeterRegistry registry) {
-    Airspace airspace = config.airspace();
+    Supplier<Airspace> airspace = config.layouts()::getAirspace;
     ApiSecurity security = config.security();
     ScheduledExecutorService schedulerThread =
         Executors.newSingleThreadScheduledExecutor(
@@ -56,7 +56,7 @@ public record ApiServices(
         schedulerThread.scheduleWithFixedDelay(
             meter::takeSample, 0, PlanRateMeter.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     ReadScheduler scheduler = new ReadScheduler(schedulerThread, System::nanoTime, meter::getRate);
-    ReplicaCalls calls = new ReplicaCalls(replica, airspace, scheduler);
+    ReplicaCalls calls = new ReplicaCalls(replica, airspace.get(), scheduler);
     WorkerPool workers = new WorkerPool("skyway-api-worker");
     WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
     AdmissionGate admission = new AdmissionGate(registry);
@@ -71,11 +71,11 @@ public record ApiServices(
         admission,
         new OpenRequests(),
         plans,
-        new ReadService(config, calls, configurations, workers),
+        new ReadService(airspace, config, calls, configurations, workers),
         new AnalysisService(airspace, calls, configurations, workers),
         configurations,
         listings,
-        new FeedService(airspace, calls, scheduler, workers),
+        new FeedService(airspace.get(), calls, scheduler, workers),
         new FlightService(airspace, calls, scheduler, plans, workers),
         new QuarantineService(airspace, calls, listings, plans),
         new RecoveryService(replica),

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Finds the freezes and capacity caps of 0 over an area, and the flights under one. */
 final class ClosureFinder {
@@ -31,10 +32,14 @@ final class ClosureFinder {
   private static final long SCHEDULE_SECONDS =
       PlanValidator.MAX_FUTURE_SECONDS + 2 * PlanValidator.MAX_PAST_SECONDS;
 
-  private final Airspace airspace;
+  private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
 
   ClosureFinder(Airspace airspace, ReplicaCalls replica) {
+    this(() -> airspace, replica);
+  }
+
+  ClosureFinder(Supplier<Airspace> airspace, ReplicaCalls replica) {
     this.airspace = airspace;
     this.replica = replica;
   }
@@ -119,7 +124,7 @@ final class ClosureFinder {
                       record -> {
                         if (record.getPosition() != plan.position()
                             && Closures.coversFlight(
-                                closure, record.decided().plan().decodePlan(), airspace)) {
+                                closure, record.decided().plan().decodePlan(), airspace.get())) {
                           visitor.accept(record.decided());
                         }
                         return true;
@@ -131,32 +136,36 @@ final class ClosureFinder {
   private Constraint.CellConstraint restrictClosure(
       Constraint.CellConstraint closure, Window window) {
     long startSlot =
-        Math.max(airspace.getStartSlot(window), airspace.getStartSlot(closure.window()));
-    long endSlot = Math.min(airspace.getEndSlot(window), airspace.getEndSlot(closure.window()));
+        Math.max(
+            airspace.get().getStartSlot(window), airspace.get().getStartSlot(closure.window()));
+    long endSlot =
+        Math.min(airspace.get().getEndSlot(window), airspace.get().getEndSlot(closure.window()));
     return (Constraint.CellConstraint)
         closure.withWindow(
             Window.ofSeconds(
-                airspace.getSlotStartSeconds(startSlot), airspace.getSlotStartSeconds(endSlot)));
+                airspace.get().getSlotStartSeconds(startSlot),
+                airspace.get().getSlotStartSeconds(endSlot)));
   }
 
   /** Returns one entry for each run of slots that {@code closure} covers. */
   private List<ClosedArea> describeClosure(PlanId id, Constraint.CellConstraint closure) {
     List<String> cells = closure.cells().stream().mapToObj(Cells::formatCell).toList();
     List<Integer> layers =
-        BitSet.valueOf(new long[] {Closures.getClosedLayers(closure) & airspace.getAllLayersMask()})
+        BitSet.valueOf(
+                new long[] {Closures.getClosedLayers(closure) & airspace.get().getAllLayersMask()})
             .stream()
             .boxed()
             .toList();
     boolean isContinuous = closure.terms().schedule() == null;
-    long slot = airspace.getStartSlot(closure.window());
+    long slot = airspace.get().getStartSlot(closure.window());
     long endSlot =
         Math.min(
-            airspace.getEndSlot(closure.window()),
-            isContinuous ? Long.MAX_VALUE : slot + airspace.getEndSlot(SCHEDULE_SECONDS));
+            airspace.get().getEndSlot(closure.window()),
+            isContinuous ? Long.MAX_VALUE : slot + airspace.get().getEndSlot(SCHEDULE_SECONDS));
     List<ClosedArea> periods = new ArrayList<>();
     while (slot < endSlot) {
       long runEnd = isContinuous ? endSlot : slot;
-      while (runEnd < endSlot && closure.coversSlot(runEnd, airspace)) {
+      while (runEnd < endSlot && closure.coversSlot(runEnd, airspace.get())) {
         runEnd++;
       }
       if (runEnd > slot) {
@@ -165,8 +174,8 @@ final class ClosureFinder {
                 id,
                 cells,
                 layers,
-                Instant.ofEpochSecond(airspace.getSlotStartSeconds(slot)),
-                Instant.ofEpochSecond(airspace.getSlotStartSeconds(runEnd)),
+                Instant.ofEpochSecond(airspace.get().getSlotStartSeconds(slot)),
+                Instant.ofEpochSecond(airspace.get().getSlotStartSeconds(runEnd)),
                 closure.terms().reason()));
       }
       slot = runEnd + 1;

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the replicated configuration, and the airspace that follows from it. It is thread-safe. */
@@ -32,7 +33,7 @@ public final class ConfigurationService {
   /** The airspace file of the slots that precede {@code endSlot} with equal rules. */
   private record AirspaceFile(AirspaceRules rules, long endSlot, ByteBuffer json) {}
 
-  private final Airspace airspace;
+  private final Supplier<Airspace> airspace;
   private final ReplicaService replica;
   private final ReplicaCalls calls;
   private final Executor workers;
@@ -40,12 +41,12 @@ public final class ConfigurationService {
   private volatile @Nullable AirspaceFile currentFile;
 
   ConfigurationService(
-      Airspace airspace, ReplicaService replica, ReplicaCalls calls, Executor workers) {
+      Supplier<Airspace> airspace, ReplicaService replica, ReplicaCalls calls, Executor workers) {
     this.airspace = airspace;
     this.replica = replica;
     this.calls = calls;
     this.workers = workers;
-    indexedRules = new IndexedRules(0, new AirspaceRules(airspace, List.of()));
+    indexedRules = new IndexedRules(0, new AirspaceRules(airspace.get(), List.of()));
   }
 
   /** A caller without further rights sees the rule changes and its own settings. */
@@ -107,11 +108,12 @@ public final class ConfigurationService {
   AirspaceRules getRules() {
     Configuration configuration = replica.getConfiguration();
     IndexedRules indexed = indexedRules;
-    if (indexed.version() < configuration.getVersion()) {
+    if (indexed.version() < configuration.getVersion()
+        || !indexed.rules().getAirspace().equals(airspace.get())) {
       indexed =
           new IndexedRules(
               configuration.getVersion(),
-              new AirspaceRules(airspace, configuration.listVersions()));
+              new AirspaceRules(airspace.get(), configuration.listVersions()));
       indexedRules = indexed;
     }
     return indexed.rules();
@@ -139,7 +141,7 @@ public final class ConfigurationService {
     long micros =
         Math.max(
             replica.getServiceMicros(), Positions.getMicros(replica.getConfigurationThrough()));
-    return airspace.getStartSlot(TimeUnit.MICROSECONDS.toSeconds(micros));
+    return airspace.get().getStartSlot(TimeUnit.MICROSECONDS.toSeconds(micros));
   }
 
   /** Only {@code consistency=latest} needs other nodes, so a recovering node still answers. */

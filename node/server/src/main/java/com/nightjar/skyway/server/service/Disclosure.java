@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,10 +29,14 @@ import java.util.stream.Stream;
  * of an admitted plan are public.
  */
 final class Disclosure {
-  private final Airspace airspace;
+  private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
 
   Disclosure(Airspace airspace, ReplicaCalls replica) {
+    this(() -> airspace, replica);
+  }
+
+  Disclosure(Supplier<Airspace> airspace, ReplicaCalls replica) {
     this.airspace = airspace;
     this.replica = replica;
   }
@@ -130,7 +135,7 @@ final class Disclosure {
             plan.constraints().isEmpty() ? List.of(PlanId.REDACTED) : List.of());
     return new EncodedPlan(
         isFlight ? PlanId.REDACTED : encoded.id(),
-        PlanCodec.encodePlan(publicPart, airspace).content(),
+        PlanCodec.encodePlan(publicPart, airspace.get()).content(),
         encoded.clockOffsetMicros());
   }
 

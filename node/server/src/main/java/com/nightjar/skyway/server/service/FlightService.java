@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -45,7 +46,7 @@ public final class FlightService {
   /** Each slot of delay is one dry run. */
   private static final int MAX_DELAY_SLOT_COUNT = 1800;
 
-  private final Airspace airspace;
+  private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final ReadScheduler scheduler;
   private final PlanService plans;
@@ -53,7 +54,7 @@ public final class FlightService {
   private final ClosureFinder closures;
 
   FlightService(
-      Airspace airspace,
+      Supplier<Airspace> airspace,
       ReplicaCalls replica,
       ReadScheduler scheduler,
       PlanService plans,
@@ -80,7 +81,7 @@ public final class FlightService {
                   long startNanos = System.nanoTime();
                   CoordinateConverter.Result result =
                       CoordinateConverter.convertToReservations(
-                          request.coordinates(), airspace, request.options());
+                          request.coordinates(), airspace.get(), request.options());
                   costNanos.set(System.nanoTime() - startNanos);
                   Plan plan =
                       request
@@ -89,7 +90,7 @@ public final class FlightService {
                               result.reservations(),
                               request.plan().constraints(),
                               request.plan().replaces());
-                  PlanValidator.validatePlan(plan, airspace);
+                  PlanValidator.validatePlan(plan, airspace.get());
                   return new FlightAnswer(null, plan, result.warnings());
                 },
                 workers),
@@ -117,7 +118,7 @@ public final class FlightService {
           "the plan has %d reservations and %d constraints, expected only reservations",
           flight.reservations().size(), flight.constraints().size());
     }
-    int slotSeconds = airspace.getConfig().slotSeconds();
+    int slotSeconds = airspace.get().getConfig().slotSeconds();
     PlanValidator.requireRange(
         "max_delay_seconds", maxDelaySeconds, 0, (long) MAX_DELAY_SLOT_COUNT * slotSeconds);
     return plans
@@ -185,7 +186,8 @@ public final class FlightService {
                   rest,
                   latest,
                   closure ->
-                      !flight.isEmergency() && Closures.coversFlight(closure, flight, airspace))
+                      !flight.isEmergency()
+                          && Closures.coversFlight(closure, flight, airspace.get()))
               .thenCompose(result -> {
                 List<ClosedArea> closed =
                     result.value().stream().filter(area -> !area.plan().equals(id)).toList();
@@ -254,7 +256,7 @@ public final class FlightService {
    * Returns the offsets that keep the flight within the airspace's layers: 0, 1, -1, 2 and so on.
    */
   private Stream<Integer> listLayerOffsets(Plan flight) {
-    int layerCount = airspace.getConfig().layerCount();
+    int layerCount = airspace.get().getConfig().layerCount();
     return IntStream.range(1 - layerCount, layerCount)
         .filter(offset ->
             flight.reservations().stream()

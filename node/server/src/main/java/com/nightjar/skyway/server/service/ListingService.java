@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +44,11 @@ public final class ListingService {
   /** Each day, and in an inquiry each zone on each day, is one lookup in the index. */
   private static final int MAX_LOOKUP_COUNT = 1000;
 
-  private final Airspace airspace;
+  private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final Disclosure disclosure;
 
-  ListingService(Airspace airspace, ReplicaCalls replica) {
+  ListingService(Supplier<Airspace> airspace, ReplicaCalls replica) {
     this.airspace = airspace;
     this.replica = replica;
     disclosure = new Disclosure(airspace, replica);
@@ -149,7 +150,7 @@ public final class ListingService {
       PageRequest request,
       Predicate<PlanRecord> isSelected) {
     context.caller().authorizeReading();
-    PlanValidator.validateArea(area.cells(), area.window(), airspace);
+    PlanValidator.validateArea(area.cells(), area.window(), airspace.get());
     PlanFilter.InArea filter = new PlanFilter.InArea(area.cells(), area.window());
     return new Page(
         context,
@@ -157,20 +158,20 @@ public final class ListingService {
         /* includesPlan= */ true,
         isSelected.and(record ->
             context.caller().mayRead(record.decided())
-                || filter.isConstrainedBy(record.decided().plan().decodePlan(), airspace)));
+                || filter.isConstrainedBy(record.decided().plan().decodePlan(), airspace.get())));
   }
 
   private boolean wasHeld(PlanRecord record, AreaRequest area) {
     Window held =
         Amendments.getRecordWindow(
-            record.decided().getFiledMicros(), record.replacement(), airspace);
+            record.decided().getFiledMicros(), record.replacement(), airspace.get());
     Window window =
         new Window(
             Math.max(held.startNanos(), area.window().startNanos()),
             Math.min(held.endNanos(), area.window().endNanos()));
     return held.overlapsWindow(area.window())
         && FilterRules.matchesPlan(
-            new PlanFilter.InArea(area.cells(), window), record.decided(), airspace);
+            new PlanFilter.InArea(area.cells(), window), record.decided(), airspace.get());
   }
 
   private CompletableFuture<ListingAnswer> readPage(Query.Listing listing, Page page) {
@@ -251,7 +252,7 @@ public final class ListingService {
           .thenApply(redacted ->
               new ListingAnswer(
                   new MappedList<>(
-                      redacted, record -> ListedPlan.of(record, airspace, includesPlan)),
+                      redacted, record -> ListedPlan.of(record, airspace.get(), includesPlan)),
                   nextAfter,
                   AppliedSet.of(through)));
     }
@@ -267,7 +268,7 @@ public final class ListingService {
       EncodedPlan encoded =
           new EncodedPlan(
               decided.getId(),
-              PlanCodec.encodePlan(labels, airspace).content(),
+              PlanCodec.encodePlan(labels, airspace.get()).content(),
               decided.plan().clockOffsetMicros());
       return new PlanRecord(
           new DecidedPlan(encoded, decided.position(), decided.verdict(), decided.evidence()),

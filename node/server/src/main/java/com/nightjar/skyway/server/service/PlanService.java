@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -49,16 +50,20 @@ public final class PlanService {
     5, 25, 50, 70, 80, 90, 100, 120, 150, 250, 500, 1000, 5000
   };
 
-  private final Airspace airspace;
   private final ReplicaCalls replica;
+  private final Supplier<Airspace> airspace;
   private final AdmissionGate admission;
   private final Disclosure disclosure;
   private final Timer verdictLatency;
 
   PlanService(
-      Airspace airspace, ReplicaCalls replica, AdmissionGate admission, MeterRegistry registry) {
-    this.admission = admission;
+      Supplier<Airspace> airspace,
+      ReplicaCalls replica,
+      AdmissionGate admission,
+      MeterRegistry registry) {
     this.airspace = airspace;
+    this.admission = admission;
+
     this.replica = replica;
     disclosure = new Disclosure(airspace, replica);
     verdictLatency =
@@ -75,11 +80,13 @@ public final class PlanService {
   public <R> CompletableFuture<R> submitPlan(
       RequestContext context, Plan plan, long waitMillis, Function<SubmitAnswer, R> formatter) {
 
+    EncodedPlan encoded = encodePermittedPlan(context.caller(), plan);
+    Airspace current = airspace.get();
     Submission submission =
         Submission.create(
             plan,
-            encodePermittedPlan(context.caller(), plan),
-            airspace,
+            encoded,
+            current,
             context.session(),
             context.getRemainingMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)),
             context.caller().isAuthority());
@@ -87,7 +94,7 @@ public final class PlanService {
     admission.chargeCaller(
         caller,
         RequestCost.estimatePlan(
-            plan, submission.zones().length, airspace.getConfig().slotSeconds()));
+            plan, submission.zones().length, current.getConfig().slotSeconds()));
     // The replica checks only the owner of each target, not whether it is a flight.
     CompletableFuture<Acknowledgement> acknowledgement =
         caller.mayManageFlights() || caller.isAuthority()
@@ -132,7 +139,7 @@ public final class PlanService {
                           false,
                           status,
                           status.getActiveField(replacedBy),
-                          ConflictAnswer.of(verdict, airspace),
+                          ConflictAnswer.of(verdict, airspace.get()),
                           replacedBy,
                           null,
                           AppliedSet.of(result.through()));
@@ -159,15 +166,19 @@ public final class PlanService {
   }
 
   private EncodedPlan encodePermittedPlan(Caller caller, Plan plan) {
-    PlanValidator.validatePlan(plan, airspace);
+    Airspace current = airspace.get();
+    PlanValidator.validatePlan(plan, current);
     caller.authorizeFiling(plan);
-    return PlanCodec.encodePlan(plan, airspace);
+
+    return PlanCodec.encodePlan(plan, current);
   }
 
   Query.DryRun createDryRun(Plan plan, EncodedPlan encoded, List<EncodedPlan> targets) {
     return new Query.DryRun(
         encoded,
-        Arrays.stream(Zones.listPlanZones(encoded.id(), plan, targets, airspace)).boxed().toList());
+        Arrays.stream(Zones.listPlanZones(encoded.id(), plan, targets, airspace.get()))
+            .boxed()
+            .toList());
   }
 
   /** Returns the targets. One is reported as unknown only once a majority has confirmed that. */
@@ -210,7 +221,7 @@ public final class PlanService {
         status.getActiveField(replacedBy),
         Positions.formatPosition(acknowledgement.position()),
         session,
-        ConflictAnswer.of(verdict, airspace),
+        ConflictAnswer.of(verdict, airspace.get()),
         replacedBy,
         null);
   }

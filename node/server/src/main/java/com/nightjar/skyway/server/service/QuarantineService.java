@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,13 +36,16 @@ public final class QuarantineService {
   /** The reviewer in an insecure cluster. */
   private static final String DEFAULT_REVIEWER = "authority";
 
-  private final Airspace airspace;
+  private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final ListingService listings;
   private final PlanService plans;
 
   QuarantineService(
-      Airspace airspace, ReplicaCalls replica, ListingService listings, PlanService plans) {
+      Supplier<Airspace> airspace,
+      ReplicaCalls replica,
+      ListingService listings,
+      PlanService plans) {
     this.airspace = airspace;
     this.replica = replica;
     this.listings = listings;
@@ -91,13 +95,13 @@ public final class QuarantineService {
     context.caller().authorizeReading();
     Plan revision = request.revision();
     if (revision != null) {
-      PlanValidator.validatePlan(revision, airspace);
+      PlanValidator.validatePlan(revision, airspace.get());
     }
     Plan record =
         Reviews.createRecord(
             Objects.requireNonNullElse(context.caller().operator(), DEFAULT_REVIEWER),
             id,
-            revision == null ? null : PlanCodec.encodePlan(revision, airspace).id());
+            revision == null ? null : PlanCodec.encodePlan(revision, airspace.get()).id());
     return replica
         .runQuery(context.withConsistency(Consistency.LATEST), new Query.PlanById(id))
         .thenCompose(result -> {
@@ -157,7 +161,7 @@ public final class QuarantineService {
   }
 
   private Review requireOwnReview(Review review, Plan record, PlanId id) {
-    if (!review.id().equals(PlanCodec.encodePlan(record, airspace).id())) {
+    if (!review.id().equals(PlanCodec.encodePlan(record, airspace.get()).id())) {
       throw RequestException.createInvalid(
           "plan %s was already %s by \"%s\" at %s",
           id,

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,23 +43,24 @@ public final class ReadService {
   public record ExplainedPlan(
       Explanation explanation, @Nullable PlanId replacedBy, AppliedSet appliedSet) {}
 
-  private final Airspace airspace;
+  private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final Executor workers;
-  private final ShardMap shardMap;
+  private final LayoutService layouts;
   private final long originPosition;
   private final Disclosure disclosure;
   private final ClosureFinder closures;
   private final ConfigurationService configurations;
 
   ReadService(
+      Supplier<Airspace> airspace,
       ApiConfig config,
       ReplicaCalls replica,
       ConfigurationService configurations,
       Executor workers) {
+    this.airspace = airspace;
     this.configurations = configurations;
-    airspace = config.airspace();
-    shardMap = config.shardMap();
+    layouts = config.layouts();
     originPosition = config.originPosition();
     closures = new ClosureFinder(airspace, replica);
     disclosure = new Disclosure(airspace, replica);
@@ -107,13 +109,14 @@ public final class ReadService {
   /** Returns an answer whose entries are converted on access. */
   public CompletableFuture<OccupancyAnswer> getOccupancy(RequestContext context, AreaRequest area) {
     context.caller().authorizeReading();
-    PlanValidator.validateArea(area.cells(), area.window(), airspace);
+    PlanValidator.validateArea(area.cells(), area.window(), airspace.get());
     return replica
         .runQuery(context, new Query.Occupancy(area.cells(), area.window()))
         .thenCompose(result -> {
           List<OccupancyAnswer.Entry> entries =
               new MappedList<>(
-                  result.value().entries(), entry -> OccupancyAnswer.Entry.of(entry, airspace));
+                  result.value().entries(),
+                  entry -> OccupancyAnswer.Entry.of(entry, airspace.get()));
           AppliedSet appliedSet = AppliedSet.of(result.through());
           return result.value().mayBeClosed()
               ? closures
@@ -140,7 +143,8 @@ public final class ReadService {
   public RoutingAnswer routeCells(RoutingRequest request) {
     PlanValidator.requireLimit("cells", request.cells().size(), PlanValidator.MAX_QUERY_CELL_COUNT);
     CellSet cells = CellSet.of(request.cells().stream().mapToLong(Long::longValue).toArray());
-    PlanValidator.validateArea(cells, Window.ofSeconds(0, 1), airspace);
+    PlanValidator.validateArea(cells, Window.ofSeconds(0, 1), airspace.get());
+    ShardMap shardMap = layouts.getServingLayout().shardMap();
     return new RoutingAnswer(
         request.cells().stream().map(cell -> shardMap.getShard(Zones.getCellZone(cell))).toList());
   }
@@ -225,7 +229,7 @@ public final class ReadService {
     return disclosure
         .redactRecords(context, List.of(new PlanRecord(decided, replacement)))
         .thenCompose(records -> {
-          ListedPlan plan = ListedPlan.of(records.getFirst(), airspace, true);
+          ListedPlan plan = ListedPlan.of(records.getFirst(), airspace.get(), true);
           String session =
               Positions.formatPosition(Math.max(context.session(), decided.position()));
           return AmendmentChain.findCurrent(

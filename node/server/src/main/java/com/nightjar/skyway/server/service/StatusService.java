@@ -122,7 +122,7 @@ public final class StatusService implements AutoCloseable {
       HttpClient httpClient, @Nullable String authorization) {
     String time = Instant.now().toString();
     List<CompletableFuture<NodeReport>> reports =
-        config.topology().nodes().stream()
+        config.layouts().getServingLayout().topology().nodes().stream()
             .map(node -> requestReport(httpClient, node, authorization))
             .toList();
     return CompletableFuture.allOf(reports.toArray(CompletableFuture[]::new))

@@ -11,7 +11,6 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RuleVersion;
-import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
@@ -71,11 +70,9 @@ public final class TestServer implements AutoCloseable {
     ApiSecurity security = files == null ? null : ApiSecurity.load(files, node.name());
     config =
         new ApiConfig(
-            topology,
-            AIRSPACE,
-            ShardMap.createHashed(1, AIRSPACE),
+            new FixedLayout(topology, AIRSPACE),
             Positions.ORIGIN,
-            0,
+            node.name(),
             node.host(),
             security,
             2,

@@ -85,7 +85,7 @@ class ListingServiceTest {
               new PagedReplica(),
               TestServer.AIRSPACE,
               new ReadScheduler(thread, System::nanoTime, () -> 0));
-      return new ListingService(TestServer.AIRSPACE, calls)
+      return new ListingService(() -> TestServer.AIRSPACE, calls)
           .listPlans(
               new RequestContext(Caller.UNRESTRICTED, 0, thread),
               new PageRequest(0, limit),

@@ -215,7 +215,7 @@ class MaintenanceTest {
     String clusterOption = "--cluster=" + clusterDirectory;
     Path topology = writeTopology(directory.resolve("new.json"), 1, 2);
     assertThat(runCommand(1, "reconfigure", "addresses", clusterOption, "--topology=" + topology))
-        .contains("use 'skyway reshard'");
+        .contains("use 'skyway layout change'");
     Path certificate = new SecurityFiles(clusterDirectory).getNodeCertificate("r0-0");
     String oldCertificate = Files.readString(certificate);
     runCommand(0, "reconfigure", "certificates", clusterOption);

@@ -1,0 +1,69 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ClusterAnswer;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.LayoutService;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints that report and change the layout. It is thread-safe. */
+final class LayoutEndpoints {
+  private record ClusterDocument(UUID layoutId, ByteBuffer json) {}
+
+  private final LayoutService layouts;
+  private final String nodeName;
+  private final Executor workers;
+  private volatile @Nullable ClusterDocument clusterDocument;
+
+  LayoutEndpoints(ApiServices services) {
+    layouts = services.config().layouts();
+    nodeName = services.config().nodeName();
+    workers = services.workers();
+  }
+
+  CompletableFuture<Response> getCluster() {
+    Layout layout = layouts.getServingLayout();
+    ClusterDocument document = clusterDocument;
+    if (document == null || !document.layoutId().equals(layout.id())) {
+      ClusterAnswer answer =
+          new ClusterAnswer(
+              nodeName,
+              layout.topology(),
+              layout.shardMap(),
+              layout.generation(),
+              layout.sessionKey());
+      document = new ClusterDocument(layout.id(), ByteBuffer.wrap(AnswerJson.formatAnswer(answer)));
+      clusterDocument = document;
+    }
+    return CompletableFuture.completedFuture(
+        Response.createComplete(200, HttpHeaderValues.APPLICATION_JSON, document.json().array()));
+  }
+
+  CompletableFuture<Response> getLayouts(Caller caller) {
+    caller.authorizeLayoutChange();
+    return CompletableFuture.supplyAsync(
+        () -> Response.createJson(200, layouts.getLayouts()), workers);
+  }
+
+  CompletableFuture<Response> getProgress(Caller caller) {
+    caller.authorizeLayoutChange();
+    return CompletableFuture.supplyAsync(
+        () -> Response.createJson(200, layouts.readProgress()), workers);
+  }
+
+  CompletableFuture<Response> runStep(Caller caller, Request request) {
+    caller.authorizeLayoutChange();
+    return layouts
+        .runStep(request.body().parseJson(LayoutStep::readStep))
+        .thenApply(_ -> Response.createJson(200, Map.of()));
+  }
+}

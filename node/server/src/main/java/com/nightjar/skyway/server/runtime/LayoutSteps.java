@@ -1,0 +1,145 @@
+package com.nightjar.skyway.server.runtime;
+
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutChange;
+import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.RecoveryStatement;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.GenerationStatus;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.service.LayoutService;
+import com.nightjar.skyway.server.service.RecoveryService;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Checks and runs what {@code skyway layout} asks of one node. */
+final class LayoutSteps implements LayoutService {
+  private final LayoutManager manager;
+  private final Generations generations;
+
+  LayoutSteps(LayoutManager manager) {
+    this.manager = manager;
+    this.generations = manager.getGenerations();
+  }
+
+  @Override
+  public Layout getServingLayout() {
+    return generations.getCurrent().getLayout();
+  }
+
+  @Override
+  public Airspace getAirspace() {
+    List<GenerationRuntime> replicas = generations.listReplicas();
+    boolean usesSuccessor = replicas.size() > 1 && isHandoverKnown(replicas.getLast().getLayout());
+    return (usesSuccessor ? replicas.getLast() : replicas.getFirst()).getLayout().airspace();
+  }
+
+  @Override
+  public ClusterLayouts getLayouts() {
+    return manager.getLayouts();
+  }
+
+  @Override
+  public LayoutProgress readProgress() {
+    ClusterLayouts layouts = getLayouts();
+    return new LayoutProgress(
+        layouts.createSummary(),
+        layouts.successor() != null && isHandoverKnown(layouts.successor()),
+        measureUsage(),
+        generations
+            .findReplica(layouts.findSuccessorId())
+            .map(LayoutSteps::describeReplica)
+            .orElse(null));
+  }
+
+  @Override
+  public CompletableFuture<Void> runStep(LayoutStep step) {
+    return manager.submitTask(() -> {
+      if (step.prepare() != null) {
+        prepareSuccessor(step.prepare());
+      } else if (step.start() != null) {
+        startGroup(step.start());
+      } else {
+        manager.requestDrain(Objects.requireNonNull(step.drain()));
+      }
+    });
+  }
+
+  private void prepareSuccessor(LayoutChange change) throws IOException, InterruptedException {
+    ClusterLayouts layouts = getLayouts();
+    if (layouts.listLayouts().stream().anyMatch(layout -> layout.id().equals(change.id()))) {
+      return;
+    }
+    if (layouts.successor() != null) {
+      throw RequestException.createInvalid(
+          "the change to layout %s is in progress; finish it, or run 'skyway layout abort'",
+          layouts.successor().id());
+    }
+    if (layouts.abandonedIds().contains(change.id())) {
+      throw RequestException.createInvalid("the change to layout %s was aborted", change.id());
+    }
+    ClusterDirectory.requireUsableNodes(change.topology());
+    manager.adoptLayouts(layouts.withSuccessor(layouts.current().createSuccessor(change)));
+  }
+
+  private void startGroup(LayoutStep.Start start) {
+    ClusterLayouts layouts = getLayouts();
+    GenerationRuntime replica = generations.findReplica(start.id()).orElse(null);
+    // After the handover, an empty majority may be one that has lost acknowledged plans.
+    if (replica == null
+        || !start.id().equals(layouts.findSuccessorId())
+        || isHandoverKnown(replica.getLayout())) {
+      throw RequestException.createInvalid(
+          "layout %s is not a successor that awaits its first start", start.id());
+    }
+    new RecoveryService(replica.getService())
+        .submitStatement(new RecoveryStatement.NewCluster(start.incarnation()));
+  }
+
+  private boolean isHandoverKnown(Layout successor) {
+    for (GenerationRuntime replica : generations.listReplicas()) {
+      GenerationStatus status = replica.getService().getGenerationStatus();
+      if (replica.getLayout().id().equals(successor.id())
+          ? status.startPosition() != GenerationStatus.UNKNOWN_POSITION
+          : status.hasKnownEnd() && successor.id().toString().equals(status.successorId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static LayoutProgress.Replica describeReplica(GenerationRuntime replica) {
+    long throughMicros = Positions.getMicros(replica.getService().getStatus().through());
+    return new LayoutProgress.Replica(
+        replica.getStage(),
+        Instant.EPOCH.plus(throughMicros, ChronoUnit.MICROS),
+        new RecoveryService(replica.getService()).getRecovery());
+  }
+
+  private LayoutProgress.Usage measureUsage() {
+    GenerationRuntime current = generations.getCurrent();
+    NodeStatus status = current.getService().getStatus();
+    try {
+      DiskSpace space = generations.measureDiskSpace();
+      return new LayoutProgress.Usage(
+          status.engine().indexBytes(),
+          status.memory().indexLimitBytes() - status.engine().indexBytes(),
+          current.listStoreDirectories().stream()
+              .mapToLong(path -> DiskSpace.sumFileSizes(path.toFile()))
+              .sum(),
+          space.freeBytes() - space.reserveBytes());
+    } catch (IOException error) {
+      throw new RequestException(ErrorCode.UNAVAILABLE, "cannot measure the disk: " + error);
+    }
+  }
+}

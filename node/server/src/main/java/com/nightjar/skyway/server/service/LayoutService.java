@@ -1,0 +1,24 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.model.Airspace;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's layouts, and its part in changing them. The runtime implements it, thread-safely. */
+public interface LayoutService {
+  /** Returns the layout of the generation that takes requests. */
+  Layout getServingLayout();
+
+  /** Returns the successor's airspace once the handover is known. It only ever gains corridors. */
+  Airspace getAirspace();
+
+  ClusterLayouts getLayouts();
+
+  /** Returns the node's progress. It reads the disk. */
+  LayoutProgress readProgress();
+
+  CompletableFuture<Void> runStep(LayoutStep step);
+}

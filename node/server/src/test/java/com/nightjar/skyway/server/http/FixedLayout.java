@@ -1,0 +1,60 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.service.LayoutService;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** One shard whose layout never changes. */
+record FixedLayout(Layout layout) implements LayoutService {
+  FixedLayout(Topology topology, Airspace airspace) {
+    this(
+        new Layout(
+            0,
+            new UUID(0, 0),
+            null,
+            null,
+            List.of(),
+            topology,
+            ShardMap.createHashed(1, airspace),
+            airspace));
+  }
+
+  @Override
+  public Layout getServingLayout() {
+    return layout;
+  }
+
+  @Override
+  public Airspace getAirspace() {
+    return layout.airspace();
+  }
+
+  @Override
+  public ClusterLayouts getLayouts() {
+    return new ClusterLayouts(layout.id(), layout, null, Set.of());
+  }
+
+  @Override
+  public LayoutProgress readProgress() {
+    throw createRefusal();
+  }
+
+  @Override
+  public CompletableFuture<Void> runStep(LayoutStep step) {
+    throw createRefusal();
+  }
+
+  private static RequestException createRefusal() {
+    return RequestException.createInvalid("the layout is fixed");
+  }
+}

@@ -27,6 +27,7 @@ export async function listRecentPlans(count, filter = {}) {
     const isDivisible = endMillis - startMillis > 1;
     const query = {
       ...filter,
+      retained: true,
       filed_from: filedFrom,
       filed_to: filedTo,
       limit: Math.max(count + 1, MIN_PAGE_SIZE),

@@ -43,6 +43,7 @@ export async function sampleTraffic() {
   ]);
   const query = {
     status: "admitted",
+    retained: true,
     filed_from: entries.at(-1)?.filed_at,
     limit: SAMPLED_PLAN_COUNT,
     include: "plan",

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Positions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a plan's row, attempts, verdict and replacements, in memory or in the history. */
 final class PlanDirectory {
@@ -46,15 +47,21 @@ final class PlanDirectory {
     return undecided;
   }
 
-  /** Returns the plan of a decided row, from its attempt until that is applied. */
-  DecidedPlan getDecidedPlan(int handle) {
+  /** Returns the plan of a decided row, or null if that has been archived. */
+  @Nullable DecidedPlan findDecidedPlan(int handle) {
     TrackedAttempt attempt = attempts.findAttempt(handle);
-    long position = plans.getPosition(handle);
-    DecidedPlan plan =
-        attempt == null ? history.findPlanAtPosition(position) : attempt.getDecidedPlan();
+    return attempt == null
+        ? history.findPlanAtPosition(plans.getPosition(handle))
+        : attempt.getDecidedPlan();
+  }
+
+  /** Returns the plan of a decided row that still has an effect. */
+  DecidedPlan getDecidedPlan(int handle) {
+    DecidedPlan plan = findDecidedPlan(handle);
     if (plan == null) {
       throw new IllegalStateException(
-          "the history has no plan at position " + Positions.formatPosition(position));
+          "the history has no plan at position "
+              + Positions.formatPosition(plans.getPosition(handle)));
     }
     return plan;
   }

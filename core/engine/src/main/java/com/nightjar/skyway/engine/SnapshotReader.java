@@ -61,7 +61,7 @@ final class SnapshotReader {
   private @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {
     int handle = state.plans.findDecidedHandle(id);
     if (handle != PlanTable.NO_HANDLE) {
-      return state.directory.getDecidedPlan(handle);
+      return state.directory.findDecidedPlan(handle);
     }
     return mayBeEvicted ? state.directory.history.findPlanById(id) : null;
   }

@@ -59,6 +59,13 @@ public record ArchivedRange(long through, long cutoffSeconds, List<Long> keptPos
     return through == Positions.ORIGIN;
   }
 
+  /** Returns whether a plan with {@code deadline} can be a removed one. */
+  public boolean mayIncludePlan(FilingDeadline deadline) {
+    return !isEmpty()
+        && deadline.unixMicros()
+            <= TimeUnit.SECONDS.toMicros(cutoffSeconds + PlanValidator.MAX_PAST_SECONDS);
+  }
+
   public boolean isRemoved(long position) {
     return position <= through && Collections.binarySearch(keptPositions, position) < 0;
   }

@@ -50,6 +50,9 @@ public final class Configuration {
   private final List<Version> versions;
   private final Map<String, OperatorSettings> settingsByOperator = new LinkedHashMap<>();
 
+  /** Computed at its first use. Threads that race compute equal values. */
+  private volatile @Nullable Archive archive;
+
   /** Creates the configuration after {@code versions}, whose numbers count up from 1. */
   public Configuration(List<Version> versions) {
     this.versions = List.copyOf(versions);
@@ -82,6 +85,15 @@ public final class Configuration {
         ? this
         : new Configuration(
             versions.stream().filter(version -> version.position() <= position).toList());
+  }
+
+  public Archive getArchive() {
+    Archive result = archive;
+    if (result == null) {
+      result = Archive.of(versions);
+      archive = result;
+    }
+    return result;
   }
 
   /** Returns the last edit of {@code type}, or null if there is none. */

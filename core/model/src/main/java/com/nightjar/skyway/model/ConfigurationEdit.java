@@ -6,14 +6,15 @@ import java.util.function.Function;
 
 /** What one {@link ConfigurationChange} changes. */
 public sealed interface ConfigurationEdit
-    permits RuleEdit, OperatorSettings, TokenKeySet, TokenIssuers {
+    permits RuleEdit, OperatorSettings, TokenKeySet, TokenIssuers, RetentionEdit {
   /** The kinds of edits. The ordinals are stored. */
   @SuppressWarnings("ImmutableEnumChecker") // The readers have no state.
   enum Kind {
     AIRSPACE(RuleEdit.class, RuleEdit::readFrom),
     OPERATOR(OperatorSettings.class, OperatorSettings::readFrom),
     TOKEN_KEYS(TokenKeySet.class, TokenKeySet::readFrom),
-    TOKEN_ISSUERS(TokenIssuers.class, TokenIssuers::readFrom);
+    TOKEN_ISSUERS(TokenIssuers.class, TokenIssuers::readFrom),
+    RETENTION(RetentionEdit.class, RetentionEdit::readFrom);
 
     public static final List<Kind> ALL = List.of(values());
 

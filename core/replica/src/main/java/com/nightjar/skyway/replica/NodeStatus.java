@@ -14,6 +14,7 @@ import java.util.Map;
  * @param detail why the node does not serve, or empty
  * @param counters monotonic counters by metric name, such as {@code refused_plans}
  * @param healthProblem why the node cannot get a plan decided, or empty
+ * @param freedThrough the position through which the space of archived plans is free
  */
 public record NodeStatus(
     boolean isServing,
@@ -24,7 +25,8 @@ public record NodeStatus(
     EngineStatistics engine,
     MemoryStatus memory,
     Map<String, Long> counters,
-    String healthProblem) {
+    String healthProblem,
+    long freedThrough) {
   /** Creates the report of a node that can get plans decided whenever it serves. */
   public NodeStatus(
       boolean isServing,
@@ -44,7 +46,8 @@ public record NodeStatus(
         engine,
         memory,
         counters,
-        detail);
+        detail,
+        Positions.ORIGIN);
   }
 
   /** Returns whether the node can get a plan decided. */
@@ -62,7 +65,8 @@ public record NodeStatus(
         engine,
         memory,
         counters,
-        problem);
+        problem,
+        freedThrough);
   }
 
   /** Returns how far the decisions are behind the time {@code unixMicros}. */

@@ -105,10 +105,21 @@ public sealed interface Query<T> {
   /**
    * Up to {@code limit} plans in (after, until]. The work is bounded, so the page may end earlier.
    * With a limit of 0 the query only waits for its position.
+   *
+   * @param omitsArchived whether it leaves out archived plans, instead of failing
    */
-  record Listing(PlanFilter filter, long after, long until, int limit) implements Query<PlanPage> {
+  record Listing(PlanFilter filter, long after, long until, int limit, boolean omitsArchived)
+      implements Query<PlanPage> {
+    public Listing(PlanFilter filter, long after, long until, int limit) {
+      this(filter, after, until, limit, /* omitsArchived= */ false);
+    }
+
     public Listing(long after, int limit) {
       this(PlanFilter.ALL, after, Long.MAX_VALUE, limit);
+    }
+
+    public Listing selectPage(long newAfter, int newLimit) {
+      return new Listing(filter, newAfter, until, newLimit, omitsArchived);
     }
   }
 

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A read of damaged data raises {@link CorruptDataException}, and so does every later open.
  */
-public final class DiskPlanStore implements PlanStore, PrunableStore, Closeable {
+public final class DiskPlanStore implements PlanStore, Closeable {
   private static final String CORRUPTION_FILE_NAME = "corruption.txt";
 
   /** A batch of this size starts a checkpoint without {@link #requestCheckpoint}. */
@@ -274,10 +274,14 @@ public final class DiskPlanStore implements PlanStore, PrunableStore, Closeable 
     }
   }
 
-  /** Visits the plan that was stored at {@code position}, unless it has been removed. */
+  /**
+   * Visits the plan at {@code position}. It may have been removed, or be another partition's kept
+   * one.
+   */
   private boolean visitPosition(long position, Predicate<DecidedPlan> visitor) {
     DecidedPlan plan = findPlanAtPosition(position);
-    return base.range().isRemoved(position) || visitor.test(Objects.requireNonNull(plan));
+    return (plan == null && position <= base.range().through())
+        || visitor.test(Objects.requireNonNull(plan));
   }
 
   private void scanOrderedPlans(long after, long through, Predicate<DecidedPlan> visitor) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A deterministic {@link PlanStore} for simulations, on one thread. The caller completes its
  * checkpoints.
  */
-public final class MemoryPlanStore implements PlanStore, PrunableStore {
+public final class MemoryPlanStore implements PlanStore {
   private final ShardMap shardMap;
   private final int shard;
   private final PlanBatch plans;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>home</em> plan is one whose home zone is in this shard.
  */
-public interface PlanStore extends PlanHistory {
+public interface PlanStore extends PlanHistory, PrunableStore {
   /** Appends a plan above all earlier ones. If it is admitted, it replaces its targets. */
   void appendPlan(DecidedPlan plan);
 

@@ -1,11 +1,13 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.Archive;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,11 @@ public record StoreBase(ArchivedRange range, long removalPosition, StateSummary 
   public static final StoreBase NONE =
       new StoreBase(ArchivedRange.NONE, Positions.ORIGIN, StateSummary.EMPTY);
 
+  /** Returns the base of a whole history that includes the archive's last change. */
+  public static StoreBase of(Archive archive) {
+    return new StoreBase(archive.range(), archive.changePosition(), archive.summary());
+  }
+
   public static StoreBase readFrom(BinaryReader reader) {
     return new StoreBase(
         ArchivedRange.readFrom(reader), reader.readLong(), StateSummary.readFrom(reader));
@@ -28,6 +35,16 @@ public record StoreBase(ArchivedRange range, long removalPosition, StateSummary 
   public void writeTo(BinaryWriter writer) {
     range.writeTo(writer);
     summary.writeTo(writer.writeLong(removalPosition));
+  }
+
+  /** Returns what a store that has the plans through {@code after} needs to know of this base. */
+  public StoreBase abridgeAfter(long after) {
+    return after == Positions.ORIGIN
+        ? this
+        : new StoreBase(
+            new ArchivedRange(range.through(), range.cutoffSeconds(), List.of()),
+            removalPosition,
+            summary);
   }
 
   /** Divides the base of a whole history among the partitions of a new shard map. */

@@ -234,15 +234,27 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Returns one page of all plans and configuration changes above {@code after}, with content. */
   public ListingAnswer listHistory(@Nullable String after, int limit) {
+    return readHistoryPage(after, limit, null);
+  }
+
+  private ListingAnswer readHistoryPage(
+      @Nullable String after, int limit, @Nullable String retained) {
     return readJson(
         caller.createReadTarget(
             "/v1/plans?include=plan&changes=true",
             Consistency.DEFAULT,
+            "retained",
+            retained,
             "after",
             after,
             "limit",
             limit),
         ListingAnswer.class);
+  }
+
+  /** Like {@link #listHistory}, but it leaves out archived plans instead of failing. */
+  public ListingAnswer listRetainedHistory(@Nullable String after, int limit) {
+    return readHistoryPage(after, limit, "true");
   }
 
   /** Reads the configuration. To change it, submit a plan with a change. */
@@ -288,6 +300,11 @@ public final class SkywayClient implements AutoCloseable {
   public List<ListedPlan> listAreaHistory(CellSet cells, Window window, boolean isHeldOnly) {
     return listings.listAreaPlans(
         ApiRequest.createTarget("/v1/inquiry", "held", isHeldOnly ? "true" : null), cells, window);
+  }
+
+  /** Like {@link #listAreaHistory}, but it leaves out archived plans instead of failing. */
+  public List<ListedPlan> listRetainedAreaHistory(CellSet cells, Window window) {
+    return listings.listAreaPlans("/v1/inquiry?retained=true", cells, window);
   }
 
   /** Returns the active flights of {@code operator} that reserve a slot of {@code window}. */

@@ -2,7 +2,6 @@ package com.nightjar.skyway.replica.coordinator;
 
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
@@ -14,6 +13,7 @@ import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.message.PartitionRequest;
+import java.util.Optional;
 
 /**
  * Adds {@link Acknowledgement#rivalFlights} to an exclusion. The members are usually in the plan's
@@ -43,7 +43,7 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
       handler.onResult(answer);
       return;
     }
-    ResponseHandler<DecidedPlan> memberHandler =
+    ResponseHandler<Optional<PlanId>> memberHandler =
         ResponseHandlers.createJoiningHandler(
             conflict.core().size(),
             members ->
@@ -54,10 +54,7 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
                         answer.position(),
                         answer.verdict(),
                         null,
-                        members.stream()
-                            .filter(this::isRivalFlight)
-                            .map(DecidedPlan::getId)
-                            .toList())),
+                        members.stream().flatMap(Optional::stream).toList())),
             // The plan is saved, so a failed read must not be reported as a refusal.
             _ ->
                 handler.onResult(
@@ -71,13 +68,14 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
   }
 
   /**
-   * Waits for {@code excludedPosition} only if the member's home partition has not decided it yet.
+   * Yields {@code id} if that may be a rival's flight. Waits for {@code excludedPosition} only if
+   * the member's home partition has not decided it yet.
    */
   private void readMember(
       PlanId id,
       ReadBound bound,
       long excludedPosition,
-      ResponseHandler<DecidedPlan> memberHandler) {
+      ResponseHandler<Optional<PlanId>> memberHandler) {
     calls.callPartition(
         shardMap.getHomePartition(id),
         new PartitionRequest.Read<>(new Query.PlanById(id), bound),
@@ -85,14 +83,13 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
             result -> {
               DecidedPlan member = result.value().decided();
               if (member != null) {
-                memberHandler.onResult(member);
+                memberHandler.onResult(isRivalFlight(member) ? Optional.of(id) : Optional.empty());
               } else if (result.through() < excludedPosition) {
                 readMember(
                     id, ReadBound.ofSession(excludedPosition), excludedPosition, memberHandler);
               } else {
-                memberHandler.onError(
-                    new RequestException(
-                        ErrorCode.UNAVAILABLE, "core member " + id + " is not decided"));
+                // The member is archived, so its operator is unknown.
+                memberHandler.onResult(Optional.of(id));
               }
             },
             memberHandler::onError));

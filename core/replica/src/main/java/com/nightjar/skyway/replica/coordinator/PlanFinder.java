@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.coordinator;
 
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
@@ -65,7 +66,7 @@ final class PlanFinder {
         queries.runQuery(
             new Query.PlanById(id), new ReadBound(result.through(), ReadBound.Mode.LATEST), this);
       } else if (!result.value().isPending()) {
-        rejectPlan(ErrorCode.NOT_FOUND, "which is not a saved plan");
+        rejectUnknownPlan();
       } else if (registry.getMonotonicMicros() < deadlineMicros) {
         readPlan(result.through() + Positions.createPosition(POLL_MICROS, 0));
       } else {
@@ -76,6 +77,17 @@ final class PlanFinder {
     @Override
     public void onError(RequestException error) {
       handler.onError(error);
+    }
+
+    private void rejectUnknownPlan() {
+      ArchivedRange archived = registry.getConfiguration().getArchive().range();
+      if (archived.isEmpty()) {
+        rejectPlan(ErrorCode.NOT_FOUND, "which is not a saved plan");
+      } else {
+        handler.onError(
+            archived.createError(
+                "%s has %s, which is archived or was never saved".formatted(fieldName, id)));
+      }
     }
 
     private void rejectPlan(ErrorCode code, String reason) {

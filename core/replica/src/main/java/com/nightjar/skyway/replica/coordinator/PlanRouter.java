@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.coordinator;
 
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -60,7 +61,28 @@ final class PlanRouter {
         submission,
         ResponseHandlers.createHandler(
             result -> submitToPartition(submission, result.targets(), result.deadline(), handler),
-            handler::onError));
+            error -> {
+              if (error.getCode() == ErrorCode.ARCHIVED) {
+                repeatStoredVerdict(submission, error, handler);
+              } else {
+                handler.onError(error);
+              }
+            }));
+  }
+
+  /** Answers for a plan that names an archived one, and so gets no new attempt. */
+  private void repeatStoredVerdict(
+      Submission submission, RequestException refusal, ResponseHandler<Acknowledgement> handler) {
+    callHomePartition(
+        new PartitionRequest.Submit(
+            submission.encodedPlan(),
+            submission.zones(),
+            submission.session(),
+            Positions.ORIGIN,
+            SubmissionChecker.REFUSAL_MICROS,
+            0),
+        () -> refuseUnlessSaved(submission, refusal, handler),
+        handler);
   }
 
   private void submitToPartition(
@@ -70,8 +92,21 @@ final class PlanRouter {
       ResponseHandler<Acknowledgement> handler) {
     EncodedPlan plan = submission.encodedPlan();
     long after = submission.session();
+    long until = Long.MAX_VALUE;
     List<EncodedPlan> targetPlans = new ArrayList<>(targets.size());
     for (DecidedPlan target : targets) {
+      long configurationThrough = registry.getConfigurationThrough();
+      ArchivedRange archived = getArchivedRange();
+      if (archived.isRemoved(target.position())) {
+        repeatStoredVerdict(
+            submission,
+            archived.createError("replaces has %s, which is archived".formatted(target.getId())),
+            handler);
+        return;
+      }
+      until =
+          Math.min(
+              until, ArchivedRange.getLastSafePosition(target.position(), configurationThrough));
       after = Math.max(after, target.position());
       targetPlans.add(target.plan());
     }
@@ -85,20 +120,33 @@ final class PlanRouter {
       handler.onError(error);
       return;
     }
-    calls.callPartition(
-        config.shardMap().getHomePartition(plan.id()),
+    callHomePartition(
         new PartitionRequest.Submit(
             plan,
             zones,
             after,
+            until,
             deadline.unixMicros(),
             Math.min(submission.waitMillis(), MAX_WAIT_MILLIS)),
+        () -> handleExpiry(submission, targets, deadline, handler),
+        handler);
+  }
+
+  private ArchivedRange getArchivedRange() {
+    return registry.getConfiguration().getArchive().range();
+  }
+
+  private void callHomePartition(
+      PartitionRequest.Submit submit, Runnable onExpiry, ResponseHandler<Acknowledgement> handler) {
+    calls.callPartition(
+        config.shardMap().getHomePartition(submit.plan().id()),
+        submit,
         // The deadline is the only reason for which a partition calls a plan invalid.
         ResponseHandlers.createHandler(
             handler::onResult,
             error -> {
               if (error.getCode() == ErrorCode.INVALID_REQUEST) {
-                handleExpiry(submission, targets, deadline, handler);
+                onExpiry.run();
               } else {
                 handler.onError(error);
               }
@@ -120,6 +168,10 @@ final class PlanRouter {
                 config.airspace());
     if (exact.unixMicros() > deadline.unixMicros()) {
       submitToPartition(submission, targets, exact, handler);
+    } else if (getArchivedRange().mayIncludePlan(submission.deadline())) {
+      handler.onError(
+          getArchivedRange()
+              .createError("the plan is too old to be filed, and may have been saved"));
     } else if (deadline.unixMicros() == SubmissionChecker.REFUSAL_MICROS) {
       refuseUnlessSaved(submission, deadline.createError(), handler);
     } else {

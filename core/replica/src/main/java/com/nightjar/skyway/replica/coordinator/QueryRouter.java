@@ -7,7 +7,6 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
@@ -232,9 +231,9 @@ final class QueryRouter {
    */
   @SuppressWarnings("unchecked") // A listing stays a listing.
   private static <T> Query<T> divideQuery(Query<T> query, int partitionCount) {
-    if (query instanceof Query.Listing(PlanFilter filter, long after, long until, int limit)) {
-      long share = Math.max(MIN_PARTITION_PAGE_SIZE, 2L * limit / partitionCount);
-      return (Query<T>) new Query.Listing(filter, after, until, (int) Math.min(limit, share));
+    if (query instanceof Query.Listing listing) {
+      long share = Math.max(MIN_PARTITION_PAGE_SIZE, 2L * listing.limit() / partitionCount);
+      return (Query<T>) listing.selectPage(listing.after(), (int) Math.min(listing.limit(), share));
     }
     return query;
   }

@@ -1,10 +1,13 @@
 package com.nightjar.skyway.replica.history;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
@@ -16,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What each {@link PlanFilter} selects, and the index terms that find those plans. */
 public final class FilterRules {
@@ -47,6 +52,35 @@ public final class FilterRules {
               && plans.targets().contains(verdict.conflict().target());
       case PlanFilter.AtPositions plans ->
           Collections.binarySearch(plans.positions(), plan.position()) >= 0;
+    };
+  }
+
+  /** Returns whether the plan held {@code area} when its time there came. */
+  public static boolean wasHeld(PlanFilter.InArea area, PlanRecord record, Airspace airspace) {
+    Window held =
+        Amendments.getRecordWindow(
+            record.decided().getFiledMicros(), record.replacement(), airspace);
+    Window window =
+        new Window(
+            Math.max(held.startNanos(), area.window().startNanos()),
+            Math.min(held.endNanos(), area.window().endNanos()));
+    return held.overlapsWindow(area.window())
+        && matchesPlan(new PlanFilter.InArea(area.cells(), window), record.decided(), airspace);
+  }
+
+  /**
+   * Returns whether a listing could lack a removed plan, unless its caller can tell by the keys.
+   */
+  static boolean maySelectRemovedPlan(PlanFilter filter, ArchivedRange archived) {
+    Predicate<@Nullable Window> isEarly =
+        window -> window == null || window.getStartSeconds() < archived.cutoffSeconds();
+    return switch (filter) {
+      case PlanFilter.ByFields fields ->
+          isEarly.test(fields.flightWindow()) && isEarly.test(fields.filingWindow());
+      case PlanFilter.InArea area -> isEarly.test(area.window());
+      case PlanFilter.OnCorridors corridors -> isEarly.test(corridors.window());
+      case PlanFilter.ByLabel _, PlanFilter.Notices _ -> true;
+      case PlanFilter.ByIds _, PlanFilter.ByInactiveTarget _, PlanFilter.AtPositions _ -> false;
     };
   }
 

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.history;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
@@ -56,6 +57,13 @@ final class PageScanner {
       }
     }
     Map<Long, Replacement> replacements = store.findReplacements(collector.plans);
+    // The base is read last, because plans can be removed during the scan.
+    ArchivedRange archived = store.getBase().range();
+    if (listing.after() < archived.through()
+        && !listing.omitsArchived()
+        && FilterRules.maySelectRemovedPlan(listing.filter(), archived)) {
+      throw archived.createError("the listing reaches into the archive");
+    }
     replacements.values().removeIf(replacement -> replacement.position() > position);
     return new PlanPage(
         collector.plans.stream()

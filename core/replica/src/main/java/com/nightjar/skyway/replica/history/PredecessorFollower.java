@@ -18,6 +18,7 @@ import com.nightjar.skyway.replica.status.GenerationRange;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.PlanStore;
+import com.nightjar.skyway.storage.StoreBase;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,6 +56,8 @@ public final class PredecessorFollower {
   /** It waits until the previous page is stored, because its targets are looked up there. */
   private @Nullable PlanPage nextPage;
 
+  private StoreBase nextBase = StoreBase.NONE;
+
   public PredecessorFollower(
       ReplicaConfig config,
       StatusRegistry registry,
@@ -85,6 +88,7 @@ public final class PredecessorFollower {
           Math.min(nextRequestMicros, registry.getMonotonicMicros() + RETRY_DELAY_MICROS);
     } else if (response.after() <= postedPosition) {
       nextPage = page;
+      nextBase = response.base();
     }
   }
 
@@ -149,7 +153,11 @@ public final class PredecessorFollower {
             config.nodeIndex(),
             partition,
             new PartitionMessage.SnapshotChunk(
-                postedPosition, page.completeThrough(), true, plans.toByteArray()),
+                postedPosition,
+                page.completeThrough(),
+                true,
+                nextBase.selectShare(partition),
+                plans.toByteArray()),
             Urgency.IMMEDIATE));
     postedPosition = page.completeThrough();
   }

@@ -1,6 +1,8 @@
 package com.nightjar.skyway.replica.history;
 
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -10,6 +12,8 @@ import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
+import com.nightjar.skyway.storage.StoreBase;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads pages of the predecessor's history from its replica in this process. */
@@ -32,25 +36,45 @@ public final class PredecessorGateway {
 
   /** Calls {@code onResponse} on the read worker, once the predecessor has passed {@code after}. */
   void readPage(long after, Consumer<PeerMessage.HistoryResponse> onResponse) {
-    ResponseHandler<PlanPage> handler =
+    ResponseHandler<PeerMessage.HistoryResponse> handler =
         ResponseHandlers.createHandler(
-            page -> onResponse.accept(new PeerMessage.HistoryResponse(after, page)),
-            _ -> onResponse.accept(new PeerMessage.HistoryResponse(after, null)));
+            onResponse,
+            _ -> onResponse.accept(new PeerMessage.HistoryResponse(after, null, StoreBase.NONE)));
     ReplicaService predecessor = environment.findPredecessor();
     if (predecessor == null) {
       handler.onError(NodeStatus.createEndedError());
       return;
     }
+    StoreBase base = StoreBase.of(predecessor.getConfiguration().getArchive());
+    boolean isArchived = after < base.range().through();
     predecessor.runQuery(
-        new Query.Listing(after, PAGE_PLAN_COUNT),
+        new Query.Listing(
+            PlanFilter.ALL,
+            after,
+            isArchived ? base.range().through() : Long.MAX_VALUE,
+            PAGE_PLAN_COUNT,
+            isArchived),
         after + 1,
         ResponseHandlers.createHandler(
             result ->
                 environment.postToWorker(
-                    readWorker, new WorkerMessage.CallSucceeded<>(handler, result.value())),
+                    readWorker,
+                    new WorkerMessage.CallSucceeded<>(
+                        handler, createResponse(after, result.value(), base))),
             error ->
                 environment.postToWorker(
                     readWorker, new WorkerMessage.CallFailed(handler, error))));
     predecessor.flushRequests();
+  }
+
+  /** Drops the archived plans, whether or not this replica has removed them yet. */
+  private static PeerMessage.HistoryResponse createResponse(
+      long after, PlanPage page, StoreBase base) {
+    List<PlanRecord> records =
+        page.records().stream()
+            .filter(record -> !base.range().isRemoved(record.getPosition()))
+            .toList();
+    return new PeerMessage.HistoryResponse(
+        after, new PlanPage(records, page.completeThrough()), base.abridgeAfter(after));
   }
 }

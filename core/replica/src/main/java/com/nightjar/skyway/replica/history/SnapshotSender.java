@@ -7,6 +7,7 @@ import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.PlanStore;
+import com.nightjar.skyway.storage.StoreBase;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
@@ -74,6 +75,7 @@ public final class SnapshotSender {
   /** Returns false once the transfer has ended. */
   private boolean continueTransfer(int node, Cursor cursor) {
     long after = cursor.position;
+    StoreBase base = store.getBase();
     PartitionProgress progress = registry.getProgress(partition);
     long appendPosition = store.getAppendPosition();
     if (cursor.creditCount == 0) {
@@ -82,13 +84,18 @@ public final class SnapshotSender {
     // The first chunk is always sent, so that a peer also recovers in an overloaded group.
     boolean isBusy = progress.queueDelayMicros() > MAX_QUEUE_DELAY_MICROS;
     if (appendPosition <= after || (isBusy && cursor.hasSentChunk)) {
-      sendChunk(node, after, after, true, new BinaryWriter(1));
+      sendChunk(node, after, after, true, base, new BinaryWriter(1));
       return false;
     }
     BinaryWriter plans = new BinaryWriter(CHUNK_BYTES + (CHUNK_BYTES >> 3));
-    cursor.position = writeElements(after, appendPosition, plans);
+    long lastPosition = writeElements(after, appendPosition, plans);
+    if (store.getBase().range().through() != base.range().through()) {
+      // Plans were removed during the scan, so it matches neither base.
+      return true;
+    }
+    cursor.position = lastPosition;
     boolean hasMore = cursor.position < appendPosition;
-    sendChunk(node, after, cursor.position, hasMore, plans);
+    sendChunk(node, after, cursor.position, hasMore, base, plans);
     cursor.creditCount--;
     cursor.hasSentChunk = true;
     return hasMore;
@@ -145,10 +152,16 @@ public final class SnapshotSender {
 
   /** Sends all plans in (after, lastPosition], and whether this node has more. */
   private void sendChunk(
-      int node, long after, long lastPosition, boolean hasMore, BinaryWriter plans) {
+      int node,
+      long after,
+      long lastPosition,
+      boolean hasMore,
+      StoreBase base,
+      BinaryWriter plans) {
     outbox.sendSnapshotMessage(
         node,
         partition,
-        new PartitionMessage.SnapshotChunk(after, lastPosition, hasMore, plans.toByteArray()));
+        new PartitionMessage.SnapshotChunk(
+            after, lastPosition, hasMore, base.abridgeAfter(after), plans.toByteArray()));
   }
 }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica.message;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.storage.StoreBase;
 import java.util.List;
 
 /** What one partition sends to another, or to its own replica in another region. */
@@ -37,6 +38,7 @@ public sealed interface PartitionMessage extends WireMessage
                           reader.readLong(),
                           reader.readLong(),
                           reader.readBoolean(),
+                          StoreBase.readFrom(reader),
                           reader.readBytes())),
               new MessageCodec.Type<>(
                   ChunkAcknowledgement.class, _ -> new ChunkAcknowledgement())));
@@ -58,11 +60,12 @@ public sealed interface PartitionMessage extends WireMessage
   }
 
   /**
-   * All plans and deferred attempts in (after, lastPosition], and whether the sender has more. In
-   * {@code plans}, each follows a boolean that is true for an attempt.
+   * All plans and deferred attempts in (after, lastPosition] that {@code base} has not removed, and
+   * whether the sender has more. In {@code plans}, each follows a boolean that is true for an
+   * attempt.
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
-  record SnapshotChunk(long after, long lastPosition, boolean hasMore, byte[] plans)
+  record SnapshotChunk(long after, long lastPosition, boolean hasMore, StoreBase base, byte[] plans)
       implements PartitionMessage {
     public static void writePlan(DecidedPlan plan, BinaryWriter plans) {
       plan.writeTo(plans.writeBoolean(false));
@@ -70,7 +73,8 @@ public sealed interface PartitionMessage extends WireMessage
 
     @Override
     public void writeTo(BinaryWriter writer) {
-      writer.writeLong(after).writeLong(lastPosition).writeBoolean(hasMore).writeBytes(plans);
+      base.writeTo(writer.writeLong(after).writeLong(lastPosition).writeBoolean(hasMore));
+      writer.writeBytes(plans);
     }
   }
 

@@ -29,6 +29,7 @@ public sealed interface PartitionRequest<T> {
           reader.readInts(),
           reader.readLong(),
           reader.readLong(),
+          reader.readLong(),
           reader.readVarint());
     }
     return new Read<>(QueryCodec.readQuery(reader), ReadBound.readFrom(reader));
@@ -38,16 +39,23 @@ public sealed interface PartitionRequest<T> {
    * Submits a plan to the partition of its home zone.
    *
    * @param after its position must be above this
+   * @param until see {@link Proposal#until}
    * @param expiryMicros the plan's filing deadline
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
-  record Submit(EncodedPlan plan, int[] zones, long after, long expiryMicros, long waitMillis)
+  record Submit(
+      EncodedPlan plan, int[] zones, long after, long until, long expiryMicros, long waitMillis)
       implements PartitionRequest<Acknowledgement> {
 
     @Override
     public void writeTo(BinaryWriter writer) {
       plan.writeTo(writer.writeBoolean(true));
-      writer.writeInts(zones).writeLong(after).writeLong(expiryMicros).writeVarint(waitMillis);
+      writer
+          .writeInts(zones)
+          .writeLong(after)
+          .writeLong(until)
+          .writeLong(expiryMicros)
+          .writeVarint(waitMillis);
     }
 
     @Override

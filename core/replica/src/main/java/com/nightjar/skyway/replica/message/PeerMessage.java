@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica.message;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.PlanPage;
+import com.nightjar.skyway.storage.StoreBase;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,9 @@ public sealed interface PeerMessage extends WireMessage {
                   HistoryResponse.class,
                   reader ->
                       new HistoryResponse(
-                          reader.readLong(), reader.readOptional(PlanPage::readFrom))),
+                          reader.readLong(),
+                          reader.readOptional(PlanPage::readFrom),
+                          StoreBase.readFrom(reader))),
               new MessageCodec.Type<>(Ping.class, reader -> new Ping(reader.readInt())),
               new MessageCodec.Type<>(Pong.class, reader -> new Pong(reader.readInt())),
               new MessageCodec.Type<>(
@@ -88,10 +91,11 @@ public sealed interface PeerMessage extends WireMessage {
   }
 
   /** The answer to a {@link HistoryRequest}. {@code page} is null if the gateway's read failed. */
-  record HistoryResponse(long after, @Nullable PlanPage page) implements PeerMessage {
+  record HistoryResponse(long after, @Nullable PlanPage page, StoreBase base)
+      implements PeerMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
-      writer.writeLong(after).writeOptional(page, PlanPage::writeTo);
+      base.writeTo(writer.writeLong(after).writeOptional(page, PlanPage::writeTo));
     }
   }
 

@@ -11,26 +11,36 @@ import java.util.function.IntUnaryOperator;
  * A request to stamp and append one attempt of a plan.
  *
  * @param after the position must be above this
+ * @param until the position must not be above this, because a target may be archived
  * @param expiryMicros the position must not be later, because a window would be too old
  * @param remainingForwardCount how many more times another region may be asked to stamp it
  */
 public record Proposal(
-    EntryPayload payload, long after, long expiryMicros, int remainingForwardCount) {
+    EntryPayload payload, long after, long until, long expiryMicros, int remainingForwardCount) {
   public static Proposal readFrom(BinaryReader reader) {
     return new Proposal(
-        EntryPayload.readFrom(reader), reader.readLong(), reader.readLong(), reader.readInt());
+        EntryPayload.readFrom(reader),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readInt());
   }
 
   public void writeTo(BinaryWriter writer) {
     payload.writeTo(writer);
-    writer.writeLong(after).writeLong(expiryMicros).writeVarint(remainingForwardCount);
+    writer
+        .writeLong(after)
+        .writeLong(until)
+        .writeLong(expiryMicros)
+        .writeVarint(remainingForwardCount);
   }
 
   /** Returns the proposal as {@code region} stamps it, with all parts in that region's streams. */
   public Proposal forwardTo(int region, Topology topology) {
     Proposal moved =
         replacePartNodes(node -> topology.getNodeIndex(topology.getShard(node), region));
-    return new Proposal(moved.payload, after, expiryMicros, Math.max(0, remainingForwardCount - 1));
+    return new Proposal(
+        moved.payload, after, until, expiryMicros, Math.max(0, remainingForwardCount - 1));
   }
 
   public Proposal withClockOffset(long offsetMicros) {
@@ -50,6 +60,6 @@ public record Proposal(
   }
 
   private Proposal withPayload(EntryPayload newPayload) {
-    return new Proposal(newPayload, after, expiryMicros, remainingForwardCount);
+    return new Proposal(newPayload, after, until, expiryMicros, remainingForwardCount);
   }
 }

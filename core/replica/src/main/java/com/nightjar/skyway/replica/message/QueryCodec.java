@@ -113,6 +113,7 @@ public final class QueryCodec {
       case Query.Listing listing -> {
         FilterCodec.writeFilter(listing.filter(), writer.writeVarint(LISTING));
         writer.writeLong(listing.after()).writeLong(listing.until()).writeVarint(listing.limit());
+        writer.writeBoolean(listing.omitsArchived());
       }
       case Query.StoredPlan plan -> plan.id().writeTo(writer.writeVarint(STORED_PLAN));
       case Query.State _ -> writer.writeVarint(STATE);
@@ -135,7 +136,8 @@ public final class QueryCodec {
               FilterCodec.readFilter(reader),
               reader.readLong(),
               reader.readLong(),
-              reader.readInt());
+              reader.readInt(),
+              reader.readBoolean());
       case STORED_PLAN -> new Query.StoredPlan(PlanId.readFrom(reader));
       case STATE -> new Query.State();
       case APPEND_POSITION -> new Query.AppendPosition();

@@ -48,7 +48,7 @@ final class DigestMonitor {
   /** Reports and compares. The store has been advanced to {@code appliedPosition}. */
   void advanceThrough(long appliedPosition) {
     long position = appliedPosition - appliedPosition % INTERVAL;
-    if (position > ownReport.position()) {
+    if (position > ownReport.position() && position >= store.getBase().range().through()) {
       ownReport = new PartitionMessage.Digest(position, store.getSummary(position));
       outbox.sendToReplicas(partition, ownReport);
     }
@@ -67,6 +67,9 @@ final class DigestMonitor {
   private boolean checkReport(int region, PartitionMessage.Digest report) {
     if (report.position() > ownReport.position()) {
       return false;
+    }
+    if (report.position() < store.getBase().range().through()) {
+      return true;
     }
     StateSummary expected =
         report.position() == ownReport.position()

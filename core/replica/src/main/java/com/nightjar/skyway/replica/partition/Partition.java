@@ -55,6 +55,7 @@ public final class Partition {
   private final DeferredAttempts deferredAttempts;
   private final PartitionReader reader;
   private final SnapshotReceiver snapshotReceiver;
+  private final StorePruner pruner;
   private final QuorumProbe probe;
   private final DigestMonitor digests;
   private long checkpointPeriod;
@@ -111,6 +112,7 @@ public final class Partition {
     snapshotReceiver =
         new SnapshotReceiver(
             config, id, engine, feeder, store, health, directory, outbox, counters);
+    pruner = new StorePruner(engine, store, health, registry);
     probe =
         new QuorumProbe(
             config,
@@ -157,7 +159,7 @@ public final class Partition {
       case PartitionMessage.PositionReport report -> probe.receiveReport(senderNode, report);
       case PartitionMessage.SnapshotRequest _, PartitionMessage.ChunkAcknowledgement _ ->
           throw new IllegalArgumentException(message + " is for the read worker");
-      case PartitionMessage.SnapshotChunk chunk -> snapshotReceiver.applyChunk(senderNode, chunk);
+      case PartitionMessage.SnapshotChunk chunk -> receiveChunk(senderNode, chunk);
     }
   }
 
@@ -194,7 +196,7 @@ public final class Partition {
   public boolean decidePlans() {
     isEvaluating = true;
     do {
-      hasDeferredWork = engine.evaluateNextAttempts();
+      hasDeferredWork = !pruner.isIncomplete() && engine.evaluateNextAttempts();
     } while (tally.resolveVotedAttempts());
     isEvaluating = false;
     store.advanceThrough(engine.getAppendPosition());
@@ -211,6 +213,7 @@ public final class Partition {
     probe.runTimers(nowMicros);
     reader.retryReads(nowMicros);
     snapshotReceiver.runTimers(nowMicros);
+    pruner.removeArchivedPlans();
 
     digests.advanceThrough(appliedPosition);
     requestDueCheckpoint();
@@ -230,6 +233,12 @@ public final class Partition {
     return engine.getStatistics();
   }
 
+  private void receiveChunk(int senderNode, PartitionMessage.SnapshotChunk chunk) {
+    if (chunk.after() <= engine.getAppendPosition() && pruner.acceptSource(chunk.base())) {
+      snapshotReceiver.applyChunk(senderNode, chunk);
+    }
+  }
+
   private void submitPlan(
       PartitionRequest.Submit submit, ResponseHandler<Acknowledgement> handler) {
     counters.incrementCounter(Counter.SUBMITTED_PLANS);
@@ -242,6 +251,8 @@ public final class Partition {
   }
 
   private void publishProgress(long nowMicros) {
+    health.setIncomplete(pruner.isIncomplete());
+    registry.publishFreedPosition(id, store.getFreedThrough());
     registry.publishConfiguration(engine.getConfiguration(), engine.getConfigurationThrough());
     registry.publishProgress(
         id,

@@ -34,6 +34,7 @@ final class PartitionHealth {
   private long firstVoteMicros = Long.MAX_VALUE;
   private long lastCurrentMicros;
   private boolean hasCaughtUp;
+  private boolean isIncomplete;
   private boolean isRejoining = true;
   private String failure = "";
 
@@ -102,6 +103,7 @@ final class PartitionHealth {
     // Replayed watermarks can be current although their streams have no leader yet.
     if (report.replication().isVoting()
         && Positions.getMicros(getLowestWatermark()) >= firstVoteMicros
+        && !isIncomplete
         && isCurrent()
         && getMonotonicMicros() >= readyMicros) {
       hasCaughtUp = true;
@@ -130,6 +132,12 @@ final class PartitionHealth {
 
   void setWatermark(int stream, long position) {
     watermarks[stream] = position;
+  }
+
+  /** See {@link StorePruner#isIncomplete}. */
+  void setIncomplete(boolean lacksPlans) {
+    isIncomplete = lacksPlans;
+    hasCaughtUp &= !lacksPlans;
   }
 
   /** Stops serving until a restart. */

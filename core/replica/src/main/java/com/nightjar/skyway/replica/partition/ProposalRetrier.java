@@ -63,6 +63,7 @@ final class ProposalRetrier {
         new Proposal(
             new EntryPayload(submit.plan(), submit.zones(), choosePartNodes(submit.zones())),
             submit.after(),
+            submit.until(),
             submit.expiryMicros(),
             forwardCount);
     plan.proposalCount++;

@@ -3,7 +3,6 @@ package com.nightjar.skyway.replica.partition;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
-import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
@@ -17,6 +16,7 @@ import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.peer.Urgency;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
+import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +47,7 @@ final class VoteTransport {
   private final ReplicaConfig config;
   private final int partition;
   private final VoteTally tally;
-  private final PlanHistory history;
+  private final PlanStore history;
   private final PartitionHealth health;
   private final ShardDirectory directory;
   private final Outbox outbox;
@@ -66,7 +66,7 @@ final class VoteTransport {
       ReplicaConfig config,
       int partition,
       VoteTally tally,
-      PlanHistory history,
+      PlanStore history,
       PartitionHealth health,
       ShardDirectory directory,
       Outbox outbox,
@@ -283,10 +283,10 @@ final class VoteTransport {
 
   /**
    * Answers for an attempt that the append position has passed without deferring it. It is stored
-   * unless it was dropped.
+   * unless it was dropped or archived.
    */
   private void sendStoredOutcome(SharedAttempt.Address target, AttemptKey key) {
-    if (health.hasFailed()) {
+    if (health.hasFailed() || history.getBase().range().isRemoved(key.position())) {
       return;
     }
     DecidedPlan plan = history.findPlanAtPosition(key.position());

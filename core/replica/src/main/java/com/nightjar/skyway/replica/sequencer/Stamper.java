@@ -52,7 +52,8 @@ final class Stamper {
         allocator.allocatePosition(
             after, replicator.getClockMicros(), registry.getReport().replication().incarnation());
     long lagMicros = registry.getReport().replication().clockLagMicros();
-    if (Positions.getMicros(position) + lagMicros > proposal.expiryMicros()) {
+    if (position > proposal.until()
+        || Positions.getMicros(position) + lagMicros > proposal.expiryMicros()) {
       return Positions.ORIGIN;
     }
     appendEntry(position, proposal.payload());

@@ -12,12 +12,14 @@ import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BinaryOperator;
@@ -48,6 +50,7 @@ public final class StatusRegistry {
   private final LongSupplier monotonicClock;
   private final AtomicReferenceArray<PartitionProgress> progress;
   private final AtomicReferenceArray<WorkerStatistics> statistics;
+  private final AtomicLongArray freedPositions;
   private volatile SequencerReport report;
   private final AtomicReference<GenerationRange> generationRange;
   private volatile long majorityCheckedMicros;
@@ -68,6 +71,7 @@ public final class StatusRegistry {
     this.config = config;
     this.monotonicClock = monotonicClock;
     layout = new WorkerLayout(config);
+    freedPositions = new AtomicLongArray(config.shardMap().getPartitionCount());
     generationRange = new AtomicReference<>(GenerationRange.createInitial(config.generation()));
     progress =
         new AtomicReferenceArray<>(
@@ -164,6 +168,12 @@ public final class StatusRegistry {
   /** Returns the highest version that a partition has decided. */
   public Configuration getConfiguration() {
     return Objects.requireNonNull(configuration.get());
+  }
+
+  public void publishFreedPosition(int partition, long position) {
+    if (freedPositions.get(partition) != position) {
+      freedPositions.set(partition, position);
+    }
   }
 
   /**
@@ -326,7 +336,8 @@ public final class StatusRegistry {
         getEngineStatistics(),
         new MemoryStatus(config.indexLimitBytes(), memory.level(), memory.node().name()),
         counters,
-        detail.isEmpty() ? findHealthProblem(currentReport.replication()) : detail);
+        detail.isEmpty() ? findHealthProblem(currentReport.replication()) : detail,
+        Arrays.stream(layout.listPartitions()).mapToLong(freedPositions::get).min().orElseThrow());
   }
 
   private GenerationStatus.Phase findPhase(GenerationRange range) {

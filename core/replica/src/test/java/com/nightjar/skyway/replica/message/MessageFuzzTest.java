@@ -48,7 +48,7 @@ final class MessageFuzzTest {
   @Test
   void decodesOrRefusesProposals() {
     fuzzDecoder(
-        new Proposal(new EntryPayload(PLAN, new int[] {7, 900}, new int[] {0, 1}), 5, 6, 2)
+        new Proposal(new EntryPayload(PLAN, new int[] {7, 900}, new int[] {0, 1}), 5, 8, 6, 2)
             ::writeTo,
         Proposal::readFrom);
   }
@@ -69,7 +69,7 @@ final class MessageFuzzTest {
   @Test
   void decodesOrRefusesRequestsAndTheirResults() {
     fuzzRequest(
-        new PartitionRequest.Submit(PLAN, new int[] {7}, 5, 6, 7),
+        new PartitionRequest.Submit(PLAN, new int[] {7}, 5, 8, 6, 7),
         new Acknowledgement(ID, 99, 99, VERDICT));
     fuzzRead(new Query.PlanById(ID), new PlanState(DECIDED, false, ID));
     fuzzRead(

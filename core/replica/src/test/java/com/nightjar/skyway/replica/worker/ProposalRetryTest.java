@@ -121,7 +121,8 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
   private ErrorCode submitExpiredPlan(Submission expired) {
     worker.decidePlans();
     PartitionRequest.Submit submit =
-        new PartitionRequest.Submit(expired.encodedPlan(), expired.zones(), Positions.ORIGIN, 0, 0);
+        new PartitionRequest.Submit(
+            expired.encodedPlan(), expired.zones(), Positions.ORIGIN, Long.MAX_VALUE, 0, 0);
     worker.handleMessage(new WorkerMessage.Call<>(0, submit, 0, this));
     return ((WorkerMessage.CallFailed) postedMessages.getLast()).error().getCode();
   }

@@ -52,7 +52,9 @@ public record ClusterOrigin(
 
   /** Refuses a {@code store} of {@code partition} that reaches the origin with other plans. */
   public void checkStore(int partition, PlanStore store) throws IOException {
-    if (partitionDigests.isEmpty() || store.getDurableThrough() < position) {
+    if (partitionDigests.isEmpty()
+        || store.getDurableThrough() < position
+        || position < store.getBase().range().through()) {
       return;
     }
     String digest = store.getSummary(position).formatDigest();

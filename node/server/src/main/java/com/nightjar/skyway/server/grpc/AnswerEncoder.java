@@ -137,6 +137,7 @@ final class AnswerEncoder {
         SkywayProto.PlanPage.newBuilder().setAppliedSet(encodeAppliedSet(answer.appliedSet()));
     answer.plans().forEach(plan -> builder.addPlans(encodeListedPlan(plan)));
     setIfPresent(answer.nextAfter(), builder::setNextAfter);
+    setIfPresent(answer.archivedThrough(), builder::setArchivedThrough);
     return builder.build();
   }
 

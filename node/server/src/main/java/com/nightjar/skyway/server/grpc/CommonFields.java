@@ -31,8 +31,11 @@ final class CommonFields {
 
   static PageRequest parsePage(Message request) {
     return PageRequest.parsePage(
-        (String) findValue(request, "after"),
-        findValue(request, "limit") instanceof Integer limit ? limit : PageRequest.DEFAULT_LIMIT);
+            (String) findValue(request, "after"),
+            findValue(request, "limit") instanceof Integer limit
+                ? limit
+                : PageRequest.DEFAULT_LIMIT)
+        .omitArchived(findValue(request, "retained_only") != null);
   }
 
   /** Returns null if the message's type has no such field, or the field is not set. */

@@ -67,6 +67,7 @@ record Request(RequestHead head, Target target, RequestBody.Bytes body) {
 
   PageRequest getPage() {
     return PageRequest.parsePage(
-        getParameter("after"), getLongParameter("limit", PageRequest.DEFAULT_LIMIT));
+            getParameter("after"), getLongParameter("limit", PageRequest.DEFAULT_LIMIT))
+        .omitArchived(getChoiceParameter("retained", List.of("true")) != null);
   }
 }

@@ -41,9 +41,37 @@ public final class BackupChain implements History {
     }
   }
 
-  /** Returns the files in position order. */
-  public List<BackupFile> getFiles() {
-    return List.copyOf(files);
+  /**
+   * Returns the archive files with every plan that has an effect from the Unix time {@code
+   * startSeconds} on.
+   */
+  public List<BackupFile> listFilesFrom(long startSeconds) throws IOException {
+    int startIndex =
+        (int)
+                files.stream()
+                    .takeWhile(file ->
+                        file.getBase().range().cutoffSeconds() <= startSeconds
+                            && !file.isIncremental())
+                    .count()
+            - 1;
+    if (startIndex < 0) {
+      throw new IOException(
+          "%s starts at position %s, and the file that ends there is missing"
+              .formatted(files.getFirst(), Positions.formatPosition(getAfter())));
+    }
+    return List.copyOf(files.subList(startIndex, files.size()));
+  }
+
+  /** Refuses a chain that ends before the position through which a cluster has removed plans. */
+  public void requireReach(long archivedThrough) throws IOException {
+    if (getThrough() < archivedThrough) {
+      throw new IOException(
+          "%s ends at position %s, and the files from there to %s are missing"
+              .formatted(
+                  files.getLast(),
+                  Positions.formatPosition(getThrough()),
+                  Positions.formatPosition(archivedThrough)));
+    }
   }
 
   @Override
@@ -97,6 +125,7 @@ public final class BackupChain implements History {
     try (Stream<Path> entries = Files.list(path)) {
       return entries
           .filter(Files::isRegularFile)
+          .filter(file -> !file.toFile().isHidden())
           .filter(file -> !file.toString().endsWith(BackupFile.PARTIAL_SUFFIX))
           .toList();
     }

@@ -174,6 +174,7 @@ public record ClusterBuilder(
       for (DataDirectory directory : directories) {
         // A failed checkpoint is also raised by close.
         stores.add(resources.addResource(directory.openStore(stores.size(), _ -> {})));
+        stores.getLast().setBase(history.getBase().selectShare(stores.size() - 1));
       }
       long[] planCount = {0};
       StateSummary summary =
@@ -202,9 +203,12 @@ public record ClusterBuilder(
         new ArrayList<>(predecessor.getOrigin().lostRanges());
     lostRanges.removeIf(range ->
         range.before() > through
-            || stores.stream()
-                .anyMatch(store ->
-                    !store.getSummary(range.after()).equals(store.getSummary(range.before()))));
+            || (range.after() >= history.getAfter()
+                && stores.stream()
+                    .anyMatch(store ->
+                        !store
+                            .getSummary(range.after())
+                            .equals(store.getSummary(range.before())))));
     if (history.mayLackLaterPlans()) {
       long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
       position = Math.max(through, Positions.createPosition(nowMicros, 0));
@@ -224,11 +228,12 @@ public record ClusterBuilder(
     List<EncodedPlan> targets = new ArrayList<>();
     for (PlanId id : plan.replaces()) {
       DecidedPlan target = stores.get(shardMap.getHomePartition(id)).findPlanById(id);
-      if (target == null) {
+      if (target != null) {
+        targets.add(target.plan());
+      } else if (stores.getFirst().getBase().range().isEmpty()) {
         throw new MalformedDataException(
             "plan %s replaces %s, which does not precede it".formatted(decided.getId(), id));
       }
-      targets.add(target.plan());
     }
     return shardMap.listPartitions(Zones.listPlanZones(decided.getId(), plan, targets, airspace));
   }

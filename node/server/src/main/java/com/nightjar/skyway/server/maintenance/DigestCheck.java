@@ -15,10 +15,6 @@ public final class DigestCheck implements History.RecordVisitor {
   private StateSummary summary;
   private int keptCount;
 
-  public DigestCheck(History.Visitor visitor) {
-    this(visitor, StoreBase.NONE);
-  }
-
   /** Starts from {@code base}, and drops the plans that it removes. */
   public DigestCheck(History.Visitor visitor, StoreBase base) {
     this.visitor = visitor;

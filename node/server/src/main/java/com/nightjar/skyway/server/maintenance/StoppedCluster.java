@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.maintenance;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
@@ -14,6 +15,7 @@ import com.nightjar.skyway.storage.DiskPlanStore;
 import com.nightjar.skyway.storage.LogReader;
 import com.nightjar.skyway.storage.MergedPlanIterator;
 import com.nightjar.skyway.storage.Resources;
+import com.nightjar.skyway.storage.StoreBase;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,6 +65,14 @@ public final class StoppedCluster implements History, Closeable {
   }
 
   @Override
+  public StoreBase getBase() {
+    return StoreBase.of(
+        new Configuration(
+                stores.getFirst().listChanges().stream().map(Configuration.Version::of).toList())
+            .getArchive());
+  }
+
+  @Override
   public StateSummary scanPlans(Visitor visitor) throws IOException {
 
     StateSummary expected = StateSummary.EMPTY;
@@ -70,7 +80,7 @@ public final class StoppedCluster implements History, Closeable {
 
       expected = expected.addSummary(stores.get(partition).getSummary(Long.MAX_VALUE));
     }
-    DigestCheck check = new DigestCheck(visitor);
+    DigestCheck check = new DigestCheck(visitor, getBase());
     for (Iterator<DecidedPlan> plans =
             new MergedPlanIterator(cluster.getShardMap(), stores, Long.MAX_VALUE);
         plans.hasNext(); ) {

@@ -82,7 +82,7 @@ final class WorkerThreads implements WorkerLoop.StepListener {
   }
 
   long getServiceMicros() {
-    return registry.getClockMicros() + registry.getReport().replication().clockLagMicros();
+    return registry.getMonotonicMicros() + registry.getReport().serviceOffsetMicros();
   }
 
   /** Sets which component has stalled, or an empty string. A stalled thread cannot publish that. */

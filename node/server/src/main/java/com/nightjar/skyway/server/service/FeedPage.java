@@ -82,11 +82,15 @@ final class FeedPage {
     List<PlanRecord> records = result.value().records();
     List<PlanId> targetIds =
         records.stream().flatMap(record -> listReplaced(record.decided()).stream()).toList();
+    // An archived target had ended before the cutoff, and no feed starts before that.
+    boolean mayLackTargets =
+        bound.mode() != ReadBound.Mode.UNORDERED && !replica.getArchivedRange().isEmpty();
     Iterator<PlanRecord> activeRecords =
         records.stream().filter(FeedPage::hasActiveClosure).iterator();
     return replica
         .readDecidedPlans(context, targetIds, bound)
-        .thenAccept(targets -> records.forEach(record -> addVerdict(record, targets)))
+        .thenAccept(
+            targets -> records.forEach(record -> addVerdict(record, targets, mayLackTargets)))
         .thenCompose(_ ->
             Futures.visitAll(
                 activeRecords,
@@ -109,18 +113,20 @@ final class FeedPage {
     return after >= getEnd() ? List.of() : notices.tailMap(after + 1).values();
   }
 
-  private void addVerdict(PlanRecord record, Map<PlanId, DecidedPlan> targets) {
+  private void addVerdict(
+      PlanRecord record, Map<PlanId, DecidedPlan> targets, boolean mayLackTargets) {
     if (record.decided().getId().isChange()) {
       return;
     }
     var _ = getNotices(record, record.decided());
     for (PlanId id : listReplaced(record.decided())) {
       DecidedPlan target = targets.get(id);
-      if (target == null) {
+      if (target == null && !mayLackTargets) {
         throw new RequestException(
             ErrorCode.UNAVAILABLE, "the replaced plan " + id + " cannot be read");
       }
-      getNotices(record, target).forEach(notice -> notice.replaced().add(id));
+      getNotices(record, target == null ? record.decided() : target)
+          .forEach(notice -> notice.replaced().add(id));
     }
   }
 

@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.PlanFilter;
@@ -84,6 +85,12 @@ public final class FeedService {
       RequestContext context, @Nullable String after) {
     context.caller().authorizeReading();
     long start = RequestContext.parseSession("after", after);
+    ArchivedRange archived = replica.getArchivedRange();
+    if (after != null && !after.isEmpty() && start < archived.getCutoffPosition()) {
+      throw archived.createError(
+          "after is %s, expected at least %s"
+              .formatted(after, Positions.formatPosition(archived.getCutoffPosition())));
+    }
     return replica
         .awaitPosition(context, PlanFilter.ALL, start, context.getBound())
         .thenApply(result -> {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
@@ -70,6 +71,10 @@ final class ReplicaCalls {
     return replica.hasStableMajority();
   }
 
+  ArchivedRange getArchivedRange() {
+    return replica.getConfiguration().getArchive().range();
+  }
+
   long getTimeNanos() {
     return TimeUnit.MICROSECONDS.toNanos(replica.getServiceMicros());
   }
@@ -122,9 +127,7 @@ final class ReplicaCalls {
     AtomicBoolean isComplete = new AtomicBoolean();
     return Futures.repeatStep(
             () -> {
-              Query.Listing step =
-                  new Query.Listing(
-                      listing.filter(), cursor.get(), listing.until(), listing.limit());
+              Query.Listing step = listing.selectPage(cursor.get(), listing.limit());
               return runStep(context, step, bound, cursor.get() != listing.after())
                   .thenApply(result -> {
                     cursor.set(result.value().completeThrough());

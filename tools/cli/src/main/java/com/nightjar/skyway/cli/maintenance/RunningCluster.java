@@ -1,11 +1,11 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.server.maintenance.BackupFile;
@@ -13,8 +13,9 @@ import com.nightjar.skyway.server.maintenance.DigestCheck;
 import com.nightjar.skyway.server.maintenance.History;
 import com.nightjar.skyway.storage.StoreBase;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link History} of a running cluster, read through the listing. */
@@ -22,7 +23,8 @@ final class RunningCluster implements History {
   private static final int PAGE_SIZE = 5000;
 
   private final SkywayClient client;
-  private final StateAnswer state;
+  private final long through;
+  private final String digest;
   private final Airspace airspace;
   private final StoreBase base;
   private final @Nullable BackupFile previous;
@@ -35,9 +37,47 @@ final class RunningCluster implements History {
     this.previous = previous;
     this.client = client;
     airspace = client.readAirspace(0);
-    state = client.readJson("/v1/state?consistency=latest", StateAnswer.class);
+    StateAnswer state = client.readJson("/v1/state?consistency=latest", StateAnswer.class);
     client.getSession().advanceToken(state.appliedSet().through());
-    base = previous == null ? StoreBase.NONE : readEnd(previous);
+    through = Positions.parsePosition("through", state.appliedSet().through());
+    digest = state.digest();
+    base = previous == null ? readArchive() : readEnd(previous);
+  }
+
+  /** Creates the prefix of {@code whole} that ends at {@code through} with {@code summary}. */
+  RunningCluster(RunningCluster whole, long through, StateSummary summary) {
+    client = whole.client;
+    airspace = whole.airspace;
+    base = whole.base;
+    previous = whole.previous;
+    this.through = through;
+    digest = summary.formatDigest();
+  }
+
+  /** Reads the plans page by page, as far as the caller consumes them. Some may be removed ones. */
+  Stream<PlanRecord> streamRecords() {
+    return Stream.iterate(
+            readPage(isIncremental() ? getAfter() : Positions.ORIGIN),
+            page -> !page.isEmpty(),
+            page -> readPage(page.getLast().getPosition()))
+        .flatMap(List::stream);
+  }
+
+  private List<PlanRecord> readPage(long after) {
+    String position = Positions.formatPosition(after);
+    ListingAnswer page =
+        after < getAfter()
+            ? client.listRetainedHistory(position, PAGE_SIZE)
+            : client.listHistory(position, PAGE_SIZE);
+    return page.plans().stream()
+        .map(plan -> plan.toRecord(airspace))
+        .filter(record -> record.getPosition() <= through)
+        .toList();
+  }
+
+  private StoreBase readArchive() {
+    return StoreBase.of(
+        client.readConfiguration().toConfiguration().truncateAt(through).getArchive());
   }
 
   private StoreBase readEnd(BackupFile file) throws IOException {
@@ -45,7 +85,9 @@ final class RunningCluster implements History {
       throw new IOException(
           "%s ends at position %s, above the cluster's %s"
               .formatted(
-                  file, Positions.formatPosition(file.getThrough()), state.appliedSet().through()));
+                  file,
+                  Positions.formatPosition(file.getThrough()),
+                  Positions.formatPosition(through)));
     }
     return new StoreBase(
         new ArchivedRange(file.getThrough(), 0, List.of()),
@@ -70,24 +112,17 @@ final class RunningCluster implements History {
 
   @Override
   public long getThrough() {
-    return Positions.parsePosition("through", state.appliedSet().through());
+    return through;
   }
 
   @Override
   public StateSummary scanPlans(Visitor visitor) throws IOException {
     DigestCheck check = new DigestCheck(visitor, base);
-    String through = state.appliedSet().through();
-    for (String after = Positions.formatPosition(getAfter()); after.compareTo(through) < 0; ) {
-      ListingAnswer page = client.listHistory(after, PAGE_SIZE);
-      for (ListedPlan plan : page.plans()) {
-        if (plan.position().compareTo(through) <= 0) {
-          check.visitRecord(plan.toRecord(getAirspace()));
-        }
-      }
-      after = Objects.requireNonNullElse(page.nextAfter(), page.appliedSet().through());
+    for (Iterator<PlanRecord> records = streamRecords().iterator(); records.hasNext(); ) {
+      check.visitRecord(records.next());
     }
     return check.requireDigest(
-        state.digest(),
+        digest,
         previous == null
             ? "the listing, which is complete only for a token with scope authority,"
             : previous + ", which must be a backup of this cluster, and of the listing");

@@ -3,7 +3,11 @@ package com.nightjar.skyway.cli.user;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.server.maintenance.BackupChain;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -19,6 +23,12 @@ public final class InquiryCommand implements Callable<Integer> {
   @Option(names = "--held", description = "Only the plans that held the area when its time came.")
   private boolean isHeldOnly;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "PATH",
+      description = "Also reads this file or directory of 'skyway archive'. May be repeated.")
+  private List<Path> archivePaths = List.of();
+
   @Mixin private WindowOptions times;
   @Mixin private AreaOptions area;
   @Mixin private ConnectionOptions connection;
@@ -27,11 +37,7 @@ public final class InquiryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (SkywayClient client = connection.openClient()) {
-      for (ListedPlan plan :
-          client.listAreaHistory(
-              area.coverArea(client.getAirspace(), times, output),
-              times.createWindow(),
-              isHeldOnly)) {
+      for (ListedPlan plan : listPlans(client)) {
         List<String> lines = PlanText.describeListed(plan);
         lines.add(
             "  "
@@ -41,5 +47,18 @@ public final class InquiryCommand implements Callable<Integer> {
       }
     }
     return CommandLine.ExitCode.OK;
+  }
+
+  private List<ListedPlan> listPlans(SkywayClient client) throws IOException {
+    CellSet cells = area.coverArea(client.getAirspace(), times, output);
+    if (archivePaths.isEmpty()) {
+      return client.listAreaHistory(cells, times.createWindow(), isHeldOnly);
+    }
+    connection.requireReadingAll();
+    return ArchiveInquiry.listAreaHistory(
+        client,
+        new BackupChain(archivePaths),
+        new PlanFilter.InArea(cells, times.createWindow()),
+        isHeldOnly);
   }
 }

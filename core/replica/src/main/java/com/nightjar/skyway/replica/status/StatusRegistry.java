@@ -54,7 +54,7 @@ public final class StatusRegistry {
   private volatile SequencerReport report;
   private final AtomicReference<GenerationRange> generationRange;
   private volatile long majorityCheckedMicros;
-  private volatile long majorityRegainedMicros;
+  private volatile long outageEndMicros;
   private volatile long highestEntryPosition;
   private volatile boolean hasDurableStart;
   private final AtomicReference<Configuration> configuration =
@@ -115,8 +115,9 @@ public final class StatusRegistry {
 
   public void publishReport(SequencerReport newReport) {
     long nowMicros = getMonotonicMicros();
-    if (nowMicros - majorityCheckedMicros > MIN_LONG_OUTAGE_MICROS) {
-      majorityRegainedMicros = nowMicros;
+    if (nowMicros - majorityCheckedMicros > MIN_LONG_OUTAGE_MICROS
+        || hasStalePartition(nowMicros)) {
+      outageEndMicros = nowMicros;
     }
     if (hasMajority()) {
       majorityCheckedMicros = nowMicros;
@@ -271,14 +272,19 @@ public final class StatusRegistry {
   }
 
   /**
-   * Returns whether the node has a majority, and its last long outage or pause is too old to
-   * explain a stale read result.
+   * Returns whether the node has a majority, and its last long outage, pause or catch-up is too old
+   * to explain a stale read result.
    */
   public boolean hasStableMajority() {
     long nowMicros = getMonotonicMicros();
     return hasMajority()
         && nowMicros - majorityCheckedMicros <= MIN_LONG_OUTAGE_MICROS
-        && nowMicros - majorityRegainedMicros > PartitionProgress.STALE_MICROS;
+        && !hasStalePartition(nowMicros)
+        && nowMicros - outageEndMicros > PartitionProgress.STALE_MICROS;
+  }
+
+  private boolean hasStalePartition(long nowMicros) {
+    return hasPartition(partition -> partition.isStale(nowMicros));
   }
 
   public boolean isServing() {

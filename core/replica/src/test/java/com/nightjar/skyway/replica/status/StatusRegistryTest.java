@@ -17,6 +17,8 @@ class StatusRegistryTest {
   private static final long SECOND_MICROS = 1_000_000;
 
   private long nowMicros;
+  private long lastCurrentMicros;
+  private boolean isCatchingUp;
   private final StatusRegistry registry = new StatusRegistry(createConfig(), () -> nowMicros, 0);
 
   @Test
@@ -47,9 +49,40 @@ class StatusRegistryTest {
     assertThat(registry.hasStableMajority()).isFalse();
   }
 
+  @Test
+  void reportsStableMajorityOnlyTenSecondsAfterLongCatchUp() {
+    publishReports(true, 20);
+    publishReports(false, 16);
+    isCatchingUp = true;
+    publishReports(true, 30);
+    assertThat(registry.hasStableMajority()).isFalse();
+    isCatchingUp = false;
+    publishReports(true, 8);
+    assertThat(registry.hasStableMajority()).isFalse();
+    publishReports(true, 2);
+    assertThat(registry.hasStableMajority()).isTrue();
+  }
+
   private void publishReports(boolean hasMajority, int durationSeconds) {
     for (int index = 0; index < 10 * durationSeconds; index++) {
       nowMicros += SECOND_MICROS / 10;
+      lastCurrentMicros = hasMajority && !isCatchingUp ? nowMicros : lastCurrentMicros;
+      registry.publishProgress(
+          0,
+          new PartitionProgress(
+              nowMicros,
+              lastCurrentMicros,
+              1,
+              1,
+              1,
+              0,
+              0,
+              "",
+              false,
+              true,
+              true,
+              isCatchingUp,
+              false));
       registry.publishReport(
           new SequencerReport(
               new ReplicationStatus(true, hasMajority, 1, "", List.of()), 0, Map.of()));

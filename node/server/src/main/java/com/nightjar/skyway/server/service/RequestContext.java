@@ -44,10 +44,6 @@ public record RequestContext(
         arrivalNanos);
   }
 
-  public RequestContext(Caller caller, long session, Executor executor) {
-    this(caller, session, executor, System.nanoTime());
-  }
-
   public RequestContext withConsistency(Consistency newConsistency) {
     return new RequestContext(caller, session, executor, newConsistency, account, arrivalNanos);
   }

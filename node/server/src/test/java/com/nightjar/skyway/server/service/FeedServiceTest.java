@@ -53,7 +53,8 @@ class FeedServiceTest {
   }
 
   private FeedService.Subscription openSubscription(long after) {
-    RequestContext context = new RequestContext(Caller.UNRESTRICTED, Positions.ORIGIN, thread);
+    RequestContext context =
+        new RequestContext(Caller.UNRESTRICTED, Positions.ORIGIN, thread, System.nanoTime());
     FeedService.Subscription subscription =
         service.openSubscription(context, Positions.formatPosition(after)).join();
     assertThat(readPosition(subscription)).isEqualTo(after);

@@ -87,7 +87,7 @@ class ListingServiceTest {
               new ReadScheduler(thread, System::nanoTime, () -> 0));
       return new ListingService(() -> TestServer.AIRSPACE, calls)
           .listPlans(
-              new RequestContext(Caller.UNRESTRICTED, 0, thread),
+              new RequestContext(Caller.UNRESTRICTED, 0, thread, System.nanoTime()),
               new PageRequest(0, limit),
               new ListRequest(null, null, false, null, null, null),
               includesPlan)

@@ -303,6 +303,7 @@ final class AttemptScheduler {
         attempt.path = Evidence.Path.RESIDUE;
       }
     }
+    attempt.provisionalFailure = evaluation.provisionalFailure;
     Evaluation.Progress suspension = evaluation.getSuspension();
     if (suspension != null) {
       attempt.progress = suspension;

@@ -31,6 +31,9 @@ final class CorridorRuleCheck {
   }
 
   void checkRule(Evaluation evaluation) {
+    if (resolveProvisionalFailure(evaluation)) {
+      return;
+    }
     Evaluation.Progress progress = evaluation.progress;
     CoreSearch pausedSearch = progress.search();
     if (pausedSearch != null) {
@@ -48,6 +51,37 @@ final class CorridorRuleCheck {
         return;
       }
     }
+  }
+
+  /** Returns false if the plan needs a whole evaluation. */
+  private static boolean resolveProvisionalFailure(Evaluation evaluation) {
+    ProvisionalFailure failure = evaluation.provisionalFailure;
+    evaluation.provisionalFailure = null;
+    if (failure == null || !evaluation.blockers.isEmpty()) {
+      return false;
+    }
+    TrackedAttempt blocker = null;
+    for (int index = 0; index < failure.memberHandles().size(); index++) {
+      PlanView.Presence presence =
+          evaluation.view.getPresence(failure.memberHandles().getInt(index));
+      if (presence == PlanView.Presence.ABSENT) {
+        return false;
+      }
+      if (presence == PlanView.Presence.POSSIBLE) {
+        blocker = NetworkCheck.selectHigher(blocker, evaluation.view.getBlocker());
+      }
+    }
+    if (blocker == null) {
+      runSearch(evaluation, failure.slot(), failure.search());
+      return true;
+    }
+    // A committed blocker may stay undecided for long, so the best case is worth checking again.
+    if (blocker.isCommitted) {
+      return false;
+    }
+    evaluation.provisionalFailure = failure;
+    evaluation.reportBlocker(blocker);
+    return true;
   }
 
   /** Returns the first slot after the block in which the result may be worse. */

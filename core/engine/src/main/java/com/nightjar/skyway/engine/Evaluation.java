@@ -58,6 +58,9 @@ final class Evaluation {
 
   final List<TrackedAttempt> blockers = new ArrayList<>(0);
 
+  /** That of the previous evaluation, until the corridor rule replaces it. */
+  @Nullable ProvisionalFailure provisionalFailure;
+
   /** An upper bound on the units in the triples that the plan reserves. */
   long worstCaseUnits;
 
@@ -110,6 +113,7 @@ final class Evaluation {
     handle = attempt == null ? PlanTable.NO_HANDLE : attempt.handle;
     targetHandle = attempt == null ? PlanTable.NO_HANDLE : attempt.targetHandle;
     isInadmissible = attempt != null && attempt.isInadmissible;
+    provisionalFailure = attempt == null ? null : attempt.provisionalFailure;
     isCounted = attempt != null && !isInadmissible;
     isExhaustive = attempt != null && attempt.isShared;
     boolean hasConstraints = !footprint.constraints().isEmpty();
@@ -120,7 +124,7 @@ final class Evaluation {
     isUncapped = capacityCandidates != null && attempt != null && !attempt.overlapsCapacityCap;
     mayJoinGroup =
         !isExhaustive
-            && progress.equals(Progress.START)
+            && progress.rule() == Progress.START.rule()
             && !hasConstraints
             && footprint.targets().isEmpty();
     for (int index = 0; index < footprint.targets().size(); index++) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Checks, plan by plan, the slots of one block and network that the guard does not pass. */
@@ -85,6 +86,13 @@ final class NetworkCheck {
     if (blocker == null && evaluation.blockers.isEmpty()) {
       return createSearch(terms, reservers);
     }
+    if (worstResult == Result.UNSATISFIABLE && evaluation.blockers.isEmpty()) {
+      evaluation.provisionalFailure =
+          new ProvisionalFailure(
+              block.getFirstSlot(range.slotMask()),
+              createSearch(terms, reservers),
+              listHandles(terms, reservers));
+    }
     if (blocker != null) {
       evaluation.reportBlocker(blocker);
     }
@@ -95,6 +103,20 @@ final class NetworkCheck {
       evaluation.reportInadmissible();
     }
     return null;
+  }
+
+  private static IntArrayList listHandles(
+      List<CorridorTerm> terms, NetworkReservations.Reservers reservers) {
+    IntArrayList handles = new IntArrayList();
+    for (CorridorTerm term : terms) {
+      if (term.source == CorridorTerm.Source.LOWER_PLAN) {
+        handles.addInt(term.handle);
+      }
+    }
+    for (int handle : reservers.lastHandles()) {
+      handles.addInt(handle);
+    }
+    return handles;
   }
 
   private boolean isOrdered() {
@@ -126,7 +148,7 @@ final class NetworkCheck {
   }
 
   /** The higher blocker is usually decided later, so waiting for it saves evaluations. */
-  private static @Nullable TrackedAttempt selectHigher(
+  static @Nullable TrackedAttempt selectHigher(
       @Nullable TrackedAttempt first, @Nullable TrackedAttempt second) {
     return first == null || (second != null && second.position > first.position) ? second : first;
   }

@@ -19,8 +19,8 @@ final class NetworkReservations {
   /**
    * The lower plans that reserve some corridors in one slot.
    *
-   * @param lastHandles for each corridor, the highest plan that is certainly active
-   * @param blocker an attempt on which a higher reserver depends, if there is one
+   * @param lastHandles for each corridor, the highest plan that is possibly active
+   * @param blocker an attempt on which one of those depends, if there is one
    * @param entries rising words, each with a handle above a corridor that the plan reserves
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
@@ -62,6 +62,8 @@ final class NetworkReservations {
     closureCorridors.clear();
     for (CorridorTerm term : terms) {
       if (term.clause.isClosure()) {
+        state.reservations.prefetchCorridors(
+            networkIndex, term.clause.corridors(), block.getFirstSlot(term.slotMask));
         for (int corridor : term.clause.corridors()) {
           long earlierSlots = closureCorridors.get(corridor) ? closureSlots[corridor] : 0;
           closureSlots[corridor] = earlierSlots | term.slotMask;
@@ -91,12 +93,12 @@ final class NetworkReservations {
           certain.get(corridor)
               ? PlanView.Presence.ABSENT
               : certificates.getPresence(Rule.CORRIDOR, evaluation.view, handle);
-      if (presence != PlanView.Presence.ABSENT) {
+      if (presence != PlanView.Presence.ABSENT && !possible.get(corridor)) {
         possible.set(corridor);
+        lastHandles.add(handle);
       }
       if (presence == PlanView.Presence.CERTAIN) {
         certain.set(corridor);
-        lastHandles.add(handle);
       } else if (presence == PlanView.Presence.POSSIBLE && blocker == null) {
         blocker = evaluation.view.getBlocker();
       }
@@ -116,7 +118,9 @@ final class NetworkReservations {
       long period = Tiles.getPeriod(startSlot);
       long periodSlots = remainingSlots & ~block.getSlotsFrom(Tiles.getStartSlot(period + 1));
       remainingSlots &= ~periodSlots;
-      if (!state.reservations.hasBucket(tile, 0, period)) {
+      // A corridor has only the first layer, whose lanes are the slot offsets.
+      long laneShift = Tiles.getStartSlot(period) - block.startSlot();
+      if (!state.reservations.mayHaveEntry(tile, period, periodSlots >>> laneShift)) {
         continue;
       }
       evaluation.addCost(Evaluation.SCAN_COST);
@@ -126,9 +130,7 @@ final class NetworkReservations {
                   tile, 0, period, mask, 1, startSlot, block.getLimitSlot(periodSlots)));
       for (long rest = mask; rest != 0; rest &= rest - 1) {
         int corridor = Tiles.getCorridor(tile, rest);
-        // A corridor has only the first layer, whose lanes are the slot offsets.
-        long usedSlots =
-            counters.findLanesAbove(rest, 0) << (Tiles.getStartSlot(period) - block.startSlot());
+        long usedSlots = counters.findLanesAbove(rest, 0) << laneShift;
         long slotMask = usedSlots & periodSlots & closureSlots[corridor];
         if (slotMask != 0) {
           terms.add(

@@ -94,6 +94,7 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   int dependencyDepth;
   Evidence.Path path = Evidence.Path.CERTIFIED;
   Evaluation.Progress progress = Evaluation.Progress.START;
+  @Nullable ProvisionalFailure provisionalFailure;
   boolean hasTriedConditionalVote;
 
   /** Whether one of a shared attempt's wait groups is in the queue of woken groups. */
@@ -178,6 +179,7 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
     enterPhase(Phase.EVALUATED);
     vote = newVote;
     footprint = null;
+    provisionalFailure = null;
     capacityCandidates = List.of();
   }
 

@@ -116,10 +116,12 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
     return combineHash(ZONE_DAY, zone);
   }
 
+  static long getDay(long unixSeconds) {
+    return Math.floorDiv(unixSeconds, DAY_SECONDS);
+  }
+
   static void visitDayKeys(long baseKey, long startSeconds, long endSeconds, LongConsumer visitor) {
-    for (long day = Math.floorDiv(startSeconds, DAY_SECONDS);
-        day * DAY_SECONDS < endSeconds;
-        day++) {
+    for (long day = getDay(startSeconds); day * DAY_SECONDS < endSeconds; day++) {
       visitor.accept(combineHash(baseKey, day));
     }
   }

@@ -28,11 +28,17 @@ final class TermExtractor implements PlanCodec.ReservationVisitor {
   private final ToLongFunction<PlanId> findOperatorKey;
   private final Function<PlanId, @Nullable DecidedPlan> findTarget;
   private final LongConsumer visitor;
+
+  /** The zones of the current reservation. */
   private final IntArrayList zones = new IntArrayList();
+
   private int resolution;
-  private long previousPrefix;
-  private long startSeconds;
-  private long endSeconds;
+  private long operatorFlightsKey;
+
+  // The days and the last zone of the previous reservation, whose keys are not visited again.
+  private long firstDay;
+  private long lastDay;
+  private int previousZone;
 
   /**
    * {@code findOperatorKey} is a cheap guess: a target is read unless it returns the filer's key.
@@ -67,10 +73,7 @@ final class TermExtractor implements PlanCodec.ReservationVisitor {
   @Override
   public void setResolution(int cellResolution) {
     resolution = cellResolution;
-    zones.clear();
-    previousPrefix = -1;
-    startSeconds = Long.MAX_VALUE;
-    endSeconds = Long.MIN_VALUE;
+    firstDay = Long.MIN_VALUE;
   }
 
   @Override
@@ -79,17 +82,27 @@ final class TermExtractor implements PlanCodec.ReservationVisitor {
       for (long rest = mask; rest != 0; rest &= rest - 1) {
         addZone(prefix << GROUP_BITS | Long.numberOfTrailingZeros(rest));
       }
-    } else if (prefix != previousPrefix) {
-      previousPrefix = prefix;
+    } else {
       addZone(prefix << GROUP_BITS);
     }
   }
 
   @Override
-  public void finishReservation(
-      long layerMask, long reservationStartSeconds, long reservationEndSeconds) {
-    startSeconds = Math.min(startSeconds, reservationStartSeconds);
-    endSeconds = Math.max(endSeconds, reservationEndSeconds);
+  public void finishReservation(long layerMask, long startSeconds, long endSeconds) {
+    if (IndexTerm.getDay(startSeconds) != firstDay || IndexTerm.getDay(endSeconds - 1) != lastDay) {
+      firstDay = IndexTerm.getDay(startSeconds);
+      lastDay = IndexTerm.getDay(endSeconds - 1);
+      previousZone = -1;
+      IndexTerm.visitDayKeys(operatorFlightsKey, startSeconds, endSeconds, visitor);
+    }
+    for (int index = 0; index < zones.size(); index++) {
+      if (zones.getInt(index) != previousZone) {
+        previousZone = zones.getInt(index);
+        IndexTerm.visitDayKeys(
+            IndexTerm.getFlightsKey(previousZone), startSeconds, endSeconds, visitor);
+      }
+    }
+    zones.clear();
   }
 
   private void addZone(long cellPath) {
@@ -99,14 +112,9 @@ final class TermExtractor implements PlanCodec.ReservationVisitor {
     }
   }
 
-  /** Every zone gets all days of the flight, which for most flights are one or two. */
   private void visitEffects(DecidedPlan plan, String operator, long operatorKey) {
+    operatorFlightsKey = IndexTerm.getFlightsKey(operator);
     PlanCodec.Effects effects = PlanCodec.decodeEffects(plan.plan().content(), this);
-    IndexTerm.visitDayKeys(IndexTerm.getFlightsKey(operator), startSeconds, endSeconds, visitor);
-    for (int index = 0; index < zones.size(); index++) {
-      IndexTerm.visitDayKeys(
-          IndexTerm.getFlightsKey(zones.getInt(index)), startSeconds, endSeconds, visitor);
-    }
     effects.constraints().forEach(this::visitConstraint);
     if (plan.getId().isChange()) {
       visitor.accept(IndexTerm.CHANGES.key());

@@ -124,7 +124,7 @@ public final class WarmUp {
       Deadline deadline)
       throws IOException, GeneralSecurityException, InterruptedException {
     AtomicLong previousMillis = new AtomicLong();
-    return new Round(config, Profile.INCIDENT, OPERATION_COUNT, MAX_PLANS_PER_SECOND)
+    return new Round(config, Profile.MIXED, OPERATION_COUNT, MAX_PLANS_PER_SECOND)
         .runRound(
             resourceConfig,
             0,

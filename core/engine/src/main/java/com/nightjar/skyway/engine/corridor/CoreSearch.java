@@ -79,13 +79,20 @@ public final class CoreSearch {
 
   private Formula buildTrial(WorkBudget budget) {
     List<Clause> clauses = new ArrayList<>(ownClauses.size() + 2 * core.size());
-    ownClauses.forEach(clauses::add);
+    addClauses(ownClauses, clauses);
     for (int index = 0; index < core.size(); index++) {
       if (index < keptCount || index >= keptCount + omittedCount) {
-        core.get(index).clauses().forEach(clauses::add);
+        addClauses(core.get(index).clauses(), clauses);
       }
     }
     return builder.buildFormula(network, clauses, ownClauses.size(), budget);
+  }
+
+  /** Unlike {@link List#addAll}, it makes no temporary array. */
+  private static void addClauses(List<Clause> clauses, List<Clause> output) {
+    for (int index = 0; index < clauses.size(); index++) {
+      output.add(clauses.get(index));
+    }
   }
 
   private void applyTrial(Result trialResult, boolean isTrialMonotonic) {

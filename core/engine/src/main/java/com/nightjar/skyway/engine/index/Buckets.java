@@ -70,6 +70,10 @@ final class Buckets {
     return rows[row] < 0;
   }
 
+  static boolean mayHaveEntry(long[] rows, int row, long lanes) {
+    return isLarge(rows, row) || LaneSums.findMaximum(rows, row + LANE_SUMS, lanes) > 0;
+  }
+
   /** Returns an upper bound on the units of each resource, without a scan. */
   long getMaxUnits(long[] rows, int row) {
     return isLarge(rows, row)

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.engine.corridor.Clause;
-import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,8 +41,6 @@ public final class ClauseIndex {
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
   private long prefetchSum;
-
-  ClauseIndex(AirspaceConfig unused) {}
 
   /**
    * Selects the network and the slots [startSlot, endSlot) of the next lookups. Returns false only

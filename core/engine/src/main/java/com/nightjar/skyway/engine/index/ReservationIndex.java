@@ -225,8 +225,22 @@ public final class ReservationIndex {
     return openCursor(filter, false);
   }
 
-  public boolean hasBucket(long tile, int band, long period) {
-    return getPeriod(period).findRow(Area.createBucketKey(tile, band)) != RowTable.MISSING;
+  /** Loads the buckets of {@code corridors} in one slot, so that their cache misses overlap. */
+  public void prefetchCorridors(int networkIndex, int[] corridors, long slot) {
+    RowTable table = getPeriod(Tiles.getPeriod(slot));
+    long sum = 0;
+    for (int corridor : corridors) {
+      sum +=
+          table.prefetchRow(Area.createBucketKey(Tiles.getCorridorTile(networkIndex, corridor), 0));
+    }
+    prefetchSum = sum;
+  }
+
+  /** Returns false only if the first band of a tile has no entry in {@code lanes}. */
+  public boolean mayHaveEntry(long tile, long period, long lanes) {
+    RowTable table = getPeriod(period);
+    int row = table.findRow(Area.createBucketKey(tile, 0));
+    return row != RowTable.MISSING && Buckets.mayHaveEntry(table.getWords(), row, lanes);
   }
 
   public int getBandCount() {

@@ -45,11 +45,11 @@ public final class TileTable {
       new Long2ObjectHashMap<>();
   private final ConstraintRecords records = new ConstraintRecords();
   private final IntArrayList addresses = new IntArrayList();
-  private final ClauseIndex clauses;
+  private final ClauseIndex clauses = new ClauseIndex();
 
   public TileTable(AirspaceConfig config, Tiles tiles) {
     this.tiles = tiles;
-    clauses = new ClauseIndex(config);
+
     setCapacities(config);
   }
 

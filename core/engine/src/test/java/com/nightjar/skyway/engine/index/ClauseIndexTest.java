@@ -3,7 +3,6 @@ package com.nightjar.skyway.engine.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.engine.corridor.Clause;
-import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +18,7 @@ class ClauseIndexTest {
   @ValueSource(ints = {6, 12, 30})
   void findsSameClausesAsPlainListUnderGrowthAndRemoval(int slotBits) {
     Random random = new Random(slotBits);
-    ClauseIndex index = new ClauseIndex(AirspaceConfig.DEFAULT);
+    ClauseIndex index = new ClauseIndex();
     List<TileConstraint> clauses = new ArrayList<>();
     for (int handle = 0; handle < 3000; handle++) {
       clauses.add(createClause(handle, slotBits, random));

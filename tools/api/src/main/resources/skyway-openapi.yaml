@@ -49,6 +49,7 @@ paths:
         - {name: active, in: query, schema: {const: true}}
         - {name: start, in: query, description: With end; only the admitted flights in that window., schema: {$ref: "#/components/schemas/Time"}}
         - {name: end, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: retained, in: query, description: "Leaves out archived plans, instead of failing with 410.", schema: {const: true}}
         - {name: filed_from, in: query, schema: {$ref: "#/components/schemas/Time"}}
         - {name: filed_to, in: query, description: Exclusive., schema: {$ref: "#/components/schemas/Time"}}
         - {name: changes, in: query, description: Also lists the changes of the configuration., schema: {type: string, enum: ["true"]}}
@@ -244,6 +245,7 @@ paths:
         - $ref: "#/components/parameters/Consistency"
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Limit"
+        - {name: retained, in: query, description: "Leaves out archived plans, instead of failing with 410.", schema: {const: true}}
         - {name: held, in: query, description: Omits the plans that were replaced before their time there., schema: {const: true}}
       requestBody: {$ref: "#/components/requestBodies/Area"}
       responses:
@@ -739,6 +741,7 @@ components:
       required: [plans, applied_set]
       properties:
         plans: {type: array, items: {$ref: "#/components/schemas/ListedPlan"}}
+        archived_through: {type: string, description: The position through which the page may lack archived plans.}
         next_after: {type: string, description: "The after of the next page, if there may be one."}
         applied_set: {$ref: "#/components/schemas/AppliedSet"}
     ClosedAreas:
@@ -1105,6 +1108,7 @@ components:
         serving: {type: boolean, description: Whether the node can get a plan decided.}
         detail: {type: string, description: "Why the node does not serve, or empty."}
         through: {type: string}
+        freed_through: {type: string, description: The position through which the space of archived plans is free.}
         lag_micros: {type: integer, format: int64, description: "How far through is behind the node's clock."}
         verdict_latency: {type: object, description: Diagnostics whose fields may change.}
         waiting_request_count: {type: integer}
@@ -1154,6 +1158,6 @@ components:
             code:
               type: string
               enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed,
-                     limit_exceeded, overloaded, unavailable, outcome_unknown, history_lost]
+                     limit_exceeded, overloaded, unavailable, outcome_unknown, history_lost, archived]
             message: {type: string}
         applied_set: {$ref: "#/components/schemas/AppliedSet"}

@@ -8,6 +8,8 @@ import com.nightjar.skyway.checker.RecordFile;
 import com.nightjar.skyway.checker.RecordSource;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.server.maintenance.BackupChain;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -54,14 +56,22 @@ public final class VerifyCommand implements Callable<Integer> {
           "Reads only the plans up to the histories' last position, and checks no regional state. For a cluster that has taken more traffic since.")
   private boolean ignoresLaterPlans;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "PATH",
+      description =
+          "Reads the oldest plans from this file or directory of 'skyway archive'. May be repeated.")
+  private List<Path> archivePaths = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
     Duration clockSkew = verification.getClockSkew();
     Airspace airspace = clusterOption.openDirectory().getAirspace();
     if (!listingFiles.isEmpty()) {
       RecordSource<DecidedPlan> plans = RecordSource.ofFiles(RecordFile.LISTING, listingFiles);
-      if (savedListingFile != null) {
-        throw new ParameterException(spec.commandLine(), "--save-listing excludes --listing");
+      if (savedListingFile != null || !archivePaths.isEmpty()) {
+        throw new ParameterException(
+            spec.commandLine(), "--listing excludes --save-listing and --archive");
       }
       return verification.verifyPart(airspace, plans);
     }
@@ -85,8 +95,23 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private ClusterRecord readRecord(List<HistoryEntry> history, PrintWriter progress)
       throws IOException {
-    return ignoresLaterPlans
-        ? ClusterReader.readPrefix(clusterOption.openCluster(), history, progress::println)
-        : ClusterReader.readCluster(clusterOption.openCluster(), history, progress::println);
+    List<DecidedPlan> plans = new ArrayList<>();
+    long after = archivePaths.isEmpty() ? Positions.ORIGIN : readArchive(plans);
+    ClusterRecord record =
+        ignoresLaterPlans
+            ? ClusterReader.readPrefix(
+                clusterOption.openCluster(), after, history, progress::println)
+            : ClusterReader.readCluster(
+                clusterOption.openCluster(), after, history, progress::println);
+    plans.addAll(record.plans());
+    return new ClusterRecord(plans, record.stateByNode());
+  }
+
+  /** Adds the archived plans, and returns the archive's last position. */
+  private long readArchive(List<DecidedPlan> plans) throws IOException {
+    BackupChain archive = new BackupChain(archivePaths);
+    archive.requireOrigin();
+    archive.scanPlans(plans::add);
+    return archive.getThrough();
   }
 }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli;
 
 import com.nightjar.skyway.cli.dev.DevCommand;
+import com.nightjar.skyway.cli.maintenance.ArchiveCommand;
 import com.nightjar.skyway.cli.maintenance.BackupCommand;
 import com.nightjar.skyway.cli.maintenance.ReconfigureCommand;
 import com.nightjar.skyway.cli.maintenance.ReshardCommand;
@@ -101,6 +102,7 @@ public final class SkywayCommand {
     commandLine.addSubcommand(InquiryCommand.class);
     commandLine.addSubcommand(QuarantineCommand.class);
     commandLine.addSubcommand(ClusterCommand.class);
+    commandLine.addSubcommand(ArchiveCommand.class);
     commandLine.addSubcommand(BackupCommand.class);
     commandLine.addSubcommand(RestoreCommand.class);
     commandLine.addSubcommand(ReshardCommand.class);

@@ -21,9 +21,9 @@ public final class ClusterReader {
 
   private ClusterReader() {}
 
-  /** Reads a record that reflects every plan and read of {@code history}. */
+  /** Reads a record that reflects every plan and read of {@code history}, above {@code after}. */
   public static ClusterRecord readCluster(
-      TargetCluster cluster, List<HistoryEntry> history, Consumer<String> progress) {
+      TargetCluster cluster, long after, List<HistoryEntry> history, Consumer<String> progress) {
     String session = Positions.formatPosition(findLastPosition(history));
     Map<String, StateAnswer> states = readStates(cluster, session, progress);
     long through =
@@ -31,15 +31,15 @@ public final class ClusterReader {
             .mapToLong(state -> Positions.parsePosition("through", state.appliedSet().through()))
             .reduce(Positions.parsePosition("session", session), Math::max);
     return new ClusterRecord(
-        new ListingReader(cluster, through, progress).readPlans(Long.MAX_VALUE), states);
+        new ListingReader(cluster, through, progress).readPlans(after, Long.MAX_VALUE), states);
   }
 
   /** Reads only the plans up to the last position of {@code history}, and no regional state. */
   public static ClusterRecord readPrefix(
-      TargetCluster cluster, List<HistoryEntry> history, Consumer<String> progress) {
+      TargetCluster cluster, long after, List<HistoryEntry> history, Consumer<String> progress) {
     long through = findLastPosition(history);
     return new ClusterRecord(
-        new ListingReader(cluster, through, progress).readPlans(through), Map.of());
+        new ListingReader(cluster, through, progress).readPlans(after, through), Map.of());
   }
 
   private static long findLastPosition(List<HistoryEntry> history) {

@@ -39,11 +39,11 @@ final class ListingReader {
     this.progress = progress;
   }
 
-  /** Returns the plans at or below {@code lastPosition}, which is at least {@code through}. */
-  List<DecidedPlan> readPlans(long lastPosition) {
+  /** Returns the plans in (origin, lastPosition]. The latter is at least {@code through}. */
+  List<DecidedPlan> readPlans(long origin, long lastPosition) {
     long after;
     try (SkywayClient client = connectClient(0)) {
-      ListingAnswer firstPage = client.listHistory(null, 1);
+      ListingAnswer firstPage = client.listHistory(Positions.formatPosition(origin), 1);
       if (firstPage.plans().isEmpty()) {
         return List.of();
       }

@@ -374,6 +374,9 @@ final class Endpoints {
     if (answer.nextAfter() != null) {
       trailingFields.put("next_after", answer.nextAfter());
     }
+    if (answer.archivedThrough() != null) {
+      trailingFields.put("archived_through", answer.archivedThrough());
+    }
     trailingFields.put("applied_set", answer.appliedSet());
     return streamArray(
         context,

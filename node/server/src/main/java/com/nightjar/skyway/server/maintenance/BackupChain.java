@@ -55,11 +55,16 @@ public final class BackupChain implements History {
                     .count()
             - 1;
     if (startIndex < 0) {
-      throw new IOException(
-          "%s starts at position %s, and the file that ends there is missing"
-              .formatted(files.getFirst(), Positions.formatPosition(getAfter())));
+      throw createMissingStartError();
     }
     return List.copyOf(files.subList(startIndex, files.size()));
+  }
+
+  /** Refuses a chain that does not start with the first plan. */
+  public void requireOrigin() throws IOException {
+    if (getAfter() != Positions.ORIGIN) {
+      throw createMissingStartError();
+    }
   }
 
   /** Refuses a chain that ends before the position through which a cluster has removed plans. */
@@ -116,6 +121,12 @@ public final class BackupChain implements History {
           });
     }
     return summary;
+  }
+
+  private IOException createMissingStartError() {
+    return new IOException(
+        "%s starts at position %s, and the file that ends there is missing"
+            .formatted(files.getFirst(), Positions.formatPosition(getAfter())));
   }
 
   private static List<Path> listFiles(Path path) throws IOException {

@@ -7,6 +7,7 @@ import com.nightjar.skyway.analysis.order.PlanOrder;
 import com.nightjar.skyway.analysis.order.PlanOrderAnswer;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -163,8 +164,17 @@ public final class AnalysisService {
 
     @Override
     public CompletableFuture<List<PlanRecord>> readPlans(List<PlanId> ids) {
+      int expectedCount = records.size() + ids.size();
       return finishScan(
-          replica.scanKeys(context, ids, PlanFilter.ByIds::new, bound, this::addRecord));
+              replica.scanKeys(context, ids, PlanFilter.ByIds::new, bound, this::addRecord))
+          .thenApply(found -> {
+            ArchivedRange archived = replica.getArchivedRange();
+            if (!archived.isEmpty()
+                && (found.size() < expectedCount || bound.position() <= archived.through())) {
+              throw archived.createError("the analysis needs an archived plan");
+            }
+            return found;
+          });
     }
 
     private boolean addRecord(PlanRecord record) {

@@ -60,7 +60,7 @@ public record ApiServices(
     WorkerPool workers = new WorkerPool("skyway-api-worker");
     WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
     AdmissionGate admission = new AdmissionGate(registry);
-    PlanService plans = new PlanService(airspace, calls, admission, registry);
+    PlanService plans = new PlanService(airspace, calls, admission, config.layouts(), registry);
     ConfigurationService configurations =
         new ConfigurationService(airspace, replica, calls, workers);
     ListingService listings = new ListingService(airspace, calls);

@@ -5,7 +5,6 @@ import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -79,7 +78,8 @@ public final class ListingService {
             Long.MAX_VALUE,
             request.requiresActive() || !(caller.mayReadAll() || caller.mayManageFlights())
                 ? ReplicaCalls.STEP_PLAN_COUNT
-                : Math.min(page.limit(), ReplicaCalls.STEP_PLAN_COUNT));
+                : Math.min(page.limit(), ReplicaCalls.STEP_PLAN_COUNT),
+            page.omitsArchived());
     return readPage(
         listing,
         new Page(
@@ -100,7 +100,7 @@ public final class ListingService {
       boolean includesPlan) {
     context.caller().authorizeListing(operator);
     return readPage(
-        createListing(new PlanFilter.ByLabel(operator, reference), page),
+        createListing(new PlanFilter.ByLabel(operator, reference), page.omitArchived(true)),
         new Page(
             context,
             page.limit(),
@@ -122,7 +122,7 @@ public final class ListingService {
           context.requireCurrent(result.isStale());
           return replica
               .scanActivePlans(context, query, result, request.after(), page::addRecord)
-              .thenCompose(isComplete -> page.createAnswer(result.through(), isComplete));
+              .thenCompose(isComplete -> page.createAnswer(result.through(), isComplete, null));
         });
   }
 
@@ -133,14 +133,18 @@ public final class ListingService {
    */
   public CompletableFuture<ListingAnswer> listAreaHistory(
       RequestContext context, AreaRequest area, PageRequest request, boolean requiresHeld) {
+    PlanFilter.InArea filter = new PlanFilter.InArea(area.cells(), area.window());
     Page page =
-        createAreaPage(context, area, request, record -> !requiresHeld || wasHeld(record, area));
+        createAreaPage(
+            context,
+            area,
+            request,
+            record -> !requiresHeld || FilterRules.wasHeld(filter, record, airspace.get()));
     PlanValidator.requireLimit(
         "zones times days",
         Zones.listCellZones(area.cells()).length * countDays(area.window()),
         MAX_LOOKUP_COUNT);
-    return readPage(
-        createListing(new PlanFilter.InArea(area.cells(), area.window()), request), page);
+    return readPage(createListing(filter, request), page);
   }
 
   /** A rival's flight that also has constraints is listed only where those are. */
@@ -161,19 +165,6 @@ public final class ListingService {
                 || filter.isConstrainedBy(record.decided().plan().decodePlan(), airspace.get())));
   }
 
-  private boolean wasHeld(PlanRecord record, AreaRequest area) {
-    Window held =
-        Amendments.getRecordWindow(
-            record.decided().getFiledMicros(), record.replacement(), airspace.get());
-    Window window =
-        new Window(
-            Math.max(held.startNanos(), area.window().startNanos()),
-            Math.min(held.endNanos(), area.window().endNanos()));
-    return held.overlapsWindow(area.window())
-        && FilterRules.matchesPlan(
-            new PlanFilter.InArea(area.cells(), window), record.decided(), airspace.get());
-  }
-
   private CompletableFuture<ListingAnswer> readPage(Query.Listing listing, Page page) {
     RequestContext context = page.context;
     return replica
@@ -188,12 +179,21 @@ public final class ListingService {
                       start.isStale()
                           && (impliesAbsence
                               || page.records.stream().anyMatch(PlanRecord::isActive)));
-                  return page.createAnswer(start.through(), isComplete);
+                  return page.createAnswer(
+                      start.through(), isComplete, findArchivedThrough(listing));
                 }));
   }
 
+  private @Nullable String findArchivedThrough(Query.Listing listing) {
+    long through = replica.getArchivedRange().through();
+    return listing.omitsArchived() && listing.after() < through
+        ? Positions.formatPosition(through)
+        : null;
+  }
+
   private static Query.Listing createListing(PlanFilter filter, PageRequest page) {
-    return new Query.Listing(filter, page.after(), Long.MAX_VALUE, ReplicaCalls.STEP_PLAN_COUNT);
+    return new Query.Listing(
+        filter, page.after(), Long.MAX_VALUE, ReplicaCalls.STEP_PLAN_COUNT, page.omitsArchived());
   }
 
   private static long countDays(Window window) {
@@ -244,7 +244,8 @@ public final class ListingService {
       return records.size() < limit && retainedBytes < MAX_RETAINED_BYTES;
     }
 
-    CompletableFuture<ListingAnswer> createAnswer(long through, boolean isComplete) {
+    CompletableFuture<ListingAnswer> createAnswer(
+        long through, boolean isComplete, @Nullable String archivedThrough) {
       String nextAfter =
           isComplete ? null : Positions.formatPosition(records.getLast().getPosition());
       return disclosure
@@ -254,6 +255,7 @@ public final class ListingService {
                   new MappedList<>(
                       redacted, record -> ListedPlan.of(record, airspace.get(), includesPlan)),
                   nextAfter,
+                  archivedThrough,
                   AppliedSet.of(through)));
     }
 

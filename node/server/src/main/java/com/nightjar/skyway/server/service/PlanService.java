@@ -6,6 +6,7 @@ import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -15,6 +16,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
@@ -38,6 +40,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Files and checks plans. An invalid or forbidden plan raises {@link RequestException} at once. */
 public final class PlanService {
@@ -54,17 +57,20 @@ public final class PlanService {
   private final Supplier<Airspace> airspace;
   private final AdmissionGate admission;
   private final Disclosure disclosure;
+  private final RetentionGuard retention;
   private final Timer verdictLatency;
 
   PlanService(
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       AdmissionGate admission,
+      LayoutService layouts,
       MeterRegistry registry) {
     this.airspace = airspace;
     this.admission = admission;
 
     this.replica = replica;
+    retention = new RetentionGuard(replica, layouts);
     disclosure = new Disclosure(airspace, replica);
     verdictLatency =
         Timer.builder("skyway.api.verdict.latency")
@@ -95,12 +101,11 @@ public final class PlanService {
         caller,
         RequestCost.estimatePlan(
             plan, submission.zones().length, current.getConfig().slotSeconds()));
-    // The replica checks only the owner of each target, not whether it is a flight.
+    CompletableFuture<?> check = startCheck(context, plan, encoded.id());
     CompletableFuture<Acknowledgement> acknowledgement =
-        caller.mayManageFlights() || caller.isAuthority()
+        check == null
             ? replica.submitPlan(submission, context.executor())
-            : authorizeTargets(context, plan)
-                .thenCompose(_ -> replica.submitPlan(submission, context.executor()));
+            : check.thenCompose(_ -> replica.submitPlan(submission, context.executor()));
     return acknowledgement.thenCompose(result -> {
       SubmitAnswer answer = createAnswer(caller, result);
       if (answer.status() != PlanStatus.PENDING) {
@@ -165,6 +170,26 @@ public final class PlanService {
             .toList());
   }
 
+  /** Starts the checks that need a read, or returns null if the plan needs none. */
+  private @Nullable CompletableFuture<?> startCheck(RequestContext context, Plan plan, PlanId id) {
+    if (plan.options().change() instanceof ConfigurationChange(long _, RetentionEdit edit)) {
+      return retention.checkEdit(context, edit);
+    }
+    if (context.caller().mayManageFlights() || context.caller().isAuthority()) {
+      return null;
+    }
+    // The replica checks only the owner of each target, not whether it is a flight. The targets of
+    // a decided plan may be archived.
+    return replica.getArchivedRange().isEmpty()
+        ? authorizeTargets(context, plan)
+        : replica
+            .readDecidedPlans(context, List.of(id), ReadBound.NONE)
+            .thenCompose(decided ->
+                decided.isEmpty()
+                    ? authorizeTargets(context, plan)
+                    : CompletableFuture.completedFuture(List.<EncodedPlan>of()));
+  }
+
   private EncodedPlan encodePermittedPlan(Caller caller, Plan plan) {
     Airspace current = airspace.get();
     PlanValidator.validatePlan(plan, current);
@@ -190,6 +215,12 @@ public final class PlanService {
             plan.replaces().stream()
                 .map(id -> {
                   DecidedPlan target = targets.get(id);
+                  if (target == null && !replica.getArchivedRange().isEmpty()) {
+                    throw replica
+                        .getArchivedRange()
+                        .createError(
+                            "replaces has " + id + ", which is archived or was never saved");
+                  }
                   if (target == null) {
                     throw new RequestException(
                         ErrorCode.NOT_FOUND,

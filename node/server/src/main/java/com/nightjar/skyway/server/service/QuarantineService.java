@@ -58,7 +58,10 @@ public final class QuarantineService {
     return listings
         .listPlans(
             context,
-            new PageRequest(page.after(), Math.max(page.limit(), PageRequest.DEFAULT_LIMIT)),
+            new PageRequest(
+                page.after(),
+                Math.max(page.limit(), PageRequest.DEFAULT_LIMIT),
+                /* omitsArchived= */ true),
             request,
             /* includesPlan= */ true)
         .thenCompose(listing -> {
@@ -81,7 +84,8 @@ public final class QuarantineService {
                 return open.isEmpty() && nextAfter != null
                     ? listQueue(context, PageRequest.parsePage(nextAfter, page.limit()))
                     : CompletableFuture.completedFuture(
-                        new ListingAnswer(open, nextAfter, listing.appliedSet()));
+                        new ListingAnswer(
+                            open, nextAfter, listing.archivedThrough(), listing.appliedSet()));
               });
         });
   }

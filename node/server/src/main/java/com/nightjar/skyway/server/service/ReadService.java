@@ -83,14 +83,16 @@ public final class ReadService {
             throw new UnknownPlanException(
                 result.value().isPending()
                     ? "plan " + id + " is pending and has no verdict to explain"
-                    : "no plan has id " + id,
+                    : describeUnknownPlan(id),
                 createAppliedSet(result));
           }
           context.caller().authorizeReading(decided);
           return configurations
               .awaitConfiguration(
                   decided.verdict().conflict() == null ? Positions.ORIGIN : decided.position())
-              .thenCompose(_ -> readRelatedPlans(context, decided))
+              .thenCompose(_ ->
+                  readRelatedPlans(context, decided)
+                      .thenApply(related -> requireRelatedPlans(decided, related)))
               .thenApplyAsync(
                   related ->
                       new ExplainedPlan(
@@ -171,6 +173,23 @@ public final class ReadService {
         });
   }
 
+  private String describeUnknownPlan(PlanId id) {
+    return "no plan has id "
+        + id
+        + (replica.getArchivedRange().isEmpty() ? "" : ", unless it is in the archive");
+  }
+
+  private Map<PlanId, PlanState> requireRelatedPlans(
+      DecidedPlan decided, Map<PlanId, PlanState> related) {
+    boolean isComplete =
+        related.keySet().containsAll(Explainer.listRelatedIds(decided))
+            && related.values().stream().allMatch(state -> state.decided() != null);
+    if (!isComplete && !replica.getArchivedRange().isEmpty()) {
+      throw replica.getArchivedRange().createError("the explanation needs an archived plan");
+    }
+    return related;
+  }
+
   /** Reads the core, or the inactive target with its replacement. */
   private CompletableFuture<Map<PlanId, PlanState>> readRelatedPlans(
       RequestContext context, DecidedPlan decided) {
@@ -196,7 +215,7 @@ public final class ReadService {
     AppliedSet appliedSet = createAppliedSet(result);
     if (decided == null) {
       if (!result.value().isPending()) {
-        throw new UnknownPlanException("no plan has id " + id, appliedSet);
+        throw new UnknownPlanException(describeUnknownPlan(id), appliedSet);
       }
       String session = Positions.formatPosition(Math.max(context.session(), result.through()));
       PlanAnswer pending =

@@ -1,0 +1,306 @@
+package com.nightjar.skyway.cli.maintenance;
+
+import static com.nightjar.skyway.cli.maintenance.TestCluster.createCancellation;
+import static com.nightjar.skyway.cli.maintenance.TestCluster.createFlight;
+import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
+import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RetentionEdit;
+import com.nightjar.skyway.model.SerialRule;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.server.maintenance.History;
+import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.security.TokenSigner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Archives the plans of secure clusters that were restored from a history of 100 days. */
+@Execution(ExecutionMode.CONCURRENT)
+@Timeout(300)
+class ArchiveTest {
+  private static final Airspace AIRSPACE = new Airspace(AirspaceConfig.DEFAULT);
+
+  private final long nowSeconds = Instant.now().getEpochSecond();
+  private final OldHistory history = new OldHistory();
+  private final DecidedPlan closure = history.addPlan(100, createClosure());
+  private final DecidedPlan flown = history.addPlan(99, createFlight("flown", 0, createWindow(98)));
+  private final DecidedPlan booking =
+      history.addPlan(70, createFlight("booking", 0, createWindow(60)));
+
+  /** Its flight ends an archive with an age of 50 days. */
+  private final DecidedPlan boundary =
+      history.addPlan(69, createFlight("boundary", 0, createWindow(45)));
+
+  private final DecidedPlan excluded =
+      history.addPlan(68, createFlight("excluded", 0, createWindow(60)));
+  private final DecidedPlan cancellation = history.addPlan(67, createCancellation(booking.getId()));
+  @TempDir private Path directory;
+  private Path archive;
+  private String token;
+
+  private final class OldHistory implements History {
+    private final List<DecidedPlan> plans = new ArrayList<>();
+    private final SerialRule rule = new SerialRule(AIRSPACE);
+
+    DecidedPlan addPlan(int ageDays, Plan plan) {
+      EncodedPlan encoded = PlanCodec.encodePlan(plan, AIRSPACE);
+      long position = Positions.createPosition(createWindow(ageDays).startNanos() / 1000, 0);
+      plans.add(
+          new DecidedPlan(
+              encoded,
+              position,
+              rule.applyPlan(encoded, position),
+              new Evidence(Evidence.Path.RESIDUE, 0, 0)));
+      return plans.getLast();
+    }
+
+    @Override
+    public Airspace getAirspace() {
+      return AIRSPACE;
+    }
+
+    @Override
+    public long getThrough() {
+      return Positions.createPosition(nowSeconds * 1_000_000, 0);
+    }
+
+    @Override
+    public StateSummary scanPlans(Visitor visitor) throws IOException {
+      StateSummary summary = StateSummary.EMPTY;
+      for (DecidedPlan plan : plans) {
+        visitor.visitPlan(plan);
+        summary = summary.addPlan(plan, plan.plan().decodePlan().replaces());
+      }
+      return summary;
+    }
+  }
+
+  @BeforeEach
+  void writeHistory() throws IOException {
+    archive = directory.resolve("archive");
+    runCommand(
+        0,
+        "init",
+        "--topology=" + writeTopology(directory.resolve("topology.json"), 1, 1),
+        "--airspace=" + Files.writeString(directory.resolve("airspace.json"), "{}"),
+        "--output=" + directory.resolve("cluster"));
+    token = signToken(Scope.values());
+    BackupFile.writeFile(directory.resolve("old"), history);
+  }
+
+  @Test
+  void removesOnlyVerifiedPlansAndAnswersInquiriesFromFiles() throws Exception {
+    Path firstFile = archive.resolve("plans-0000000000000000.archive");
+    try (TestCluster source = restoreCluster("source", "old", 3, 1)) {
+      SkywayClient client = source.client;
+      assertThat(runArchive(0, 50, "--dry-run"))
+          .contains("Would archive 3 plans", "1 archived plans stay");
+      assertThat(archive).doesNotExist();
+      assertRefusesEditsThatNoArchiveSupports(client);
+      Files.createDirectory(archive);
+      Files.writeString(firstFile, "damaged");
+      assertThat(runArchive(1, 50)).contains(firstFile.toString());
+      assertThat(source.listPlans()).hasSize(6);
+      Files.delete(firstFile);
+
+      assertThat(runArchive(0, 50))
+          .contains("Archived 3 plans", "r0-0 has freed", "r1-0 has freed", "r2-0 has freed");
+
+      assertThat(runArchive(0, 50)).contains("Archived 0 plans");
+      assertAnswersAfterFirstArchive(source);
+      assertThat(runInquiry(1, 98)).contains("only in the archive");
+      assertThat(runInquiry(0, 45)).contains("boundary");
+      assertThat(runInquiry(0, 98, "--archive=" + archive, "--held")).contains("flown");
+      assertThat(runInquiry(0, 60, "--archive=" + archive)).contains("booking", "replaced at");
+      assertThat(runInquiry(0, 60, "--archive=" + archive, "--held")).doesNotContain("booking");
+
+      assertThat(runArchive(0, 10)).contains("Archived 3 plans");
+
+      assertThat(runInquiry(1, 45, "--archive=" + firstFile))
+          .contains(firstFile + " ends", "missing");
+      Files.delete(firstFile);
+      assertThat(runInquiry(0, 45, "--archive=" + archive)).contains("boundary");
+      assertThat(runInquiry(1, 98, "--archive=" + archive))
+          .contains("the file that ends there is missing");
+    }
+  }
+
+  @Test
+  void backupsAndReshardingOfPrunedClusterKeepDigestAndConstraints() throws Exception {
+    String digest;
+    try (TestCluster source = restoreCluster("source", "old", 1, 1)) {
+      runArchive(0, 50);
+      runOnSource(0, "backup", "--output=" + directory.resolve("backups/full"));
+      source.client.submitPlan(createFlight("new", 2, TestCluster.createWindow()));
+      runOnSource(
+          0,
+          "backup",
+          "--output=" + directory.resolve("backups/next"),
+          "--since=" + directory.resolve("backups/full"));
+      digest = source.client.readState().digest();
+    }
+    assertThat(
+            runOnSource(
+                0,
+                "backup",
+                "--output=" + directory.resolve("stopped"),
+                "--data-root=" + directory.resolve("source/data")))
+        .contains(digest);
+
+    try (TestCluster target = restoreCluster("target", "backups", 1, 2)) {
+      assertThat(target.client.readState().digest()).isEqualTo(digest);
+      assertThat(target.client.readState().admitted()).isEqualTo(6);
+      assertAnswersAfterFirstArchive(target);
+    }
+  }
+
+  private void assertRefusesEditsThatNoArchiveSupports(SkywayClient client) {
+    ArchivedRange old =
+        new ArchivedRange(flown.position(), createWindow(50).getStartSeconds(), List.of());
+    assertThatThrownBy(() -> submitEdit(client, old)).hasMessageContaining("digest");
+    assertThatThrownBy(
+            () -> submitEdit(client, new ArchivedRange(flown.position(), nowSeconds, List.of())))
+        .hasMessageContaining("cutoff");
+  }
+
+  private static void submitEdit(SkywayClient client, ArchivedRange range) {
+    client.submitPlan(
+        new ConfigurationChange(0, RetentionEdit.of(ArchivedRange.NONE, range, StateSummary.EMPTY))
+            .toPlan("acme", "edit"));
+  }
+
+  private void assertAnswersAfterFirstArchive(TestCluster cluster) throws IOException {
+    SkywayClient client = cluster.client;
+    String through = Positions.formatPosition(booking.position());
+    assertArchived(() -> client.submitPlan(flown.plan().decodePlan()));
+    assertArchived(() -> client.submitPlan(createCancellation(flown.getId())));
+    assertArchived(cluster::listPlans);
+    assertArchived(() -> client.readJson("/v1/feed?after=" + through, Object.class));
+    assertArchived(
+        () -> client.readJson("/v1/plans/" + excluded.getId() + "/explanation", Object.class));
+    assertArchived(
+        () -> client.readJson("/v1/plans/" + cancellation.getId() + "/order", Object.class));
+    assertThatThrownBy(() -> client.readPlan(flown.getId())).hasMessageContaining("archive");
+    assertThat(client.listPlans(through, 1, false).plans())
+        .extracting(ListedPlan::id)
+        .containsExactly(boundary.getId());
+    ListingAnswer retained =
+        client.readJson("/v1/plans?retained=true&limit=2", ListingAnswer.class);
+    assertThat(retained.plans())
+        .extracting(ListedPlan::id)
+        .containsExactly(closure.getId(), boundary.getId());
+    assertThat(retained.archivedThrough()).isEqualTo(through);
+    assertThat(client.listQuarantineQueue()).isEmpty();
+    assertThat(client.submitPlan(cancellation.plan().decodePlan()).position())
+        .isEqualTo(Positions.formatPosition(cancellation.position()));
+    assertThat(client.submitPlan(createFlight("closed", 1, TestCluster.createWindow())).status())
+        .isEqualTo(PlanStatus.EXCLUDED);
+    String operatorToken = signToken(Scope.PLANS);
+    try (SkywayClient operator =
+        SkywayClient.connect(cluster.clientConfig.withToken(() -> operatorToken))) {
+      assertThat(operator.submitPlan(excluded.plan().decodePlan()).conflict().core())
+          .containsExactly(PlanId.REDACTED);
+    }
+  }
+
+  private static void assertArchived(Runnable request) {
+    assertThatThrownBy(request::run).extracting("code").isEqualTo(ErrorCode.ARCHIVED);
+  }
+
+  private TestCluster restoreCluster(
+      String name, String backupName, int regionCount, int shardCount) throws Exception {
+    runCommand(
+        0,
+        "restore",
+        "--backup=" + directory.resolve(backupName),
+        "--cluster=" + directory.resolve("cluster"),
+        "--topology=" + writeTopology(directory.resolve(name + ".json"), regionCount, shardCount),
+        "--output=" + directory.resolve(name).resolve("cluster"),
+        "--output-data-root=" + directory.resolve(name).resolve("data"));
+    return new TestCluster(directory.resolve(name), token);
+  }
+
+  private String runArchive(int expectedExitCode, int ageDays, Object... options) {
+    return runOnSource(
+        expectedExitCode,
+        Stream.concat(
+                Stream.of("archive", "--directory=" + archive, "--older-than-days=" + ageDays),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private String runInquiry(int expectedExitCode, int ageDays, Object... options) {
+    Stream<String> arguments =
+        Stream.of(
+            "inquiry",
+            "--cells=" + Long.toHexString(getCells(0).getCell(0)),
+            "--start=" + Instant.ofEpochSecond(createWindow(ageDays).getStartSeconds()));
+    return runOnSource(expectedExitCode, Stream.concat(arguments, Stream.of(options)).toArray());
+  }
+
+  private String runOnSource(int expectedExitCode, Object... arguments) {
+    return runCommand(
+        expectedExitCode,
+        Stream.concat(
+                Stream.of(arguments),
+                Stream.of("--cluster=" + directory.resolve("source/cluster"), "--token=" + token))
+            .toArray());
+  }
+
+  private String signToken(Scope... scopes) throws IOException {
+    return new TokenSigner(new SecurityFiles(directory.resolve("cluster")).getTokenSigningKey())
+        .signToken("acme", Set.of(scopes), Instant.now().plusSeconds(3600));
+  }
+
+  private Plan createClosure() {
+    Constraint cap =
+        new Constraint.CapacityCap(
+            Window.createOpenEnded(createWindow(100).startNanos()), getCells(1), 1, 0);
+    return createFlight("closure", 1, createWindow(100))
+        .withEffects(List.of(), List.of(cap), List.of());
+  }
+
+  private CellSet getCells(int index) {
+    return createFlight("any", index, createWindow(0)).reservations().getFirst().cells();
+  }
+
+  private Window createWindow(int ageDays) {
+    long startSeconds = nowSeconds - 86_400L * ageDays;
+    return Window.ofSeconds(startSeconds, startSeconds + 60);
+  }
+}

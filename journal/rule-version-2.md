@@ -27,11 +27,12 @@ they stayed different plans, which broke that rule.
 
 | option | result |
 |---|---|
-| Hash an absent level as the default | Every plan without a level, cancellations included, needs a second lookup, and one more for each earlier default |
+| Hash an absent level as the default | Every plan without a level needs one more lookup for each earlier default, and nothing records those |
 | Remove a stated default from the content | A lower default would later make that flight quieter than it said |
 | **Keep it in the content, hash it as absent, and look up the other hash first** | Chosen. The default can only fall, so only a plan at or above it can have another id. Quieter plans cost one field's decoding |
 
-The other id counts only if its plan states the same level. One case is lost: a plan that states 70 is taken for a stored silent plan that is
+The other id counts only if its plan states the same level. A plan without a level also looks up the stated default's old id, after its own,
+which costs one hash on the receiving node. A trial upgrade had booked such a resend twice. One case is lost: a plan that states 70 is taken for a stored silent plan that is
 otherwise identical.
 
 Corridor constraints take no schedule. Two weekly clauses in different time zones first conflict in a slot that may be years ahead,

@@ -54,8 +54,10 @@ final class SnapshotReader {
   }
 
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
-    return findDecidedPlan(
-        plan.id(), !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
+    boolean mayBeEvicted = !retention.isRowRetained(PlanCodec.decodePreamble(plan.content()));
+    DecidedPlan decided = findDecidedPlan(plan.id(), mayBeEvicted);
+    PlanId statedId = decided == null ? PlanCodec.findStatedDefaultId(plan, state.airspace) : null;
+    return statedId == null ? decided : findDecidedPlan(statedId, mayBeEvicted);
   }
 
   private @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {

@@ -35,6 +35,13 @@ final class NoiseAliasTest {
   }
 
   @Test
+  void findsStatedDefaultOfVersion1WhenResentWithoutIt() {
+    Attempt stated = shard.submitPlan(1, createFlight(70).withOptions(VERSION_1));
+
+    assertThat(findResentPlan(Noise.UNSTATED).position()).isEqualTo(stated.getPosition());
+  }
+
+  @Test
   void findsPlanThatStatedEarlierDefault() {
     Airspace earlier =
         new Airspace(new AirspaceConfig(9, 4, 30, 60, 4, 75, 24, List.of(), List.of()));

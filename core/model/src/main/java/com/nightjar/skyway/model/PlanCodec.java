@@ -135,6 +135,16 @@ public final class PlanCodec {
     return plan.id().equals(withNoise) ? withoutNoise : withNoise;
   }
 
+  /**
+   * Returns the id that version 1 gave {@code plan} with the default noise level stated, or null if
+   * the plan states a level.
+   */
+  public static @Nullable PlanId findStatedDefaultId(EncodedPlan plan, Airspace airspace) {
+    return decodeNoiseDb(plan.content()) == Noise.UNSTATED
+        ? hashContent(plan, airspace.getConfig().defaultNoiseDb())
+        : null;
+  }
+
   /** Returns whether a saved plan with this content can have {@code id}. */
   public static boolean matchesId(Plan plan, PlanId id, Airspace airspace) {
     EncodedPlan encoded = encodePlan(plan, airspace);

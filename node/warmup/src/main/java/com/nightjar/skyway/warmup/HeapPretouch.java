@@ -2,6 +2,7 @@ package com.nightjar.skyway.warmup;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,15 +36,22 @@ final class HeapPretouch {
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     String freeRatio = options.getVMOption(FREE_RATIO_OPTION).getValue();
     expandHeap(options, targetBytes);
-    // The collector would otherwise add free space for the blocks.
-    options.setVMOption(FREE_RATIO_OPTION, "0");
+    // A recovering node touches its heap by itself, and more page faults would only delay those.
+    if (!deadline.isExtended().getAsBoolean()) {
+      // The collector would otherwise add free space for the blocks.
+      options.setVMOption(FREE_RATIO_OPTION, "0");
+      allocateBlocks(targetBytes, deadline);
+      System.gc();
+    }
+    options.setVMOption(FREE_RATIO_OPTION, freeRatio);
+  }
+
+  private static void allocateBlocks(long targetBytes, Deadline deadline) {
     List<byte[]> blocks = new ArrayList<>();
     while (getUsedBytes() < targetBytes && deadline.hasTimeLeft()) {
       blocks.add(new byte[BLOCK_BYTES]);
     }
-    blocks.clear();
-    System.gc();
-    options.setVMOption(FREE_RATIO_OPTION, freeRatio);
+    Reference.reachabilityFence(blocks);
   }
 
   /**

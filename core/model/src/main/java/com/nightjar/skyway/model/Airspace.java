@@ -160,6 +160,11 @@ public final class Airspace {
     return config.corridorNetworks().get(networkIndex).corridors().get(corridorIndex).name();
   }
 
+  /** Returns a number that every layout change with new corridors raises. */
+  public int getCorridorCount() {
+    return corridorByName.size();
+  }
+
   public String getNetworkName(int networkIndex) {
     return config.corridorNetworks().get(networkIndex).name();
   }

@@ -6,7 +6,7 @@ import java.util.function.Function;
 
 /** What one {@link ConfigurationChange} changes. */
 public sealed interface ConfigurationEdit
-    permits RuleEdit, OperatorSettings, TokenKeySet, TokenIssuers, RetentionEdit {
+    permits LayoutEdit, RuleEdit, OperatorSettings, TokenKeySet, TokenIssuers, RetentionEdit {
   /** The kinds of edits. The ordinals are stored. */
   @SuppressWarnings("ImmutableEnumChecker") // The readers have no state.
   enum Kind {
@@ -14,7 +14,8 @@ public sealed interface ConfigurationEdit
     OPERATOR(OperatorSettings.class, OperatorSettings::readFrom),
     TOKEN_KEYS(TokenKeySet.class, TokenKeySet::readFrom),
     TOKEN_ISSUERS(TokenIssuers.class, TokenIssuers::readFrom),
-    RETENTION(RetentionEdit.class, RetentionEdit::readFrom);
+    RETENTION(RetentionEdit.class, RetentionEdit::readFrom),
+    LAYOUT(LayoutEdit.class, LayoutEdit::readFrom);
 
     public static final List<Kind> ALL = List.of(values());
 

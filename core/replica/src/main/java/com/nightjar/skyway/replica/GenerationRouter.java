@@ -37,6 +37,10 @@ public final class GenerationRouter implements ReplicaService {
         new Generations(Objects.requireNonNull(generations.successor(), "successor"), null);
   }
 
+  public boolean hasSuccessor() {
+    return generations.successor() != null;
+  }
+
   /** Returns the generation that gets new requests. */
   public ReplicaService getCurrent() {
     Generations current = generations;
@@ -56,7 +60,13 @@ public final class GenerationRouter implements ReplicaService {
   @Override
   public <T> void runQuery(
       Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
-    sendRequest((service, target) -> service.runQuery(query, bound, target), handler);
+    // The zones of a dry run can differ between the generations.
+    @SuppressWarnings("unchecked") // A dry run stays a dry run.
+    Query<T> portableQuery =
+        query instanceof Query.DryRun dryRun && hasSuccessor()
+            ? (Query<T>) new Query.DryRun(dryRun.plan())
+            : query;
+    sendRequest((service, target) -> service.runQuery(portableQuery, bound, target), handler);
   }
 
   @Override

@@ -5,6 +5,8 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param flightWindow {@link Plan#findFlightWindow}
  * @param deadline the deadline without regard to the targets
  * @param zones the zones of the plan without those of its targets
+ * @param corridorCount that of the airspace which gave {@code zones}
  * @param session the request's session token, or {@link Positions#ORIGIN}
  * @param waitMillis how long to wait for the verdict before an acknowledgement alone is the answer
  * @param mayReplaceAnyPlan whether the plan may replace the plans of other operators
@@ -30,6 +33,7 @@ public record Submission(
     @Nullable Window flightWindow,
     FilingDeadline deadline,
     int[] zones,
+    int corridorCount,
     long session,
     long waitMillis,
     boolean mayReplaceAnyPlan) {
@@ -50,8 +54,26 @@ public record Submission(
         plan.findFlightWindow(),
         FilingDeadline.of(plan),
         Zones.listPlanZones(encodedPlan.id(), plan, List.of(), airspace),
+        airspace.getCorridorCount(),
         session,
         waitMillis,
         mayReplaceAnyPlan);
+  }
+
+  /**
+   * Returns the submission with the zones of another generation's {@code airspace}, or null if the
+   * plan names a corridor that it lacks.
+   */
+  public @Nullable Submission convertTo(Airspace airspace) {
+    if (corridorCount == airspace.getCorridorCount()) {
+      return this;
+    }
+    Plan plan = encodedPlan.decodePlan();
+    try {
+      PlanValidator.validatePlan(plan, airspace);
+    } catch (RequestException _) {
+      return null;
+    }
+    return create(plan, encodedPlan, airspace, session, waitMillis, mayReplaceAnyPlan);
   }
 }

@@ -32,6 +32,9 @@ public final class Simulator {
   /** Positions that are further ahead would soon evict the slots of current plans. */
   private static final long MAX_POSITION_LEAD_MICROS = 600_000_000;
 
+  /** One seed in this many changes the layout among its faults. */
+  private static final int LAYOUT_SEED_DIVISOR = 4;
+
   /** What a passing seed did. Equal configurations give equal results. */
   public record Result(StateSummary summary, long eventCount, Map<String, Long> counters) {}
 
@@ -57,9 +60,17 @@ public final class Simulator {
     RecoveryScenarios scenarios =
         new RecoveryScenarios(simulator.cluster, simulator::requireVerdicts);
     clients.sendOperations();
+    RandomLayoutChanges layouts = new RandomLayoutChanges(simulator.cluster, simulator.history);
+    if (config.seed() % LAYOUT_SEED_DIVISOR == 1) {
+      layouts.startChanges();
+    }
     faults.scheduleFault();
     simulator.loop.runFor(config.faultMicros());
     faults.repairAllFaults();
+    layouts.finishChanges();
+    if (simulator.cluster.getGenerations().size() > 1) {
+      scenarios = new RecoveryScenarios(simulator.cluster, simulator::requireVerdicts);
+    }
     if (simulator.cluster.getRandom().nextBoolean()) {
       faults.waitForEndOfStalls();
       simulator.startCluster();

@@ -47,7 +47,14 @@ final class PlanRouter {
     queries = new QueryRouter(config, registry, calls);
   }
 
-  void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
+  void submitPlan(Submission request, ResponseHandler<Acknowledgement> handler) {
+    Submission submission = request.convertTo(config.airspace());
+    if (submission == null) {
+      handler.onError(
+          new RequestException(
+              ErrorCode.UNAVAILABLE, "the corridors are changing; the plan is not saved"));
+      return;
+    }
     if (Positions.getMicros(submission.session())
         > registry.getClockMicros() + MAX_SESSION_LEAD_MICROS) {
       handler.onError(

@@ -77,6 +77,7 @@ public final class HistoryReader {
     }
     long startMicros = registry.getMonotonicMicros();
     long position = read.bound().choosePosition(progress.appliedPosition());
+    registry.getGenerationRange().requirePosition(position);
     if (read.query() instanceof Query.StoredPlan(PlanId id)) {
       // Above the applied position, only the engine knows which undecided plans concern the read.
       boolean isApplied =

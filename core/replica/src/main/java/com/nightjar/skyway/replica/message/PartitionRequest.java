@@ -46,6 +46,12 @@ public sealed interface PartitionRequest<T> {
   record Submit(
       EncodedPlan plan, int[] zones, long after, long until, long expiryMicros, long waitMillis)
       implements PartitionRequest<Acknowledgement> {
+    /** Returns the request for a position that is also above {@code position}. */
+    public Submit raiseBound(long position) {
+      return position <= after
+          ? this
+          : new Submit(plan, zones, position, until, expiryMicros, waitMillis);
+    }
 
     @Override
     public void writeTo(BinaryWriter writer) {

@@ -9,7 +9,9 @@ import com.nightjar.skyway.replica.message.EntryPayload;
 import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.storage.DeferredAttempt;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Turns the entries of the streams into attempts of the engine. */
@@ -20,11 +22,16 @@ final class AttemptFeeder {
   private final VoteTally tally;
   private final VoteTransport votes;
   private final PendingSubmissions submissions;
+  private final GenerationGate gate;
 
   private record OpenEntry(Attempt attempt, boolean isShared) {}
 
   /** The entries that are neither committed nor discarded. */
   private final Long2ObjectHashMap<OpenEntry> entriesById = new Long2ObjectHashMap<>();
+
+  /** The committed entries that may be above the generation's end, and would then be void. */
+  private final PriorityQueue<OpenEntry> withheldCommits =
+      new PriorityQueue<>(Comparator.comparingLong(entry -> entry.attempt().getPosition()));
 
   AttemptFeeder(
       ShardMap shardMap,
@@ -32,13 +39,15 @@ final class AttemptFeeder {
       UnappliedBacklog backlog,
       VoteTally tally,
       VoteTransport votes,
-      PendingSubmissions submissions) {
+      PendingSubmissions submissions,
+      GenerationGate gate) {
     this.shardMap = shardMap;
     this.engine = engine;
     this.backlog = backlog;
     this.tally = tally;
     this.votes = votes;
     this.submissions = submissions;
+    this.gate = gate;
   }
 
   /** Lets the cache misses of a batch's entries overlap. */
@@ -61,9 +70,24 @@ final class AttemptFeeder {
 
   void commitEntry(long entryId) {
     OpenEntry entry = entriesById.remove(entryId);
-    if (entry != null) {
+    if (entry != null && mayCommit(entry)) {
       commitAttempt(entry);
+    } else if (entry != null) {
+      withheldCommits.add(entry);
     }
+  }
+
+  /** Passes on the withheld commits that the gate now allows, and returns whether there was any. */
+  boolean releaseCommits() {
+    int withheldCount = withheldCommits.size();
+    while (!withheldCommits.isEmpty() && mayCommit(withheldCommits.element())) {
+      commitAttempt(withheldCommits.remove());
+    }
+    return withheldCommits.size() < withheldCount;
+  }
+
+  private boolean mayCommit(OpenEntry entry) {
+    return entry.attempt().getPosition() <= gate.getMaxCommitPosition();
   }
 
   /** Adds and commits an attempt from this node's store or a peer's, unless the engine has it. */
@@ -98,6 +122,7 @@ final class AttemptFeeder {
   private OpenEntry addAttempt(long position, EntryPayload payload) {
     int[] partitions = shardMap.listPartitions(payload.zones());
     boolean isShared = partitions.length > 1;
+    gate.addAttempt(position, payload.plan());
     backlog.addEntry(position, payload.plan().content().length);
     Attempt attempt = engine.addAttempt(position, payload.plan(), payload.zones(), isShared);
     if (isShared) {

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -48,6 +49,7 @@ public final class Partition {
   private final Engine engine;
   private final PartitionHealth health;
 
+  private final GenerationGate gate;
   private final PendingSubmissions submissions;
   private final VoteTally tally;
   private final VoteTransport votes;
@@ -91,6 +93,7 @@ public final class Partition {
         new PartitionHealth(
             config.getRegionCount(), environment::getMonotonicMicros, registry.getReport());
 
+    gate = new GenerationGate(config, engine, health, registry);
     submissions =
         new PendingSubmissions(
             engine,
@@ -106,20 +109,17 @@ public final class Partition {
             counters);
     tally = new VoteTally(shardMap, id, engine, counters, this::confirmAttempt);
     votes = new VoteTransport(config, id, tally, store, health, directory, outbox, counters);
-    feeder = new AttemptFeeder(shardMap, engine, health.getBacklog(), tally, votes, submissions);
+    feeder =
+        new AttemptFeeder(shardMap, engine, health.getBacklog(), tally, votes, submissions, gate);
     deferredAttempts = new DeferredAttempts(engine, store, tally, health.getBacklog(), counters);
-    reader = new PartitionReader(config.airspace(), engine, health, () -> registry.getProgress(id));
+    reader =
+        new PartitionReader(
+            config.airspace(), engine, health, gate, () -> registry.getProgress(id));
     snapshotReceiver =
         new SnapshotReceiver(
-            config, id, engine, feeder, store, health, directory, outbox, counters);
+            config, id, engine, feeder, store, health, gate, directory, outbox, counters);
     pruner = new StorePruner(engine, store, health, registry);
-    probe =
-        new QuorumProbe(
-            config,
-            id,
-            health,
-            outbox,
-            () -> Math.max(registry.getHighestEntryPosition(), engine.getAppendPosition()));
+    probe = new QuorumProbe(config, id, health, outbox, this::findAcknowledgedBound);
     digests = new DigestMonitor(config, id, store, health, outbox, counters);
   }
 
@@ -133,16 +133,23 @@ public final class Partition {
         engine::createPlanPreparer,
         engine.startLoad());
     engine.skipThrough(store.getDurableAppendPosition());
+    store.listChanges().forEach(gate::addStoredPlan);
+    gate.updateBounds();
     publishProgress(health.getMonotonicMicros());
   }
 
   @SuppressWarnings("unchecked") // Each case has the type argument of its request.
   public <T> void startRequest(PartitionRequest<T> request, ResponseHandler<T> handler) {
+    if (!gate.getRange().hasKnownStart()) {
+      gate.waitForStart(() -> startRequest(request, handler), handler);
+      return;
+    }
     switch (request) {
       case PartitionRequest.Submit submit ->
           submitPlan(submit, (ResponseHandler<Acknowledgement>) handler);
       case PartitionRequest.Read<?> read when read.query() instanceof Query.AcknowledgedPosition ->
-          probe.addRequest((ResponseHandler<ReadResult<Long>>) handler);
+          probe.addRequest(
+              gate.getRange().startPosition(), (ResponseHandler<ReadResult<Long>>) handler);
       case PartitionRequest.Read<?> read ->
           reader.startRead(
               (PartitionRequest.Read<Object>) read, (ResponseHandler<ReadResult<Object>>) handler);
@@ -176,6 +183,8 @@ public final class Partition {
 
     health.recordQueueDelay(delayMicros);
     processedEventCount += events.size();
+    // A snapshot may have brought a handover since the last step.
+    gate.updateBounds();
     feeder.prefetchPlans(events);
     for (StreamEvent event : events) {
       switch (event) {
@@ -184,12 +193,13 @@ public final class Partition {
         case StreamEvent.EntryDiscarded(long entryId) -> feeder.discardEntry(entryId);
         case StreamEvent.WatermarkAdvanced(int stream, long position) -> {
           health.setWatermark(stream, position);
-          engine.advanceWatermark(stream, position);
+          gate.advanceWatermark(stream, position);
         }
         case StreamEvent.SnapshotRequired(int region, long position) ->
             snapshotReceiver.requireSnapshot(region, position);
       }
     }
+    feeder.releaseCommits();
   }
 
   /** Runs one step of the engine, and returns whether it answered a request. */
@@ -197,7 +207,7 @@ public final class Partition {
     isEvaluating = true;
     do {
       hasDeferredWork = !pruner.isIncomplete() && engine.evaluateNextAttempts();
-    } while (tally.resolveVotedAttempts());
+    } while (tally.resolveVotedAttempts() || gate.updateBounds() || feeder.releaseCommits());
     isEvaluating = false;
     store.advanceThrough(engine.getAppendPosition());
     return submissions.answerDecidedPlans(health.getMonotonicMicros());
@@ -209,6 +219,10 @@ public final class Partition {
     health.getBacklog().removeThrough(engine.getAppendPosition());
     votes.flushVotes(engine.getAppendPosition(), nowMicros);
     deferredAttempts.runTimers(nowMicros);
+    gate.runTimers(nowMicros);
+    if (gate.hasEnded()) {
+      submissions.refuseRemainingPlans(nowMicros);
+    }
     submissions.runTimers(nowMicros);
     probe.runTimers(nowMicros);
     reader.retryReads(nowMicros);
@@ -243,11 +257,19 @@ public final class Partition {
       PartitionRequest.Submit submit, ResponseHandler<Acknowledgement> handler) {
     counters.incrementCounter(Counter.SUBMITTED_PLANS);
     DecidedPlan decided = health.isServing() ? engine.findDecidedPlan(submit.plan()) : null;
-    if (decided == null) {
-      submissions.submitPlan(submit, handler);
-    } else {
+    if (decided != null) {
       reader.repeatVerdict(decided, submit.after(), handler);
+    } else if (gate.hasEnded()) {
+      handler.onError(NodeStatus.createEndedError());
+    } else {
+      submissions.submitPlan(submit.raiseBound(gate.getRange().startPosition()), handler);
     }
+  }
+
+  private long findAcknowledgedBound() {
+    return Math.max(
+        Math.max(registry.getHighestEntryPosition(), engine.getAppendPosition()),
+        gate.findSuccessorPosition());
   }
 
   private void publishProgress(long nowMicros) {
@@ -339,6 +361,7 @@ public final class Partition {
     @Override
     public void onApplied(DecidedPlan plan) {
       store.appendPlan(plan);
+      gate.addStoredPlan(plan);
 
       if (!isEvaluating) {
         // A snapshot decides plans whose entries this node never saw.

@@ -33,6 +33,7 @@ final class PartitionHealth {
   private long lagSettledMicros;
   private long firstVoteMicros = Long.MAX_VALUE;
   private long lastCurrentMicros;
+  private long copiedPosition = Long.MAX_VALUE;
   private boolean hasCaughtUp;
   private boolean isIncomplete;
   private boolean isRejoining = true;
@@ -102,7 +103,7 @@ final class PartitionHealth {
     }
     // Replayed watermarks can be current although their streams have no leader yet.
     if (report.replication().isVoting()
-        && Positions.getMicros(getLowestWatermark()) >= firstVoteMicros
+        && getReachedMicros() >= firstVoteMicros
         && !isIncomplete
         && isCurrent()
         && getMonotonicMicros() >= readyMicros) {
@@ -138,6 +139,13 @@ final class PartitionHealth {
   void setIncomplete(boolean lacksPlans) {
     isIncomplete = lacksPlans;
     hasCaughtUp &= !lacksPlans;
+  }
+
+  /**
+   * Sets how far the predecessor's history is copied, or {@link Long#MAX_VALUE} if all of it is.
+   */
+  void setCopiedPosition(long position) {
+    copiedPosition = position;
   }
 
   /** Stops serving until a restart. */
@@ -207,6 +215,10 @@ final class PartitionHealth {
   }
 
   private boolean isCurrent() {
-    return getClockMicros() - Positions.getMicros(getLowestWatermark()) < MAX_LAG_MICROS;
+    return getClockMicros() - getReachedMicros() < MAX_LAG_MICROS;
+  }
+
+  private long getReachedMicros() {
+    return Positions.getMicros(Math.min(getLowestWatermark(), copiedPosition));
   }
 }

@@ -44,6 +44,7 @@ final class PartitionReader {
   private final EngineReader engine;
   private final PartitionHealth health;
   private final Supplier<PartitionProgress> getProgress;
+  private final GenerationGate gate;
   private final WaitingReads waitingReads;
   private final ReadSlicer slicer;
   private final ArrayDeque<LargeRead<?>> largeReads = new ArrayDeque<>();
@@ -54,7 +55,9 @@ final class PartitionReader {
       Airspace airspace,
       EngineReader engine,
       PartitionHealth health,
+      GenerationGate gate,
       Supplier<PartitionProgress> getProgress) {
+    this.gate = gate;
     this.airspace = airspace;
     this.engine = engine;
     this.health = health;
@@ -128,6 +131,7 @@ final class PartitionReader {
       PlanValidator.validateWindowStart(window, Positions.getMicros(engine.getAppendPosition()));
     }
     long position = read.bound().choosePosition(engine.getAppendPosition());
+    gate.getRange().requirePosition(position);
     return position <= engine.getIndexedPosition() ? position : null;
   }
 

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.Proposal;
@@ -15,6 +16,7 @@ import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -167,6 +169,12 @@ final class PendingSubmissions {
         examinePlan(plan, nowMicros);
       }
     }
+  }
+
+  /** Refuses the plans without a verdict, once the generation has decided its last position. */
+  void refuseRemainingPlans(long nowMicros) {
+    answerDecidedPlans(nowMicros);
+    List.copyOf(plansById.values()).forEach(plan -> failPlan(plan, NodeStatus.createEndedError()));
   }
 
   int getWaitingCount() {

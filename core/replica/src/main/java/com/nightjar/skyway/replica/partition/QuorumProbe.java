@@ -66,7 +66,9 @@ final class QuorumProbe {
     roundOffset = new SplittableRandom(config.startNonce()).nextLong();
   }
 
-  void addRequest(ResponseHandler<ReadResult<Long>> handler) {
+  /** A predecessor has acknowledged plans up to {@code startPosition}. */
+  void addRequest(long startPosition, ResponseHandler<ReadResult<Long>> handler) {
+    highestPosition = Math.max(highestPosition, startPosition);
     if (requests.size() < MAX_REQUEST_COUNT) {
       requests.add(new Request(round + 1, health.getMonotonicMicros(), handler));
     } else {

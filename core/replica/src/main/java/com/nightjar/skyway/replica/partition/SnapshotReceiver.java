@@ -14,6 +14,7 @@ import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -46,6 +47,8 @@ final class SnapshotReceiver {
   private final AttemptFeeder feeder;
   private final PlanStore store;
   private final PartitionHealth health;
+  private final GenerationGate gate;
+  private final CopyFallback copyFallback;
   private final ShardDirectory directory;
   private final Outbox outbox;
   private final Counters counters;
@@ -71,6 +74,7 @@ final class SnapshotReceiver {
       AttemptFeeder feeder,
       PlanStore store,
       PartitionHealth health,
+      GenerationGate gate,
       ShardDirectory directory,
       Outbox outbox,
       Counters counters) {
@@ -80,6 +84,8 @@ final class SnapshotReceiver {
     this.feeder = feeder;
     this.store = store;
     this.health = health;
+    this.gate = gate;
+    copyFallback = new CopyFallback(engine, health, gate);
     this.directory = directory;
     this.outbox = outbox;
     this.counters = counters;
@@ -97,7 +103,9 @@ final class SnapshotReceiver {
   void runTimers(long nowMicros) {
 
     if (nowMicros < nextRequestMicros
-        || (isRequestOutstanding && nowMicros - progressMicros <= CHUNK_TIMEOUT_MICROS)) {
+        || (isRequestOutstanding
+            && nowMicros - progressMicros <= CHUNK_TIMEOUT_MICROS
+            && !copyFallback.delaysHandover(nowMicros - progressMicros))) {
       return;
     }
     isRequestOutstanding = false;
@@ -107,13 +115,16 @@ final class SnapshotReceiver {
       sourceRegion = chooseSource();
       isFirstRequest = false;
       requestPlans(appendPosition);
+    } else if (gate.isCopying()) {
+      // Choosing also probes the peers, so that the first request goes to one that answers.
+      int region = findConfirmedSource();
+      if (copyFallback.isNeeded(nowMicros)) {
+        requestFromRegion(region);
+      }
     } else if (config.shardMap().getPartitionCount() > 1
         && Positions.getMicros(appendPosition - engine.getAppliedPosition()) < MAX_DEFERRED_MICROS
         && isHeldBackByVotes(appendPosition)) {
-      sourceRegion = (sourceRegion + 1) % config.getRegionCount();
-      if (sourceRegion != config.getRegion()) {
-        requestPlans(appendPosition);
-      }
+      requestFromRegion((sourceRegion + 1) % config.getRegionCount());
     }
   }
 
@@ -122,7 +133,7 @@ final class SnapshotReceiver {
    * it only adds to the overload that delays the votes.
    */
   private boolean isHeldBackByVotes(long appendPosition) {
-    long lagMicros = Positions.getMicros(health.getLowestWatermark() - appendPosition);
+    long lagMicros = Positions.getMicros(gate.getClosedPosition() - appendPosition);
     return lagMicros > MAX_UNAPPLIED_MICROS
         || (lagMicros > MAX_UNDECIDED_MICROS
             && 2 * engine.getStatistics().undecidedCount() > health.getBacklog().getEntryCount());
@@ -132,13 +143,29 @@ final class SnapshotReceiver {
   private int chooseSource() {
 
     // Asking for every peer has all of them probed before the next choice.
-    int[] usableRegions =
-        IntStream.rangeClosed(1, config.getRegionCount())
-            .map(step -> (sourceRegion + step) % config.getRegionCount())
-            .filter(region -> region != config.getRegion())
-            .filter(region -> directory.isUsable(config.getPeerNode(region)))
-            .toArray();
+    int[] usableRegions = listNextRegions(directory::isUsable);
     return isFirstRequest || usableRegions.length == 0 ? offeringRegion : usableRegions[0];
+  }
+
+  private int findConfirmedSource() {
+    int[] regions = listNextRegions(directory::isConfirmed);
+    return regions.length == 0 ? (sourceRegion + 1) % config.getRegionCount() : regions[0];
+  }
+
+  /** Returns the other regions whose nodes {@code isAccepted}, starting after the last source. */
+  private int[] listNextRegions(IntPredicate isAccepted) {
+    return IntStream.rangeClosed(1, config.getRegionCount())
+        .map(step -> (sourceRegion + step) % config.getRegionCount())
+        .filter(
+            region -> region != config.getRegion() && isAccepted.test(config.getPeerNode(region)))
+        .toArray();
+  }
+
+  private void requestFromRegion(int region) {
+    sourceRegion = region;
+    if (region != config.getRegion()) {
+      requestPlans(engine.getAppendPosition());
+    }
   }
 
   private void requestPlans(long after) {
@@ -150,6 +177,9 @@ final class SnapshotReceiver {
 
   /** An empty range ends the transfer of a source that is busy or has nothing more. */
   void applyChunk(int senderNode, PartitionMessage.SnapshotChunk chunk) {
+    if (senderNode == config.nodeIndex()) {
+      copyFallback.recordGatewayPage();
+    }
     long after = chunk.after();
     long lastPosition = chunk.lastPosition();
     boolean hasMore = chunk.hasMore();

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.sequencer;
 
 import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
@@ -51,6 +52,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   }
 
   private final ShardMap shardMap;
+  private final String generationId;
   private final NodeEnvironment environment;
   private final StatusRegistry registry;
   private final WorkerLayout layout;
@@ -63,6 +65,7 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
 
   EventPublisher(ReplicaConfig config, NodeEnvironment environment, StatusRegistry registry) {
     shardMap = config.shardMap();
+    generationId = config.generation().id();
     ownStream = config.getRegion();
     watermarks = new long[config.getRegionCount()];
     this.environment = environment;
@@ -102,8 +105,12 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
 
   @Override
   public EntryHandle onEntrySeen(int stream, long position, byte[] payloadBytes) {
-    registry.publishEntryPosition(position);
     EntryPayload payload = decodePayload(position, payloadBytes);
+    // Once a handover commits, the successor acknowledges plans that a latest read must cover.
+    registry.publishEntryPosition(
+        LayoutEdit.mayEndGeneration(payload.plan(), generationId)
+            ? position + LayoutEdit.HANDOVER_DELAY + 1
+            : position);
     EntryHandle handle =
         new EntryHandle(++lastEntryId, stream, position, selectQueues(payload.zones()));
     StreamEvent event = new StreamEvent.EntrySeen(handle.entryId(), position, payload);

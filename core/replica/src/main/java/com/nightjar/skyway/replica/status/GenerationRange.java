@@ -1,8 +1,12 @@
 package com.nightjar.skyway.replica.status;
 
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.GenerationStatus;
+import com.nightjar.skyway.replica.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +16,36 @@ import org.jspecify.annotations.Nullable;
  */
 public record GenerationRange(
     long startPosition, long endPosition, @Nullable String successorId, boolean isAbandoned) {
+
+  /**
+   * Returns the range of {@code generation} by the history that has led to {@code configuration}.
+   */
+  public static GenerationRange findRange(Generation generation, Configuration configuration) {
+    String predecessorId = generation.predecessorId();
+    long startPosition = Positions.ORIGIN;
+    boolean isAbandoned = false;
+    if (predecessorId != null) {
+      LayoutEdit.Handover start = LayoutEdit.findHandover(configuration, predecessorId);
+      isAbandoned = LayoutEdit.isAbandoned(configuration, predecessorId, generation.id());
+      startPosition =
+          start == null || isAbandoned ? GenerationStatus.UNKNOWN_POSITION : start.position();
+    }
+    LayoutEdit.Handover end = LayoutEdit.findHandover(configuration, generation.id());
+    return end == null
+        ? new GenerationRange(startPosition, GenerationStatus.UNKNOWN_POSITION, null, isAbandoned)
+        : new GenerationRange(startPosition, end.position(), end.successorId(), isAbandoned);
+  }
+
   /** Returns the range of {@code generation} by an empty history. */
   public static GenerationRange createInitial(Generation generation) {
-    return new GenerationRange(
-        generation.hasPredecessor() ? GenerationStatus.UNKNOWN_POSITION : Positions.ORIGIN,
-        GenerationStatus.UNKNOWN_POSITION,
-        null,
-        false);
+    return findRange(generation, Configuration.INITIAL);
+  }
+
+  /** Raises {@link RequestException} if only the successor can answer at {@code position}. */
+  public void requirePosition(long position) {
+    if (position > endPosition) {
+      throw NodeStatus.createEndedError();
+    }
   }
 
   public boolean hasKnownStart() {

@@ -1,0 +1,158 @@
+package com.nightjar.skyway.replica.partition;
+
+import com.nightjar.skyway.engine.Attempt;
+import com.nightjar.skyway.engine.Engine;
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replica.Generation;
+import com.nightjar.skyway.replica.GenerationStatus;
+import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.ResponseHandlers;
+import com.nightjar.skyway.replica.history.WaitingReads;
+import com.nightjar.skyway.replica.message.AttemptKey;
+import com.nightjar.skyway.replica.status.GenerationRange;
+import com.nightjar.skyway.replica.status.StatusRegistry;
+import java.util.TreeSet;
+
+/**
+ * Keeps a partition within the positions of its generation, by withholding watermarks and commits.
+ * Either may always be late, so the engine needs no rule of its own. See docs/protocol.md.
+ */
+final class GenerationGate {
+  private final Generation generation;
+  private final int streamCount;
+  private final Engine engine;
+  private final PartitionHealth health;
+  private final StatusRegistry registry;
+  private final WaitingReads waitingRequests;
+
+  /** The attempts that may end this generation, until the configuration has their outcome. */
+  private final TreeSet<AttemptKey> handoverAttempts = new TreeSet<>();
+
+  private Configuration configuration = Configuration.INITIAL;
+  private GenerationRange range;
+
+  /** The lowest end position that a known attempt allows, or none. */
+  private long minEndPosition = GenerationStatus.UNKNOWN_POSITION;
+
+  /** The highest watermark that the engine may get. */
+  private long maxWatermark = Positions.ORIGIN;
+
+  GenerationGate(
+      ReplicaConfig config, Engine engine, PartitionHealth health, StatusRegistry registry) {
+    generation = config.generation();
+    streamCount = config.getRegionCount();
+    this.engine = engine;
+    this.health = health;
+    this.registry = registry;
+    range = GenerationRange.createInitial(generation);
+    waitingRequests = new WaitingReads(health::hasLongOutage);
+  }
+
+  GenerationRange getRange() {
+    return range;
+  }
+
+  /** Returns whether every plan of the generation is decided here. */
+  boolean hasEnded() {
+    return engine.getAppliedPosition() >= range.endPosition();
+  }
+
+  /** Returns the position through which the engine has every watermark, unless it is copying. */
+  long getClosedPosition() {
+    return Math.min(health.getLowestWatermark(), minEndPosition);
+  }
+
+  /** Returns whether the partition still lacks some of the predecessor's history. */
+  boolean isCopying() {
+    return engine.getAppendPosition() < range.startPosition();
+  }
+
+  void addAttempt(long position, EncodedPlan plan) {
+    if (LayoutEdit.mayEndGeneration(plan, generation.id())) {
+      handoverAttempts.add(new AttemptKey(position, plan.id()));
+      minEndPosition = Math.min(minEndPosition, position + LayoutEdit.HANDOVER_DELAY);
+      maxWatermark = Math.min(maxWatermark, minEndPosition);
+    }
+  }
+
+  /** The configuration lacks a stored change while a lower one is deferred. */
+  void addStoredPlan(DecidedPlan plan) {
+    addAttempt(plan.position(), plan.plan());
+  }
+
+  void removeAttempt(Attempt attempt) {
+    handoverAttempts.remove(new AttemptKey(attempt.getPosition(), attempt.getPlan().id()));
+  }
+
+  void advanceWatermark(int stream, long position) {
+    engine.advanceWatermark(stream, Math.min(position, maxWatermark));
+  }
+
+  /**
+   * Returns the highest position that is certainly not above the generation's end. A handover that
+   * this partition has not seen lies above its closed position.
+   */
+  long getMaxCommitPosition() {
+    long closedPosition = Math.max(health.getLowestWatermark(), engine.getAppendPosition());
+    return Math.min(minEndPosition, closedPosition + LayoutEdit.HANDOVER_DELAY);
+  }
+
+  /** Returns a position above the end if a successor may acknowledge plans, or else the origin. */
+  long findSuccessorPosition() {
+    return minEndPosition == GenerationStatus.UNKNOWN_POSITION
+        ? Positions.ORIGIN
+        : minEndPosition + 1;
+  }
+
+  /** Runs {@code request} once the start position is known, or fails it after a timeout. */
+  void waitForStart(Runnable request, ResponseHandler<?> handler) {
+    waitingRequests.startRead(
+        () -> range.hasKnownStart() ? request : null,
+        ResponseHandlers.<Runnable>createHandler(
+            Runnable::run,
+            _ -> handler.onError(NodeStatus.createNotServingError("its layout is not in effect"))),
+        health.getMonotonicMicros());
+  }
+
+  void runTimers(long nowMicros) {
+    waitingRequests.retryReads(nowMicros);
+  }
+
+  /** Follows the engine's progress, and returns whether the engine got withheld watermarks. */
+  boolean updateBounds() {
+    if (engine.getConfiguration().getVersion() != configuration.getVersion()) {
+      configuration = engine.getConfiguration();
+      range = GenerationRange.findRange(generation, configuration);
+      registry.publishGenerationRange(range);
+      if (range.isAbandoned()) {
+        health.stopServing("its layout change was abandoned");
+      }
+    }
+    while (!handoverAttempts.isEmpty()
+        && handoverAttempts.first().position() <= engine.getAppliedPosition()) {
+      handoverAttempts.removeFirst();
+    }
+    minEndPosition =
+        handoverAttempts.isEmpty()
+            ? range.endPosition()
+            : Math.min(
+                range.endPosition(),
+                handoverAttempts.first().position() + LayoutEdit.HANDOVER_DELAY);
+    health.setCopiedPosition(isCopying() ? engine.getAppendPosition() : Long.MAX_VALUE);
+    long previousWatermark = maxWatermark;
+    maxWatermark = isCopying() ? Positions.ORIGIN : minEndPosition;
+    if (maxWatermark <= previousWatermark) {
+      return false;
+    }
+    for (int stream = 0; stream < streamCount; stream++) {
+      advanceWatermark(stream, health.getWatermark(stream));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,160 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.Generation;
+import com.nightjar.skyway.replica.GenerationStatus;
+import com.nightjar.skyway.replication.OperatorStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Carries out one layout change, with the steps of the server and its command. */
+final class LayoutChange {
+  private static final long POLL_INTERVAL_MICROS = 200_000;
+
+  /** The edits that are submitted once the successor is ready. */
+  enum Decision {
+    WAIT,
+    HAND_OVER,
+    ABANDON,
+    BOTH
+  }
+
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final SimulatedGeneration predecessor;
+  private final SimulatedGeneration successor;
+  private Decision decision = Decision.HAND_OVER;
+  private boolean isReady;
+  private boolean isFinished;
+
+  /** Starts a successor on {@code machines}, which are in the order of its node indexes. */
+  LayoutChange(
+      SimulatedCluster cluster,
+      History history,
+      SmallAirspace airspace,
+      List<SimulatedMachine> machines) {
+    this.cluster = cluster;
+    this.history = history;
+    predecessor = cluster.getGeneration();
+    List<SimulatedMachine> newMachines =
+        machines.stream().filter(machine -> machine.getNodes().isEmpty()).toList();
+    List<Integer> gatewayNodes =
+        IntStream.range(0, machines.size())
+            .filter(index -> !newMachines.contains(machines.get(index)))
+            .boxed()
+            .toList();
+    successor =
+        cluster.addGeneration(
+            new Generation(
+                "generation-" + cluster.getGenerations().size(), predecessor.getId(), gatewayNodes),
+            airspace,
+            machines);
+    newMachines.forEach(machine -> machine.startMachine(false));
+    cluster.getLoop().scheduleTask(0, this::runNextStep);
+  }
+
+  /** Returns a machine for each shard in each region: the current ones first, and then new ones. */
+  static List<SimulatedMachine> selectMachines(
+      SimulatedCluster cluster, List<Integer> regions, int shardCount) {
+    List<SimulatedMachine> machines = new ArrayList<>();
+    for (int shard = 0; shard < shardCount; shard++) {
+      for (int region : regions) {
+        machines.add(
+            cluster.getNodes().stream()
+                .map(SimulatedNode::getMachine)
+                .filter(machine -> machine.getRegion() == region)
+                .skip(shard)
+                .findFirst()
+                .orElseGet(() -> cluster.addMachine(region)));
+      }
+    }
+    return machines;
+  }
+
+  SimulatedGeneration getSuccessor() {
+    return successor;
+  }
+
+  void setDecision(Decision newDecision) {
+    decision = newDecision;
+  }
+
+  /** Returns whether a majority of each new group has kept up with the predecessor. */
+  boolean isReady() {
+    return isReady;
+  }
+
+  /** Returns whether one of the two generations is deleted. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  private void runNextStep() {
+    isReady |= hasMajorities(GenerationStatus.Phase.FOLLOWING);
+    if (hasMajorities(GenerationStatus.Phase.ACTIVE)) {
+      deleteGeneration(predecessor);
+      cluster.setGeneration(successor);
+      return;
+    }
+    if (!isReady) {
+      for (SimulatedNode node : successor.getNodes()) {
+        node.submitStatement(
+            new OperatorStatement.NewGroup(node.getRecoveryStatus().incarnation()));
+      }
+    }
+    if (isReady && (decision == Decision.HAND_OVER || decision == Decision.BOTH)) {
+      submitEdit(/* isAbandonment= */ false);
+    }
+    if (!isFinished && (decision == Decision.ABANDON || (isReady && decision == Decision.BOTH))) {
+      submitEdit(/* isAbandonment= */ true);
+    }
+    if (!isFinished) {
+      cluster.getLoop().scheduleTask(POLL_INTERVAL_MICROS, this::runNextStep);
+    }
+  }
+
+  private void submitEdit(boolean isAbandonment) {
+    SimulatedNode node =
+        predecessor.getNodes().get(cluster.getRandom().nextInt(predecessor.getNodes().size()));
+    SimulatedProcess process = node.getProcess();
+    if (process == null) {
+      return;
+    }
+    Configuration configuration = process.getRegistry().getConfiguration();
+    if (LayoutEdit.isAbandoned(configuration, predecessor.getId(), successor.getId())) {
+      deleteGeneration(successor);
+    } else if (decision == Decision.BOTH
+        || LayoutEdit.findHandover(configuration, predecessor.getId()) == null) {
+      LayoutEdit edit = new LayoutEdit(predecessor.getId(), successor.getId(), isAbandonment);
+      history.submitPlan(
+          node,
+          new ConfigurationChange(configuration.getVersion(), edit).toPlan("authority", "layout"),
+          Positions.ORIGIN,
+          2000,
+          _ -> {});
+    }
+  }
+
+  private boolean hasMajorities(GenerationStatus.Phase phase) {
+    Topology topology = successor.getTopology();
+    return IntStream.range(0, topology.getShardCount())
+        .allMatch(shard ->
+            successor.listGroup(shard).stream()
+                    .map(SimulatedNode::getProcess)
+                    .filter(process ->
+                        process != null
+                            && process.getRegistry().getGenerationStatus().phase() == phase)
+                    .count()
+                > topology.regions().size() / 2);
+  }
+
+  private void deleteGeneration(SimulatedGeneration generation) {
+    generation.getNodes().forEach(node -> node.getMachine().removeNode(node));
+    isFinished = true;
+  }
+}

@@ -1,0 +1,311 @@
+package com.nightjar.skyway.simulator;
+
+import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.GenerationStatus;
+import com.nightjar.skyway.replica.GenerationStatus.Phase;
+import com.nightjar.skyway.replica.MessageCategory;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.Submission;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class LayoutScheduleTest {
+  private static final long MAX_VERDICT_MICROS = 500_000;
+
+  /** {@code crashMillis} counts from the handover's submission, and is negative for no crash. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 1, 5, 4, -1",
+    "5, 3, 5, 1, -1",
+    "11, 1, 12, 1, -1",
+    "5, 1, 5, 2, 100",
+    "5, 1, 5, 2, 900",
+    "5, 1, 5, 2, 1100",
+    "5, 1, 5, 2, 1200",
+    "5, 2, 6, 2, 1100"
+  })
+  void decidesEveryPlanPromptly(
+      int regionCount, int shardCount, int newRegionCount, int newShardCount, long crashMillis) {
+    ScriptedCluster script = new ScriptedCluster(regionCount, shardCount);
+    script.cluster.getNetwork().addRegion(newRegionCount - 1);
+    script.cluster.getNetwork().useReferenceDelays();
+    SimulatedNode crashedNode = script.getNode(0, 1);
+    LayoutChange change = prepareChange(script, newRegionCount, newShardCount);
+    List<SimulatedNode> nodes =
+        change.getSuccessor().getNodes().stream()
+            .filter(node -> !node.getMachine().equals(crashedNode.getMachine()))
+            .toList();
+    if (crashMillis >= 0) {
+      script.loop.scheduleTask(crashMillis * 1000, crashedNode::crashNode);
+    }
+    change.setDecision(LayoutChange.Decision.HAND_OVER);
+    List<History.Exchange<Submission, Acknowledgement>> exchanges = new ArrayList<>();
+    for (int index = 0; index < 600; index++) {
+      SimulatedNode node = nodes.get(index % nodes.size());
+      if (node.getMachine().getNodes().size() == 2 || getStatus(node).hasStarted()) {
+        exchanges.add(script.sendPlan(node, createUniqueFlight(script, index)));
+      }
+      script.loop.runFor(5_000);
+    }
+
+    finishChange(script, change);
+
+    assertThat(exchanges)
+        .allSatisfy(exchange -> {
+          assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
+          assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(MAX_VERDICT_MICROS);
+        });
+    script.checkPromises();
+  }
+
+  @Test
+  void successorCountsPlansOfPredecessor() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    long cell = script.getCell(0);
+    long distantCell = script.cluster.getAirspace().getCell(3, 2);
+    Acknowledgement cancelled =
+        script.submitPlan(script.getNode(0, 0), script.createFlight(3, cell, distantCell));
+    script.submitPlan(script.getNode(0, 0), script.createCancellation(cancelled.id()));
+    Plan flight = script.createFlight(3, cell);
+    Acknowledgement admitted = script.submitPlan(script.getNode(0, 0), flight);
+
+    finishChange(script, prepareChange(script, 3, 4));
+
+    SimulatedNode node = script.getNode(3, 2);
+    assertThat(script.submitPlan(node, flight)).isEqualTo(admitted);
+    assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, cell))))
+        .isEqualTo(Status.EXCLUDED);
+    assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(3, distantCell))))
+        .isEqualTo(Status.ADMITTED);
+    script.checkPromises();
+  }
+
+  @Test
+  void newNetworkContainsEarlierFlights() {
+    ScriptedCluster script = new ScriptedCluster(3, 2);
+    int network = SmallAirspace.NETWORK_COUNT;
+    Acknowledgement flight =
+        script.submitPlan(
+            script.getNode(0, 0),
+            script.createFlight(1, script.cluster.getAirspace().getCell(network, 1)));
+
+    finishChange(script, prepareChange(script, 3, 2));
+
+    Constraint closure =
+        new Constraint.CorridorConstraint(
+            ScriptedCluster.WINDOW, true, List.of(SmallAirspace.getCorridorName(network, 0)), 1);
+    Verdict verdict =
+        script
+            .submitPlan(
+                script.getNode(0, 0),
+                script
+                    .createCancellation(flight.id())
+                    .withEffects(List.of(), List.of(closure), List.of()))
+            .verdict();
+    assertThat(verdict)
+        .extracting(Verdict::conflict)
+        .extracting(Conflict::core)
+        .isEqualTo(List.of(flight.id()));
+    script.checkPromises();
+  }
+
+  @Test
+  void predecessorAcknowledgesNothingAboveItsEnd() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    LayoutChange change = prepareChange(script, 3, 1);
+    SimulatedNode node = script.getNode(0, 0);
+    long session = Positions.createPosition(script.cluster.getUnixMicros() + 3 * SECOND_MICROS, 0);
+    History.Exchange<Submission, Acknowledgement> exchange =
+        script
+            .simulator
+            .getHistory()
+            .submitPlan(node, script.createFlight(1, script.getCell(0)), session, 0, _ -> {});
+    change.setDecision(LayoutChange.Decision.HAND_OVER);
+
+    awaitPhase(script, node, Phase.ENDED);
+
+    assertThat(exchange.isAnswered()).isFalse();
+    assertThat(script.awaitResult(exchange).session()).isGreaterThan(session);
+    finishChange(script, change);
+    script.checkPromises();
+  }
+
+  @Test
+  void latestReadCoversPlanThatSuccessorAcknowledgedEarly() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    LayoutChange change = prepareChange(script, 3, 2);
+    SimulatedNode newNode = change.getSuccessor().getNodes().getLast();
+    change.setDecision(LayoutChange.Decision.HAND_OVER);
+    awaitPhase(script, newNode, Phase.STARTING);
+    Acknowledgement answer =
+        script.awaitResult(
+            script
+                .simulator
+                .getHistory()
+                .submitPlan(
+                    newNode,
+                    script.createFlight(1, script.getCell(0)),
+                    Positions.ORIGIN,
+                    0,
+                    _ -> {}));
+    assertThat(getStatus(script.getNode(0, 0)).phase()).isEqualTo(Phase.ENDING);
+
+    ReadResult<PlanState> read =
+        script.awaitResult(
+            script
+                .simulator
+                .getHistory()
+                .runQuery(
+                    script.getNode(0, 0),
+                    new Query.PlanById(answer.id()),
+                    new ReadBound(Positions.ORIGIN, ReadBound.Mode.LATEST)));
+
+    assertThat(read.value().decided()).isNotNull();
+    finishChange(script, change);
+    script.checkPromises();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ENDING", "ENDED"})
+  void survivesRestartOfAllMachines(Phase phase) {
+    ScriptedCluster script = new ScriptedCluster(3, 2);
+    LayoutChange change = prepareChange(script, 5, 1);
+    change.setDecision(LayoutChange.Decision.HAND_OVER);
+    awaitPhase(script, script.getNode(0, 0), phase);
+    script.awaitResult(
+        script.sendPlan(
+            script.getNode(0, 0), script.createFlight(1, script.getCell(0), script.getCell(1))));
+
+    script.cluster.getMachines().forEach(SimulatedMachine::crashMachine);
+    script.cluster.skipTime(3600 * SECOND_MICROS);
+    script.cluster.listAllNodes().forEach(SimulatedNode::startNode);
+
+    finishChange(script, change);
+    script.checkPromises();
+  }
+
+  @Test
+  void removesRegionThatNeverReturns() {
+    ScriptedCluster script = new ScriptedCluster(4, 1);
+    script.submitPlan(script.getNode(0, 3), script.createFlight(1, script.getCell(0)));
+    script.getNode(0, 3).crashNode();
+
+    finishChange(script, prepareChange(script, 3, 1));
+
+    script.cluster.getNodes().forEach(SimulatedNode::restartNode);
+    script.checkPromises();
+  }
+
+  /** No log holds the predecessor's plans, so a vote must wait for the copy of a store. */
+  @Test
+  void erasedNodeVotesOnlyWithHistoryOfPredecessor() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    script.submitPlan(script.getNode(0, 0), script.createFlight(1, script.getCell(0)));
+    finishChange(script, prepareChange(script, 3, 1));
+
+    for (SimulatedNode node : script.cluster.getNodes()) {
+      script
+          .cluster
+          .getNetwork()
+          .setFilter((_, _, category) -> category == MessageCategory.SNAPSHOT);
+      node.replaceDisk(node.createEmptyDisk());
+      node.startNode();
+      assertThat(script.loop.runUntil(node::isVoting, 3 * SECOND_MICROS)).isFalse();
+      script.cluster.getNetwork().setFilter((_, _, _) -> false);
+      script.simulator.startCluster();
+    }
+    script.checkPromises();
+  }
+
+  @Test
+  void handoverAfterAbandonmentHasNoEffect() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    LayoutChange change = prepareChange(script, 3, 2);
+    SimulatedNode node = script.getNode(0, 0);
+    for (int version = 0; version < 2; version++) {
+      LayoutEdit edit =
+          new LayoutEdit(node.getGeneration().getId(), change.getSuccessor().getId(), version == 0);
+      assertThat(
+              script.awaitStatus(
+                  script.sendPlan(
+                      node, new ConfigurationChange(version, edit).toPlan("authority", "layout"))))
+          .isEqualTo(Status.ADMITTED);
+    }
+
+    script.loop.runFor(2 * SECOND_MICROS);
+
+    assertThat(getStatus(node).phase()).isEqualTo(Phase.ACTIVE);
+    assertThat(change.getSuccessor().getNodes())
+        .allMatch(member -> getStatus(member).phase() == Phase.ABANDONED);
+    script.checkPromises();
+  }
+
+  /** Starts a successor with more corridors in the first regions, and waits until it is ready. */
+  private static LayoutChange prepareChange(
+      ScriptedCluster script, int regionCount, int shardCount) {
+    LayoutChange change =
+        new LayoutChange(
+            script.cluster,
+            script.simulator.getHistory(),
+            new SmallAirspace(shardCount, 2, 1),
+            LayoutChange.selectMachines(
+                script.cluster, IntStream.range(0, regionCount).boxed().toList(), shardCount));
+    change.setDecision(LayoutChange.Decision.WAIT);
+    script.cluster.requireProgress("the successor", 10 * SECOND_MICROS, change::isReady);
+    script.loop.runFor(3 * SECOND_MICROS);
+    return change;
+  }
+
+  private static void finishChange(ScriptedCluster script, LayoutChange change) {
+    change.setDecision(LayoutChange.Decision.HAND_OVER);
+    script.cluster.requireProgress("the handover", 20 * SECOND_MICROS, change::isFinished);
+    assertThat(script.cluster.getGeneration()).isSameAs(change.getSuccessor());
+  }
+
+  private static Plan createUniqueFlight(ScriptedCluster script, int index) {
+    long startSeconds = ScriptedCluster.WINDOW.getStartSeconds() + 60L * index;
+    long cell =
+        script
+            .cluster
+            .getAirspace()
+            .getCell(script.cluster.getRandom().nextInt(SmallAirspace.METRO_COUNT), 0);
+    return script.createPlan(
+        1,
+        List.of(
+            new Reservation(
+                CellSet.of(cell), 1, Window.ofSeconds(startSeconds, startSeconds + 60))),
+        List.of());
+  }
+
+  private static void awaitPhase(ScriptedCluster script, SimulatedNode node, Phase phase) {
+    script.cluster.requireProgress(
+        phase.name(), 5 * SECOND_MICROS, () -> getStatus(node).phase() == phase);
+  }
+
+  private static GenerationStatus getStatus(SimulatedNode node) {
+    return Objects.requireNonNull(node.getProcess()).getRegistry().getGenerationStatus();
+  }
+}

@@ -10,7 +10,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  * level whose buckets are at least as long as its window, so it is in one bucket or two.
  */
 final class ClauseBuckets {
-  private static final int MIN_SLOT_BITS = 4;
+  private static final int MIN_SLOT_BITS = 6;
 
   /** The buckets of each level are 8 times as long as those of the previous one. */
   private static final int LEVEL_SLOT_BITS = 3;

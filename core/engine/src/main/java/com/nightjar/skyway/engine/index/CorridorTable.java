@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import java.util.BitSet;
 import java.util.List;
@@ -25,8 +26,14 @@ public final class CorridorTable {
 
   private static final int FILTER_SIZE = 1 << 16;
 
+/** The row of a hash that several names have. */
+private static final long AMBIGUOUS = -1;
+
   private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
   private final long[] corridorWords;
+
+  /** By {@link #hashName}, a corridor's network in the upper half and its index in the lower. */
+  private final RowTable nameRows = new RowTable(new WordArena(), 1);
 
   /** One bit for each hash of a tile with a row. It saves the other tiles a cache miss. */
   private final BitSet corridorTiles = new BitSet(FILTER_SIZE);
@@ -38,6 +45,9 @@ public final class CorridorTable {
       for (int index = 0; index < corridors.size(); index++) {
         long corridorTile = Tiles.getCorridorTile(network, index);
         long corridorBit = Tiles.getCorridorBit(index);
+        long nameHash = hashName(corridors.get(index).name());
+        long word = nameRows.findRow(nameHash) == RowTable.MISSING ? (long) network << Integer.SIZE | index : AMBIGUOUS;
+        nameRows.setWord(nameRows.getOrCreateRow(nameHash), word);
         tiles
             .groupCells(corridors.get(index).cells())
             .forEachLong((tile, mask) -> {
@@ -57,6 +67,13 @@ public final class CorridorTable {
       rows.setWord(rows.findRow(tile) + END_OFFSET, allWords.size());
     });
     corridorWords = allWords.toLongArray();
+  }
+
+  /** Is {@link Airspace#getCorridor} for a valid name, with one cache miss instead of five. */
+  Airspace.CorridorIndex getCorridor(String name, Airspace airspace) {
+    int row = nameRows.findRow(hashName(name));
+    long word = row == RowTable.MISSING ? AMBIGUOUS : nameRows.getWord(row);
+    return word == AMBIGUOUS ? airspace.getCorridor(name) : new Airspace.CorridorIndex((int) (word >>> Integer.SIZE), (int) word);
   }
 
   boolean hasCorridor(long tile, long cellMask) {
@@ -79,6 +96,15 @@ public final class CorridorTable {
             area, corridorWords[offset], corridorWords[offset + 1], corridorWords[offset + 2]);
       }
     }
+  }
+
+  /** Uses FNV-1a. */
+  private static long hashName(String name) {
+    long hash = 0xcbf29ce484222325L;
+    for (int index = 0; index < name.length(); index++) {
+      hash = (hash ^ name.charAt(index)) * 0x100000001b3L;
+    }
+    return hash & Long.MAX_VALUE;
   }
 
   private int findRow(long tile) {

@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 final class WarmUpConnection {
   private static final String SESSION_PREFIX = "\"session\":\"";
   private static final int MAX_RESPONSE_BYTES = 1 << 24;
-  private static final int MAX_HTTP1_REQUEST_COUNT = 8;
+  private static final int MAX_HTTP1_REQUEST_COUNT = 4;
   private static final int MAX_HTTP2_REQUEST_COUNT = 1_024;
   private static final long TIMEOUT_MILLIS = 10_000;
 
@@ -126,6 +126,10 @@ final class WarmUpConnection {
       headers.add(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
     }
     var _ = channel.write(request);
+  }
+
+  boolean isFull() {
+    return requestPermits.availablePermits() == 0;
   }
 
   void flushRequests() {

@@ -129,8 +129,11 @@ final class WarmUpTraffic {
           index % PLANS_PER_NEW_TOKEN == 0 || !plan.constraints().isEmpty()
               ? createToken(plan)
               : getToken(plan.operator());
+      // HTTP/1.1 takes a round trip for each plan, so waiting for it would limit all traffic.
       WarmUpConnection connection =
-          index % PLANS_PER_HTTP1_PLAN == 0 ? connections.getLast() : connections.get(nodeIndex);
+          index % PLANS_PER_HTTP1_PLAN == 0 && !connections.getLast().isFull()
+              ? connections.getLast()
+              : connections.get(nodeIndex);
       connection.writeRequest(
           HttpMethod.POST, "/v1/plans?wait_ms=9000", token, PlanWriter.DEFAULT.formatPlan(plan));
       if (index % PLANS_PER_READ == 0 && !plan.reservations().isEmpty()) {

@@ -26,8 +26,8 @@ public final class CorridorTable {
 
   private static final int FILTER_SIZE = 1 << 16;
 
-/** The row of a hash that several names have. */
-private static final long AMBIGUOUS = -1;
+  /** The row of a hash that several names have. */
+  private static final long AMBIGUOUS = -1;
 
   private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
   private final long[] corridorWords;
@@ -46,7 +46,10 @@ private static final long AMBIGUOUS = -1;
         long corridorTile = Tiles.getCorridorTile(network, index);
         long corridorBit = Tiles.getCorridorBit(index);
         long nameHash = hashName(corridors.get(index).name());
-        long word = nameRows.findRow(nameHash) == RowTable.MISSING ? (long) network << Integer.SIZE | index : AMBIGUOUS;
+        long word =
+            nameRows.findRow(nameHash) == RowTable.MISSING
+                ? (long) network << Integer.SIZE | index
+                : AMBIGUOUS;
         nameRows.setWord(nameRows.getOrCreateRow(nameHash), word);
         tiles
             .groupCells(corridors.get(index).cells())
@@ -73,7 +76,9 @@ private static final long AMBIGUOUS = -1;
   Airspace.CorridorIndex getCorridor(String name, Airspace airspace) {
     int row = nameRows.findRow(hashName(name));
     long word = row == RowTable.MISSING ? AMBIGUOUS : nameRows.getWord(row);
-    return word == AMBIGUOUS ? airspace.getCorridor(name) : new Airspace.CorridorIndex((int) (word >>> Integer.SIZE), (int) word);
+    return word == AMBIGUOUS
+        ? airspace.getCorridor(name)
+        : new Airspace.CorridorIndex((int) (word >>> Integer.SIZE), (int) word);
   }
 
   boolean hasCorridor(long tile, long cellMask) {

@@ -195,7 +195,8 @@ public final class FootprintBuilder {
         int[] indexes = new int[corridor.corridors().size()];
         int networkIndex = 0;
         for (int index = 0; index < indexes.length; index++) {
-          Airspace.CorridorIndex member = corridors.getCorridor(corridor.corridors().get(index), airspace);
+          Airspace.CorridorIndex member =
+              corridors.getCorridor(corridor.corridors().get(index), airspace);
           indexes[index] = member.corridorIndex();
           networkIndex = member.networkIndex();
         }

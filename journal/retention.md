@@ -36,8 +36,11 @@ The contract gives a resent plan the same verdict at any time.
 410 is given wherever 400 or 404 would wrongly say "never saved". The dangerous case is not a missing answer but a second verdict: a cancelled closure that starts
 next year, or a cancellation, has no filing deadline that has passed. `ArchivePlanner` therefore keeps such plans, and everything that names a kept plan.
 
+The first planner (be334d98) also removed open-ended closures that had been lifted. In 7 of 200 simulated seeds, an inquiry about the present then silently
+lacked one. Every constraint that lasts beyond the cutoff now stays, which also halved the planner. The price is that a closure without an end is never freed.
+
 A rule that each partition evaluates by itself was the first design. It fails on chains: a partition can hold an amendment without its target, so two partitions
-disagree, and a restore revives a replaced closure. The change lists the kept positions instead. To keep that list short, the archive is a prefix that ends at
+disagree, and a restore revives a replaced closure. The change lists the additions to the kept positions, and the removals, instead. To keep that list short, the archive is a prefix that ends at
 the first *flight* that is too recent. Keeping bookings as exceptions would have listed millions.
 
 ## Replicas remove at different moments

@@ -1,32 +1,20 @@
 package com.nightjar.skyway.model;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the longest prefix of a history whose flights ended before a cutoff, and the plans in it
- * that must be kept: those that still have an effect, or that would be decided again if they were
- * resent.
+ * that must be kept: changes, plans whose constraints last beyond the cutoff, and plans that name a
+ * kept one, which would be decided again if they were resent.
  */
 public final class ArchivePlanner {
-  /**
-   * A plan that may have to be kept.
-   *
-   * @param isPermanent whether it is kept even if it is replaced or reviewed
-   */
-  private record Candidate(long position, List<PlanId> targets, boolean isPermanent) {}
 
   private final ArchivedRange previous;
   private final long cutoffSeconds;
-  private final Map<PlanId, Candidate> candidateById = new LinkedHashMap<>();
-
-  /** The plans that last beyond the cutoff, and are active or wait for a review. */
-  private final Set<PlanId> openIds = new HashSet<>();
+  private final Map<PlanId, Long> keptPositionById = new LinkedHashMap<>();
 
   private long through;
   private long planCount;
@@ -59,14 +47,11 @@ public final class ArchivePlanner {
     }
     Window window = plan.findEnclosingWindow();
     boolean isLasting = window != null && window.getEndSeconds() > cutoffSeconds;
-    boolean isPermanent =
-        decided.getId().isChange()
-            || (isLasting && FilingDeadline.of(plan).unixMicros() > cutoffMicros);
-    if (isLasting || isPermanent || plan.replaces().stream().anyMatch(candidateById::containsKey)) {
-      candidateById.put(
-          decided.getId(), new Candidate(decided.position(), plan.replaces(), isPermanent));
+    if (isLasting
+        || decided.getId().isChange()
+        || plan.replaces().stream().anyMatch(keptPositionById::containsKey)) {
+      keptPositionById.put(decided.getId(), decided.position());
     }
-    trackOpenPlans(decided, plan, isLasting);
     return true;
   }
 
@@ -85,30 +70,9 @@ public final class ArchivePlanner {
   }
 
   public ArchivedRange createRange() {
-    Set<PlanId> keptIds = new HashSet<>();
-    List<Long> keptPositions = new ArrayList<>();
-    candidateById.forEach((id, candidate) -> {
-      if (candidate.isPermanent
-          || openIds.contains(id)
-          || candidate.targets.stream().anyMatch(keptIds::contains)) {
-        keptIds.add(id);
-        keptPositions.add(candidate.position);
-      }
-    });
     return new ArchivedRange(
-        through, Math.max(cutoffSeconds, previous.cutoffSeconds()), keptPositions);
-  }
-
-  private void trackOpenPlans(DecidedPlan decided, Plan plan, boolean isLasting) {
-    Conflict conflict = decided.verdict().conflict();
-    if (conflict == null && isLasting) {
-      openIds.add(decided.getId());
-    }
-    if (decided.verdict().status() == Status.ADMITTED) {
-      plan.replaces().forEach(openIds::remove);
-    } else if (conflict != null && conflict.target() != null) {
-      // That target is not active, so this is a review if it is quarantined.
-      openIds.remove(conflict.target());
-    }
+        through,
+        Math.max(cutoffSeconds, previous.cutoffSeconds()),
+        List.copyOf(keptPositionById.values()));
   }
 }

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * The plans that a cluster has removed after archiving them. See journal/retention.md.
  *
  * @param through every plan at or below it is in the archive
- * @param cutoffSeconds each removed plan was filed before this Unix time, has no effect after it,
+ * @param cutoffSeconds each removed plan was filed before this Unix time, has no window after it,
  *     and cannot be filed again after it
  * @param keptPositions the rising positions of the archived plans that are not removed
  */

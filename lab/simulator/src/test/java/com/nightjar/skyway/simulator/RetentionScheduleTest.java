@@ -1,18 +1,12 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.replica.PlanPage;
-import com.nightjar.skyway.replica.ReadResult;
-import com.nightjar.skyway.model.ArchivedRange;
-import com.nightjar.skyway.model.Airspace;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.Map;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.model.ArchivePlanner;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Archive;
+import com.nightjar.skyway.model.ArchivePlanner;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
@@ -21,18 +15,22 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
-import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +40,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class RetentionScheduleTest {
   private static final long DAY_MICROS = 86_400 * SECOND_MICROS;
 
-  private final Map<Long, DecidedPlan> archivedPlans = new TreeMap<>(); private ArchivedRange range = ArchivedRange.NONE; private ScriptedCluster script = new ScriptedCluster(3, 2);
+  private final Map<Long, DecidedPlan> archivedPlans = new TreeMap<>();
+  private ArchivedRange range = ArchivedRange.NONE;
+  private ScriptedCluster script = new ScriptedCluster(3, 2);
 
   @Test
   void keepsStandingConstraintAndGivesNoSecondVerdictAfterAllDisksAreReplaced() {
@@ -52,34 +52,41 @@ final class RetentionScheduleTest {
     Plan liftedClosure = createClosure(0, 0);
     submitPlan(script.createCancellation(submitPlan(liftedClosure).id()));
     Plan futureClosure = createClosure(0, 3 * DAY_MICROS);
-    Acknowledgement futureCancellation = submitPlan(script.createCancellation(submitPlan(futureClosure).id()));
+    Acknowledgement futureCancellation =
+        submitPlan(script.createCancellation(submitPlan(futureClosure).id()));
     PlanId closure = submitPlan(createClosure(1, 0)).id();
     skipDays(2);
 
     archivePlans();
     for (SimulatedNode node : script.cluster.getNodes()) {
-      for (Plan plan : List.of(flight, cancellation, liftedClosure, cancellation.withReference("new"))) {
+      for (Plan plan : List.of(flight, cancellation, cancellation.withReference("new"))) {
         assertThat(script.awaitError(script.sendPlan(node, plan))).isEqualTo(ErrorCode.ARCHIVED);
       }
       eraseDisk(node);
     }
 
+    assertThat(submitPlan(liftedClosure).replacedBy()).isNotNull();
     assertThat(submitPlan(futureClosure).replacedBy()).isEqualTo(futureCancellation.id());
-    assertThat(script.awaitError(script.sendQuery(getNode(), new Query.Listing(Positions.ORIGIN, 10)))).isEqualTo(ErrorCode.ARCHIVED);
+    assertThat(
+            script.awaitError(script.sendQuery(getNode(), new Query.Listing(Positions.ORIGIN, 10))))
+        .isEqualTo(ErrorCode.ARCHIVED);
     assertThat(fileFlight(0)).isEqualTo(Status.ADMITTED);
     assertThat(fileFlight(1)).isEqualTo(Status.EXCLUDED);
     submitPlan(script.createCancellation(closure));
     assertThat(fileFlight(1)).isEqualTo(Status.ADMITTED);
     skipDays(3);
     archivePlans();
-    assertThat(listRetainedPlans()).hasSize(2).allMatch(plan -> plan.getId().isChange());
+    assertThat(listRetainedPlans())
+        .hasSize(8)
+        .allMatch(plan -> plan.plan().decodePlan().reservations().isEmpty());
     script.cluster.getNodes().forEach(SimulatedNode::restartNode);
     checkPromises();
   }
 
   @Test
   void repeatsVerdictOfRecentPlanWhoseTargetIsArchived() {
-    Plan cancellation = script.createCancellation(submitPlan(script.createFlight(1, script.getCell(1))).id());
+    Plan cancellation =
+        script.createCancellation(submitPlan(script.createFlight(1, script.getCell(1))).id());
     skipDays(2);
     Acknowledgement answer = submitPlan(cancellation);
 
@@ -103,7 +110,8 @@ final class RetentionScheduleTest {
     absent.startNode();
     script.loop.runFor(5 * SECOND_MICROS);
 
-    assertThat(Objects.requireNonNull(absent.getProcess()).getStatus().detail()).contains("empty store");
+    assertThat(Objects.requireNonNull(absent.getProcess()).getStatus().detail())
+        .contains("empty store");
     eraseDisk(absent);
     checkPromises();
   }
@@ -111,12 +119,16 @@ final class RetentionScheduleTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void cancellationsOfOldPlansRaceWithRemovalUnderFaults(long seed) {
-    script = new ScriptedCluster(new SimulationConfig(seed, 3, 1 + (int) (seed % 2), 1 + (int) (seed / 2 % 2), 2000, 0, PlantedBug.NONE));
+    script =
+        new ScriptedCluster(
+            new SimulationConfig(
+                seed, 3, 1 + (int) (seed % 2), 1 + (int) (seed / 2 % 2), 2000, 0, PlantedBug.NONE));
     RandomClients clients = startClients();
     script.loop.runFor(3 * SECOND_MICROS);
     clients.stopClients();
     script.loop.runFor(8 * SECOND_MICROS);
-    List<DecidedPlan> oldPlans = listRetainedPlans().stream().filter(plan -> !plan.getId().isChange()).toList();
+    List<DecidedPlan> oldPlans =
+        listRetainedPlans().stream().filter(plan -> !plan.getId().isChange()).toList();
     skipDays(32);
     commitArchive();
 
@@ -125,7 +137,9 @@ final class RetentionScheduleTest {
     clients = startClients();
     for (int step = 0; step < 300; step++) {
       DecidedPlan plan = oldPlans.get(script.cluster.getRandom().nextInt(oldPlans.size()));
-      script.sendPlan(script.cluster.pickNode(), step % 2 == 0 ? plan.plan().decodePlan() : script.createCancellation(plan.getId()));
+      script.sendPlan(
+          script.cluster.pickNode(),
+          step % 2 == 0 ? plan.plan().decodePlan() : script.createCancellation(plan.getId()));
       script.loop.runFor(SECOND_MICROS / 20);
     }
     faults.repairAllFaults();
@@ -138,7 +152,10 @@ final class RetentionScheduleTest {
     return LongStream.range(0, Long.getLong("skyway.retention.seeds", 4));
   }
 
-  /** Checks all answers, and each node's listing and digest, against the archive and the later plans. */
+  /**
+   * Checks all answers, and each node's listing and digest, against the archive and the later
+   * plans.
+   */
   private void checkPromises() {
     script.simulator.startCluster();
     waitUntilFreed();
@@ -148,14 +165,22 @@ final class RetentionScheduleTest {
     Map<Long, DecidedPlan> plans = new TreeMap<>(archivedPlans);
     for (SimulatedNode node : script.cluster.getNodes()) {
       script.awaitResult(script.sendQuery(node, new Query.State()));
-      readListing(node, new Query.Listing(range.through(), 10_000)).forEach(plan -> plans.put(plan.position(), plan));
+      readListing(node, new Query.Listing(range.through(), 10_000))
+          .forEach(plan -> plans.put(plan.position(), plan));
     }
-    Set<PlanId> removedIds = plans.values().stream().filter(plan -> range.isRemoved(plan.position())).map(DecidedPlan::getId).collect(Collectors.toSet());
-    history.getReads().removeIf(read -> switch (read.request) {
-      case Query.Listing listing -> listing.omitsArchived();
-      case Query.PlanById(PlanId id) -> removedIds.contains(id);
-      default -> false;
-    });
+    Set<PlanId> removedIds =
+        plans.values().stream()
+            .filter(plan -> range.isRemoved(plan.position()))
+            .map(DecidedPlan::getId)
+            .collect(Collectors.toSet());
+    history
+        .getReads()
+        .removeIf(read ->
+            switch (read.request) {
+              case Query.Listing listing -> listing.omitsArchived();
+              case Query.PlanById(PlanId id) -> removedIds.contains(id);
+              default -> false;
+            });
     List<DecidedPlan> listing = List.copyOf(plans.values());
     Airspace airspace = script.cluster.getAirspace().getAirspace();
     assertThat(listing).extracting(DecidedPlan::getId).doesNotHaveDuplicates();
@@ -182,31 +207,45 @@ final class RetentionScheduleTest {
   }
 
   private void archivePlans() {
-    commitArchive(); waitUntilFreed();
+    commitArchive();
+    waitUntilFreed();
   }
 
   /** Archives the plans that are a day old. */
- private void commitArchive() {
-    Configuration configuration = Objects.requireNonNull(getNode().getProcess()).getService().getConfiguration();
+  private void commitArchive() {
+    Configuration configuration =
+        Objects.requireNonNull(getNode().getProcess()).getService().getConfiguration();
     Archive previous = configuration.getArchive();
-    ArchivePlanner planner = new ArchivePlanner(previous.range(), previous.summary(), (script.cluster.getUnixMicros() - DAY_MICROS) / SECOND_MICROS);
+    ArchivePlanner planner =
+        new ArchivePlanner(
+            previous.range(),
+            previous.summary(),
+            (script.cluster.getUnixMicros() - DAY_MICROS) / SECOND_MICROS);
     List<DecidedPlan> plans = listRetainedPlans().stream().takeWhile(planner::addPlan).toList();
     assertThat(planner.getPlanCount()).isPositive();
-    plans.forEach(plan -> archivedPlans.put(plan.position(), plan)); range = planner.createRange();
-    Plan change = new ConfigurationChange(configuration.getVersion(), planner.createEdit()).toPlan("authority", "archive");
+    plans.forEach(plan -> archivedPlans.put(plan.position(), plan));
+    range = planner.createRange();
+    Plan change =
+        new ConfigurationChange(configuration.getVersion(), planner.createEdit())
+            .toPlan("authority", "archive");
     assertThat(script.awaitStatus(script.sendPlan(getNode(), change))).isEqualTo(Status.ADMITTED);
-    
   }
 
   private void waitUntilFreed() {
     script.cluster.requireProgress(
         "the removal",
         SimulatedCluster.PROGRESS_TIMEOUT_MICROS,
-        () -> script.cluster.getNodes().stream().map(SimulatedNode::getProcess).allMatch(process -> process == null || process.getStatus().freedThrough() == range.through()));
+        () ->
+            script.cluster.getNodes().stream()
+                .map(SimulatedNode::getProcess)
+                .allMatch(process ->
+                    process == null || process.getStatus().freedThrough() == range.through()));
   }
 
   private List<DecidedPlan> listRetainedPlans() {
-    Query.Listing listing = new Query.Listing(PlanFilter.ALL, Positions.ORIGIN, Long.MAX_VALUE, 10_000, /* omitsArchived= */ true);
+    Query.Listing listing =
+        new Query.Listing(
+            PlanFilter.ALL, Positions.ORIGIN, Long.MAX_VALUE, 10_000, /* omitsArchived= */ true);
     return readListing(getNode(), listing);
   }
 
@@ -223,14 +262,23 @@ final class RetentionScheduleTest {
 
   private Plan createClosure(int shard, long delayMicros) {
     Window window = Window.createOpenEnded(1000 * (script.cluster.getUnixMicros() + delayMicros));
-    return script.createPlan(1, List.of(), List.of())
-        .withEffects(List.of(), List.of(new Constraint.CapacityCap(window, CellSet.of(script.getCell(shard)), 1, 0)), List.of());
+    return script
+        .createPlan(1, List.of(), List.of())
+        .withEffects(
+            List.of(),
+            List.of(new Constraint.CapacityCap(window, CellSet.of(script.getCell(shard)), 1, 0)),
+            List.of());
   }
 
   private Status fileFlight(int shard) {
     long startSeconds = script.cluster.getUnixMicros() / SECOND_MICROS;
-    Reservation reservation = new Reservation(CellSet.of(script.getCell(shard)), 1, Window.ofSeconds(startSeconds, startSeconds + 60));
-    return script.awaitStatus(script.sendPlan(getNode(), script.createPlan(1, List.of(reservation), List.of())));
+    Reservation reservation =
+        new Reservation(
+            CellSet.of(script.getCell(shard)),
+            1,
+            Window.ofSeconds(startSeconds, startSeconds + 60));
+    return script.awaitStatus(
+        script.sendPlan(getNode(), script.createPlan(1, List.of(reservation), List.of())));
   }
 
   private Acknowledgement submitPlan(Plan plan) {

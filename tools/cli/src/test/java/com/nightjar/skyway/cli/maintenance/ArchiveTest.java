@@ -11,34 +11,26 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RetentionEdit;
-import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.maintenance.BackupFile;
-import com.nightjar.skyway.server.maintenance.History;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -53,9 +45,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 @Timeout(300)
 class ArchiveTest {
-  private static final Airspace AIRSPACE = new Airspace(AirspaceConfig.DEFAULT);
 
-  private final long nowSeconds = Instant.now().getEpochSecond();
   private final OldHistory history = new OldHistory();
   private final DecidedPlan closure = history.addPlan(100, createClosure());
   private final DecidedPlan flown = history.addPlan(99, createFlight("flown", 0, createWindow(98)));
@@ -72,43 +62,6 @@ class ArchiveTest {
   @TempDir private Path directory;
   private Path archive;
   private String token;
-
-  private final class OldHistory implements History {
-    private final List<DecidedPlan> plans = new ArrayList<>();
-    private final SerialRule rule = new SerialRule(AIRSPACE);
-
-    DecidedPlan addPlan(int ageDays, Plan plan) {
-      EncodedPlan encoded = PlanCodec.encodePlan(plan, AIRSPACE);
-      long position = Positions.createPosition(createWindow(ageDays).startNanos() / 1000, 0);
-      plans.add(
-          new DecidedPlan(
-              encoded,
-              position,
-              rule.applyPlan(encoded, position),
-              new Evidence(Evidence.Path.RESIDUE, 0, 0)));
-      return plans.getLast();
-    }
-
-    @Override
-    public Airspace getAirspace() {
-      return AIRSPACE;
-    }
-
-    @Override
-    public long getThrough() {
-      return Positions.createPosition(nowSeconds * 1_000_000, 0);
-    }
-
-    @Override
-    public StateSummary scanPlans(Visitor visitor) throws IOException {
-      StateSummary summary = StateSummary.EMPTY;
-      for (DecidedPlan plan : plans) {
-        visitor.visitPlan(plan);
-        summary = summary.addPlan(plan, plan.plan().decodePlan().replaces());
-      }
-      return summary;
-    }
-  }
 
   @BeforeEach
   void writeHistory() throws IOException {
@@ -193,8 +146,10 @@ class ArchiveTest {
     ArchivedRange old =
         new ArchivedRange(flown.position(), createWindow(50).getStartSeconds(), List.of());
     assertThatThrownBy(() -> submitEdit(client, old)).hasMessageContaining("digest");
-    assertThatThrownBy(
-            () -> submitEdit(client, new ArchivedRange(flown.position(), nowSeconds, List.of())))
+    assertThatThrownBy(() ->
+            submitEdit(
+                client,
+                new ArchivedRange(flown.position(), createWindow(0).getStartSeconds(), List.of())))
         .hasMessageContaining("cutoff");
   }
 
@@ -300,7 +255,6 @@ class ArchiveTest {
   }
 
   private Window createWindow(int ageDays) {
-    long startSeconds = nowSeconds - 86_400L * ageDays;
-    return Window.ofSeconds(startSeconds, startSeconds + 60);
+    return history.createWindow(ageDays);
   }
 }

@@ -3,10 +3,12 @@ package com.nightjar.skyway.model;
 import com.uber.h3core.LengthUnit;
 import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -18,6 +20,9 @@ final class MetroPartitioner {
   private static final double MIN_METRO_DISTANCE_KM = 250;
 
   private static final int MAX_METRO_COUNT = 128;
+
+  /** Without a sample, the capacities count this many times as much as an even spread. */
+  private static final double CAPACITY_WEIGHT = 3;
 
   /** Without a sample, the cells at this resolution around each region stand for metros. */
   private static final int AREA_RESOLUTION = 2;
@@ -123,11 +128,7 @@ final class MetroPartitioner {
                 Map.Entry.<Integer, Double>comparingByValue()
                     .reversed()
                     .thenComparing(Map.Entry.comparingByKey()))
-            .map(entry ->
-                Map.entry(
-                    Cells.H3.cellToLatLng(
-                        Zones.getZoneCell(entry.getKey(), airspace.getCellResolution())),
-                    entry.getValue()))
+            .map(entry -> Map.entry(getZoneCenter(entry.getKey()), entry.getValue()))
             .toList();
     points.forEach(point -> addMetro(point.getKey()));
     regions.forEach(region -> addMetro(new LatLng(region.latitude(), region.longitude())));
@@ -148,9 +149,52 @@ final class MetroPartitioner {
    */
   private void assignByLongitude(int partitionCount) {
     metros.sort(Comparator.comparingDouble(metro -> metro.center.lng));
-    for (int index = 0; index < metros.size(); index++) {
-      metros.get(index).partition = index * partitionCount / metros.size();
+    addCapacityWeights();
+    // By the number of partitions and of the metros in them: the least sum of squared weights, and
+    // the first metro of the last partition.
+    double[][] costs = new double[partitionCount + 1][metros.size() + 1];
+    int[][] startIndexes = new int[partitionCount + 1][metros.size() + 1];
+    Arrays.stream(costs).forEach(row -> Arrays.fill(row, Double.POSITIVE_INFINITY));
+    costs[0][0] = 0;
+    for (int count = 1; count <= partitionCount; count++) {
+      for (int end = 1; end <= metros.size(); end++) {
+        double weight = 0;
+        for (int start = end - 1; start >= 0; start--) {
+          weight += metros.get(start).weight;
+          if (costs[count - 1][start] + weight * weight < costs[count][end]) {
+            costs[count][end] = costs[count - 1][start] + weight * weight;
+            startIndexes[count][end] = start;
+          }
+        }
+      }
     }
+    int end = metros.size();
+    for (int count = partitionCount; count > 0; count--) {
+      for (Metro metro : metros.subList(startIndexes[count][end], end)) {
+        metro.partition = count - 1;
+      }
+      end = startIndexes[count][end];
+    }
+  }
+
+  /** Estimates the traffic by the capacity above the default, which is given to busy hubs. */
+  private void addCapacityWeights() {
+    Map<Integer, Double> surplusByZone = new TreeMap<>();
+    for (AirspaceConfig.Capacity entry : airspace.getConfig().capacities()) {
+      double surplus = entry.capacity() - airspace.getConfig().defaultCapacity();
+      if (surplus > 0) {
+        entry.cells().stream()
+            .forEach(cell -> surplusByZone.merge(Zones.getCellZone(cell), surplus, Double::sum));
+      }
+    }
+    double totalSurplus = surplusByZone.values().stream().mapToDouble(Double::doubleValue).sum();
+    surplusByZone.forEach((zone, surplus) ->
+        findNearestMetro(metros, getZoneCenter(zone)).weight +=
+            CAPACITY_WEIGHT * metros.size() * surplus / totalSurplus);
+  }
+
+  private LatLng getZoneCenter(int zone) {
+    return Cells.H3.cellToLatLng(Zones.getZoneCell(zone, airspace.getCellResolution()));
   }
 
   /** Gives each metro, from the busiest on, to the partition with the least weight. */

@@ -67,7 +67,9 @@ class ShardBalancerTest {
 
   @Test
   void keepsEachRegionsMetroInOnePartitionWithoutSample() {
-    ShardMap map = balancer.createShardMap(createTopology(12, 1), null);
+    ShardMap map =
+        new ShardBalancer(new Airspace(AIRSPACE.getConfig().withCapacities(4, List.of())))
+            .createShardMap(createTopology(12, 1), null);
 
     List<Integer> partitions = new ArrayList<>();
     for (Topology.Region region : ReferenceNetwork.REGIONS) {
@@ -78,6 +80,23 @@ class ShardBalancerTest {
     assertThat(partitions).containsExactly(0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3);
     assertThat(map.shardCount()).isOne();
     assertThat(map.firstZones()).hasSizeLessThan(1_000);
+  }
+
+  @Test
+  void givesMetroWithMostCapacityItsOwnPartitionWithoutSample() {
+    long hub = getCenterCell(ReferenceNetwork.REGIONS.get(5));
+    Airspace airspace =
+        new Airspace(
+            AIRSPACE
+                .getConfig()
+                .withCapacities(4, List.of(new AirspaceConfig.Capacity(CellSet.of(hub), 40))));
+
+    ShardMap map = new ShardBalancer(airspace).createShardMap(createTopology(12, 1), null);
+
+    assertThat(ReferenceNetwork.REGIONS)
+        .map(region -> map.getPartition(Zones.getCellZone(getCenterCell(region))))
+        .contains(0, 1, 2, 3)
+        .containsOnlyOnce(map.getPartition(Zones.getCellZone(hub)));
   }
 
   @Test

@@ -40,8 +40,8 @@ public final class OccupancyCounter {
     }
   }
 
-  /** Visits the entries by cell, slot and layer. */
-  public void visitEntries(Consumer<OccupancyEntry> visitor) {
+  /** Visits the entries by cell, slot and layer, with the capacities at {@code position}. */
+  public void visitEntries(AirspaceRules rules, long position, Consumer<OccupancyEntry> visitor) {
     unitsByCell.forEach((cell, unitsByKey) -> {
       List<Constraint.CapacityCap> cellCaps =
           caps.stream().filter(cap -> cap.cells().contains(cell)).toList();
@@ -54,7 +54,7 @@ public final class OccupancyCounter {
                     (cap.layerMask() >>> layer & 1) != 0
                         && cap.coversAnySlot(slot, slot + 1, airspace))
                 .mapToLong(Constraint.CapacityCap::limit)
-                .reduce(airspace.getCapacity(cell), Math::min);
+                .reduce(rules.getCapacity(cell, slot, position + 1), Math::min);
         visitor.accept(new OccupancyEntry(cell, layer, slot, units, capacity));
       });
     });

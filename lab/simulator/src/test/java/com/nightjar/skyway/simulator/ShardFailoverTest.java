@@ -3,10 +3,12 @@ package com.nightjar.skyway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
@@ -97,6 +99,8 @@ final class ShardFailoverTest {
   @ValueSource(booleans = {false, true})
   void readsAreaWithoutSessionAfterHealthyShardHasDiscardedCommonPosition(boolean isRestarted) {
     long localCell = script.getCell(0);
+    RuleEdit edit = new RuleEdit(5L, List.of(), CellSet.of(), List.of(), List.of(), null);
+    script.submitPlan(node, new ConfigurationChange(0, edit).toPlan("authority", "capacity"));
     Acknowledgement crossing =
         script.submitPlan(node, script.createFlight(1, localCell, remoteCell));
     Acknowledgement local = script.submitPlan(node, script.createFlight(2, localCell));
@@ -122,6 +126,7 @@ final class ShardFailoverTest {
     assertThat(occupancy.value().entries())
         .extracting(OccupancyEntry::units)
         .containsExactlyInAnyOrder(3L, 1L);
+    assertThat(occupancy.value().entries()).extracting(OccupancyEntry::capacity).containsOnly(5L);
     assertThat(active.value()).containsExactly(crossing.position(), local.position());
     assertThat(active.isStale()).isTrue();
     script.checkPromises();

@@ -61,7 +61,7 @@ final class QueryRouter {
         handler::onResult,
         error -> {
           if (error.getCode() == ErrorCode.UNAVAILABLE) {
-            StoredAreaRead.runQuery(this, config.airspace(), query, bound, handler);
+            StoredAreaRead.runQuery(this, config.airspace(), registry, query, bound, handler);
           } else {
             handler.onError(error);
           }

@@ -1,7 +1,10 @@
 package com.nightjar.skyway.replica.coordinator;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceRules;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyCounter;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
@@ -16,11 +19,11 @@ import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ResponseHandler;
-import com.nightjar.skyway.replica.history.FilterRules;
+import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Supplier;
 
 /**
  * Answers an area query from the stores, page by page. While a shard has no majority, the highest
@@ -34,7 +37,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
   private final QueryRouter router;
   private final PlanFilter.InArea area;
   private final ObjLongConsumer<Plan> addActivePlan;
-  private final Supplier<T> getValue;
+  private final LongFunction<T> getValue;
   private final ResponseHandler<ReadResult<T>> handler;
   private long costMicros;
 
@@ -42,7 +45,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
       QueryRouter router,
       PlanFilter.InArea area,
       ObjLongConsumer<Plan> addActivePlan,
-      Supplier<T> getValue,
+      LongFunction<T> getValue,
       ResponseHandler<ReadResult<T>> handler) {
     this.router = router;
     this.area = area;
@@ -61,6 +64,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
   static <T> void runQuery(
       QueryRouter router,
       Airspace airspace,
+      StatusRegistry registry,
       Query<T> query,
       ReadBound bound,
       ResponseHandler<ReadResult<T>> handler) {
@@ -72,7 +76,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
                 router,
                 new PlanFilter.InArea(occupancy.cells(), occupancy.window()),
                 (plan, _) -> counter.addPlan(plan),
-                () -> (T) createLoad(counter),
+                through -> (T) createLoad(counter, getRules(airspace, registry, through), through),
                 handler);
           }
           case Query.ActivePlans active -> {
@@ -84,11 +88,11 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
                 (plan, position) -> {
                   if (active.requiresConstraint()
                       ? area.isConstrainedBy(plan, airspace)
-                      : FilterRules.touchesArea(omitCorridors(plan), area, airspace)) {
+                      : touchesCells(plan, area, airspace)) {
                     positions.add(position);
                   }
                 },
-                () -> (T) positions,
+                _ -> (T) positions,
                 handler);
           }
           default -> throw new IllegalArgumentException(query + " is not an area query");
@@ -99,21 +103,23 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
   @Override
   public void onResult(ReadResult<PlanPage> page) {
     costMicros += page.costMicros();
+    T value;
     try {
       for (PlanRecord record : page.value().records()) {
         if (record.isActive()) {
           addActivePlan.accept(record.decided().plan().decodePlan(), record.getPosition());
         }
       }
+      value =
+          page.value().completeThrough() < page.through() ? null : getValue.apply(page.through());
     } catch (RequestException error) {
       handler.onError(error);
       return;
     }
-    if (page.value().completeThrough() < page.through()) {
+    if (value == null) {
       readPage(page.value().completeThrough(), ReadBound.ofExact(page.through()));
     } else {
-      handler.onResult(
-          new ReadResult<>(page.through(), getValue.get(), /* isStale= */ true, costMicros));
+      handler.onResult(new ReadResult<>(page.through(), value, /* isStale= */ true, costMicros));
     }
   }
 
@@ -126,10 +132,26 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
     router.runQuery(new Query.Listing(area, after, Long.MAX_VALUE, PAGE_SIZE), bound, this);
   }
 
-  private static AreaLoad createLoad(OccupancyCounter counter) {
+  private static AirspaceRules getRules(Airspace airspace, StatusRegistry registry, long through) {
+    if (registry.getConfigurationThrough() < through) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "the node does not know the capacities at the read's position");
+    }
+    return new AirspaceRules(airspace, registry.getConfiguration().listVersions());
+  }
+
+  private static AreaLoad createLoad(OccupancyCounter counter, AirspaceRules rules, long through) {
     List<OccupancyEntry> entries = new PackedEntries();
-    counter.visitEntries(entries::add);
+    counter.visitEntries(rules, through, entries::add);
     return new AreaLoad(entries, /* mayBeClosed= */ true);
+  }
+
+  private static boolean touchesCells(Plan plan, PlanFilter.InArea area, Airspace airspace) {
+    return area.isConstrainedBy(omitCorridors(plan), airspace)
+        || Amendments.clipReservations(plan.reservations(), airspace.alignWindow(area.window()))
+            .stream()
+            .flatMapToLong(reservation -> reservation.cells().stream())
+            .anyMatch(area.cells()::contains);
   }
 
   private static Plan omitCorridors(Plan plan) {

@@ -142,7 +142,7 @@ public final class FilterRules {
                     .isPresent()));
   }
 
-  public static boolean touchesArea(Plan plan, PlanFilter.InArea area, Airspace airspace) {
+  private static boolean touchesArea(Plan plan, PlanFilter.InArea area, Airspace airspace) {
     return streamReservations(plan, area.window(), airspace)
             .anyMatch(reservation -> reservation.cells().stream().anyMatch(area.cells()::contains))
         || area.isConstrainedBy(plan, airspace);

@@ -264,8 +264,7 @@ final class LayoutScheduleTest {
   }
 
   /** Starts a successor with more corridors in the first regions, and waits until it is ready. */
-  private static LayoutChange prepareChange(
-      ScriptedCluster script, int regionCount, int shardCount) {
+  static LayoutChange prepareChange(ScriptedCluster script, int regionCount, int shardCount) {
     LayoutChange change =
         new LayoutChange(
             script.cluster,
@@ -279,7 +278,7 @@ final class LayoutScheduleTest {
     return change;
   }
 
-  private static void finishChange(ScriptedCluster script, LayoutChange change) {
+  static void finishChange(ScriptedCluster script, LayoutChange change) {
     change.setDecision(LayoutChange.Decision.HAND_OVER);
     script.cluster.requireProgress("the handover", 20 * SECOND_MICROS, change::isFinished);
     assertThat(script.cluster.getGeneration()).isSameAs(change.getSuccessor());

@@ -35,6 +35,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which two shards remove archived plans. */
 final class RetentionScheduleTest {
@@ -113,6 +114,32 @@ final class RetentionScheduleTest {
     assertThat(Objects.requireNonNull(absent.getProcess()).getStatus().detail())
         .contains("empty store");
     eraseDisk(absent);
+    checkPromises();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorStartsFromArchiveAndExtendsIt(boolean waitsForRemoval) {
+    Plan flight = script.createFlight(1, script.getCell(0), script.getCell(1));
+    submitPlan(flight);
+    Plan cancellation = script.createCancellation(submitPlan(flight.withReference("second")).id());
+    skipDays(1);
+    Plan closure = createClosure(1, 0);
+    submitPlan(closure);
+    skipDays(2);
+    Acknowledgement answer = submitPlan(cancellation);
+    commitArchive();
+    if (waitsForRemoval) {
+      waitUntilFreed();
+    }
+
+    LayoutScheduleTest.finishChange(script, LayoutScheduleTest.prepareChange(script, 3, 4));
+
+    assertThat(script.awaitError(script.sendPlan(getNode(), flight))).isEqualTo(ErrorCode.ARCHIVED);
+    assertThat(submitPlan(cancellation)).isEqualTo(answer);
+    assertThat(submitPlan(closure).position()).isEqualTo(range.through());
+    skipDays(2);
+    archivePlans();
     checkPromises();
   }
 

@@ -47,6 +47,7 @@ final class PlanRouterTest implements PartitionService {
       new DecidedPlan(PlanCodec.encodePlan(flight, airspace), 1, Verdict.ADMITTED, Evidence.EMPTY);
   private final List<RequestException> errors = new ArrayList<>();
   private int acceptedCount;
+  private long until;
 
   @Test
   void submitsAmendmentWithinItsTargetAgain() {
@@ -54,6 +55,13 @@ final class PlanRouterTest implements PartitionService {
 
     assertThat(errors).isEmpty();
     assertThat(acceptedCount).isOne();
+  }
+
+  @Test
+  void boundsPositionByEarliestRemovalOfTarget() {
+    submitPlan(createFlight(2, List.of(target.getId())));
+
+    assertThat(until).isEqualTo(target.position() + Positions.createPosition(7_200_000_000L, 0));
   }
 
   @Test
@@ -74,6 +82,7 @@ final class PlanRouterTest implements PartitionService {
       handler.onError(RequestException.createInvalid("expired"));
     } else {
       acceptedCount++;
+      until = submit.until();
     }
   }
 

@@ -32,7 +32,7 @@ final class GrpcErrors {
           case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
           case UNAVAILABLE -> Status.UNAVAILABLE;
           case HISTORY_LOST -> Status.DATA_LOSS;
-          case ARCHIVED -> Status.OUT_OF_RANGE;
+          case ARCHIVED -> Status.FAILED_PRECONDITION;
           case OUTCOME_UNKNOWN -> Status.DEADLINE_EXCEEDED;
         };
     Metadata trailers = new Metadata();

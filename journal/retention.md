@@ -65,6 +65,17 @@ answer a vote request for a removed position, because "not stored" means "void" 
 Readers take no lock. A checksum mismatch in a block that the base has removed is an empty block, and callers compare the base after their read.
 The index is swept by ingesting deletions and compacting, at the existing limit of 16 MiB/s.
 
+One store of 2 million generated flights, of which 1.8 million were archived and 1,000 of those kept (KiB by `du`, one run each):
+
+| | blocks | descriptors | index |
+|---|---|---|---|
+| before | 390,884 | 7,816 | 125,000 |
+| deleting only lists of positions that are wholly removed | 46,740 | 7,848 | 49,544 |
+| also trimming the other lists | 46,376 | 7,840 | 13,068 |
+
+So one kept plan had pinned 8 s of each of its terms. Freeing took 12 s on a busy machine. Meanwhile the store took about 460 plans a second with a checkpoint for
+every 50: the slowest append took 0.7 ms, and at most 57 plans were not durable. Freeing during the rush is not measured.
+
 ## One file format
 
 An incremental backup, an archive file and the full backup of a pruned cluster differ only in their base. The digest is a sum, so a link is checked by its start

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.storage;
 
 import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.BinaryWriter;
 import java.nio.ByteBuffer;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -29,7 +30,9 @@ final class IndexSweeper {
     iterator.seek(nextKey);
     for (int count = 0; count < KEYS_PER_STEP && iterator.isValid(); count++, iterator.next()) {
       byte[] key = iterator.key();
-      if (isRemoved(ByteBuffer.wrap(key), iterator.value())) {
+      if (key[0] == PlanIndex.TERM_TAG) {
+        trimList(key, iterator.value(), table);
+      } else if (isRemoved(ByteBuffer.wrap(key), iterator.value())) {
         table.delete(key);
       }
     }
@@ -43,8 +46,7 @@ final class IndexSweeper {
       case PlanIndex.ID_TAG -> range.isRemoved(ByteBuffer.wrap(value).getLong());
       case PlanIndex.REPLACEMENT_TAG -> range.isRemoved(key.getLong());
       case PlanIndex.LATE_PLAN_TAG -> isLatePlanRemoved(key.getLong());
-      case PlanIndex.TERM_TAG ->
-          isListRemoved(new Postings.PostingList(key.getLong(), key.getLong(), value));
+
       default -> false;
     };
   }
@@ -54,12 +56,29 @@ final class IndexSweeper {
     return position < (range.through() & LatePlans.INTERVAL_MASK) && range.isRemoved(position);
   }
 
-  private boolean isListRemoved(Postings.PostingList list) {
-    boolean[] isRemoved = {true};
-    list.visitPositions(position -> {
-      isRemoved[0] = range.isRemoved(position);
-      return isRemoved[0];
-    });
-    return isRemoved[0];
+  /**
+   * Drops the removed positions of a list. The first is part of the key, so it stays with the
+   * others.
+   */
+  private void trimList(byte[] key, byte[] value, SstFileWriter table) throws RocksDBException {
+    long firstPosition = ByteBuffer.wrap(key).getLong(1 + Long.BYTES);
+    if (firstPosition > range.through()) {
+      return;
+    }
+    BinaryWriter differences = new BinaryWriter(64);
+    long[] lastPosition = {firstPosition};
+    new Postings.PostingList(0, firstPosition, value)
+        .visitPositions(position -> {
+          if (position > firstPosition && !range.isRemoved(position)) {
+            differences.writeVarint(position - lastPosition[0]);
+            lastPosition[0] = position;
+          }
+          return true;
+        });
+    if (range.isRemoved(lastPosition[0])) {
+      table.delete(key);
+    } else if (differences.getByteCount() < value.length) {
+      table.put(key, differences.toByteArray());
+    }
   }
 }

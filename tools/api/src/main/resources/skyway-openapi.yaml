@@ -324,6 +324,21 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Configuration"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/configuration/violations:
+    post:
+      operationId: listViolations
+      summary: Lists the active plans that a change of the airspace conflicts with. Nothing is saved.
+      parameters:
+        - {$ref: "#/components/parameters/Consistency"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}
+      responses:
+        "200":
+          description: Up to 10,000 ids, and the start with which the change would pass all of those plans.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Violations"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/routing:
     post:
       operationId: getRouting
@@ -950,6 +965,14 @@ components:
                   jwks: {description: The text of a JWK set., type: string}
                   jwks_url: {type: string}
                   ca_certificates: {description: PEM., type: string}
+    Violations:
+      type: object
+      required: [ids, complete, applied_set]
+      properties:
+        ids: {type: array, items: {type: string}}
+        complete: {type: boolean}
+        earliest_start: {$ref: "#/components/schemas/Time"}
+        applied_set: {$ref: "#/components/schemas/AppliedSet"}
     OperatorSettings:
       description: All settings of one operator. An absent field has its default.
       type: object
@@ -1109,6 +1132,7 @@ components:
         detail: {type: string, description: "Why the node does not serve, or empty."}
         through: {type: string}
         freed_through: {type: string, description: The position through which the space of archived plans is free.}
+        configuration_version: {type: integer}
         lag_micros: {type: integer, format: int64, description: "How far through is behind the node's clock."}
         verdict_latency: {type: object, description: Diagnostics whose fields may change.}
         waiting_request_count: {type: integer}

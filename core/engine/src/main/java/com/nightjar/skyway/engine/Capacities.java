@@ -4,9 +4,7 @@ import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.TileTable;
 import com.nightjar.skyway.engine.index.Tiles;
-import com.nightjar.skyway.model.AirspaceRules;
-import com.nightjar.skyway.model.RuleChange;
-import java.util.Objects;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,17 +31,14 @@ final class Capacities {
     return changes.getRules().getCapacity(tiles.getCell(tile, mask), slot, endPosition);
   }
 
-  /** Returns an undecided change on which {@link #getCapacity} depends. */
+  /** Returns an undecided change to wait for, if {@link #getCapacity} is not final. */
   @Nullable TrackedAttempt findBlocker(long tile, long mask, long slot, long endPosition) {
-    ChangeLog.PendingChange pending = findPendingChange(endPosition);
-    if (pending == null) {
+    if (changes.listPendingRuleChanges().isEmpty()
+        || getBound(tile, mask, slot, endPosition, Math::min)
+            == getBound(tile, mask, slot, endPosition, Math::max)) {
       return null;
     }
-    boolean isUnchanged =
-        isNextChange(pending, endPosition)
-            && getNewCapacity(pending, tiles.getCell(tile, mask), slot)
-                == getCapacity(tile, mask, slot, endPosition);
-    return isUnchanged ? null : pending.attempt();
+    return changes.findFirstPendingAttempt();
   }
 
   /**
@@ -51,58 +46,24 @@ final class Capacities {
    * area}, whatever the undecided changes come to.
    */
   long getMinCapacity(Area area, long mask, long endPosition) {
-    ChangeLog.PendingChange pending = findPendingChange(endPosition);
-    if (pending != null && !isNextChange(pending, endPosition)) {
-      return 0;
-    }
-    AirspaceRules rules = changes.getRules();
     long minCapacity = Long.MAX_VALUE;
     long endSlot = area.getEndSlot();
-    for (long slot = area.getStartSlot(); slot < endSlot; slot = findNextStartSlot(pending, slot)) {
+    for (long slot = area.getStartSlot(); slot < endSlot; ) {
+      // Of the slots with equal admitted rules, the last is reached by the most undecided changes.
+      slot = Math.min(endSlot, changes.getRules().findNextStartSlot(slot));
       for (long rest = mask; rest != 0; rest &= rest - 1) {
-        long cell = tiles.getCell(area.getTile(), rest);
-        minCapacity = Math.min(minCapacity, rules.getCapacity(cell, slot, endPosition));
-        if (pending != null) {
-          minCapacity = Math.min(minCapacity, getNewCapacity(pending, cell, slot));
-        }
+        minCapacity =
+            Math.min(minCapacity, getBound(area.getTile(), rest, slot - 1, endPosition, Math::min));
       }
     }
     return minCapacity;
   }
 
-  private long findNextStartSlot(ChangeLog.@Nullable PendingChange pending, long slot) {
-    long nextSlot = changes.getRules().findNextStartSlot(slot);
-    RuleChange change = pending == null ? null : pending.ruleChange();
-    return change != null && change.getStartSlot() > slot
-        ? Math.min(nextSlot, change.getStartSlot())
-        : nextSlot;
-  }
-
-  private long getNewCapacity(ChangeLog.PendingChange pending, long cell, long slot) {
-    RuleChange change = Objects.requireNonNull(pending.ruleChange());
-    return change.getNewCapacity(changes.getRules(), cell, slot);
-  }
-
-  private ChangeLog.@Nullable PendingChange findPendingChange(long endPosition) {
-    for (int index = 0; index < changes.listPendingChanges().size(); index++) {
-      ChangeLog.PendingChange pending = changes.listPendingChanges().get(index);
-      if (isRuleChangeBelow(pending, endPosition)) {
-        return pending;
-      }
-    }
-    return null;
-  }
-
-  /** Returns whether {@code pending} is the only undecided rule change, and follows all others. */
-  private boolean isNextChange(ChangeLog.PendingChange pending, long endPosition) {
-    int count = 0;
-    for (ChangeLog.PendingChange other : changes.listPendingChanges()) {
-      count += isRuleChangeBelow(other, endPosition) ? 1 : 0;
-    }
-    return count == 1 && pending.attempt().position > changes.getRules().getLastPosition();
-  }
-
-  private static boolean isRuleChangeBelow(ChangeLog.PendingChange pending, long endPosition) {
-    return pending.ruleChange() != null && pending.attempt().position < endPosition;
+  private long getBound(
+      long tile, long mask, long slot, long endPosition, LongBinaryOperator select) {
+    return changes
+        .getRules()
+        .getCapacityBound(
+            tiles.getCell(tile, mask), slot, endPosition, changes.listPendingRuleChanges(), select);
   }
 }

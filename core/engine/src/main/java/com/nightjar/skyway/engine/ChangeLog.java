@@ -25,6 +25,7 @@ final class ChangeLog {
   private final TileTable tileTable;
   private final TreeMap<Long, Configuration.Version> versionByNumber = new TreeMap<>();
   private final List<PendingChange> pendingChanges = new ArrayList<>();
+  private final List<RuleChange> pendingRuleChanges = new ArrayList<>();
   private Configuration configuration = Configuration.INITIAL;
   private AirspaceRules rules;
 
@@ -72,6 +73,10 @@ final class ChangeLog {
     return pendingChanges;
   }
 
+  List<RuleChange> listPendingRuleChanges() {
+    return pendingRuleChanges;
+  }
+
   /** Returns the lowest attempt that may be admitted. */
   @Nullable TrackedAttempt findFirstPendingAttempt() {
     return pendingChanges.isEmpty()
@@ -109,8 +114,10 @@ final class ChangeLog {
   private void updateBounds() {
     firstTableSlot = rules.getLastStartSlot();
     lastRulePosition = rules.getLastPosition();
+    pendingRuleChanges.clear();
     for (PendingChange pending : pendingChanges) {
       if (pending.ruleChange() != null) {
+        pendingRuleChanges.add(pending.ruleChange());
         firstTableSlot = Long.MAX_VALUE;
         lastRulePosition = Math.max(lastRulePosition, pending.attempt().position);
       }

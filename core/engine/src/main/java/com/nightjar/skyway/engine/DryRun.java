@@ -2,6 +2,7 @@ package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Verdict;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -37,6 +38,11 @@ public final class DryRun {
     evaluator.evaluateRules(evaluation, Evaluator.ALL_RULES);
     progress = Objects.requireNonNullElse(evaluation.getSuspension(), progress);
     return evaluation.findVote();
+  }
+
+  /** Starts to list the plans that conflict with {@code edit} at the dry run's position. */
+  public ViolationScan startViolationScan(RuleEdit edit) {
+    return evaluator.createViolationScan(edit, createView);
   }
 
   private @Nullable Verdict checkRules(int ruleMask) {

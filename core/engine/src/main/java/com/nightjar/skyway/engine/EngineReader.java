@@ -105,5 +105,6 @@ public interface EngineReader {
    *
    * @param maxBytes the memory that one operator may hold in this partition
    */
-  @Nullable ExceededQuota findExceededQuota(EncodedPlan plan, long maxBytes);
+  @Nullable ExceededQuota findExceededQuota(
+      EncodedPlan plan, long maxBytes, @Nullable Long maxZoneAmount);
 }

@@ -4,6 +4,8 @@ import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.RuleEdit;
+import java.util.function.Supplier;
 
 /** Runs the rules of one evaluation in {@link Conflict#REPORT_ORDER}. */
 final class Evaluator {
@@ -41,6 +43,10 @@ final class Evaluator {
         }
       }
     }
+  }
+
+  ViolationScan createViolationScan(RuleEdit edit, Supplier<PlanView> createView) {
+    return new ViolationScan(state, edit, createView);
   }
 
   private void checkCorridors(Evaluation evaluation) {

@@ -44,7 +44,7 @@ final class OperatorQuotas {
 
   private final PlanTable plans;
   private final Tiles tiles;
-  private final long zoneLimit;
+  private final long defaultZoneLimit;
 
   /** By {@link PlanCodec#hashOperator}, the number of rows, entries and tile constraints. */
   private final Long2LongCounterMap itemCountByOperator = new Long2LongCounterMap(0);
@@ -64,7 +64,7 @@ final class OperatorQuotas {
             * airspace.defaultCapacity()
             * PlanValidator.MAX_FUTURE_SECONDS
             / airspace.slotSeconds();
-    zoneLimit = Math.max(MIN_ZONE_LIMIT, (long) (zoneAmount / ZONE_SHARE_DIVISOR));
+    defaultZoneLimit = Math.max(MIN_ZONE_LIMIT, (long) (zoneAmount / ZONE_SHARE_DIVISOR));
   }
 
   void addRow(int handle, long operatorHash) {
@@ -109,9 +109,16 @@ final class OperatorQuotas {
    * See {@link EngineReader#findExceededQuota}.
    *
    * @param usedBytes the size of the index, which is divided among the operators by their items
+   * @param maxZoneAmount the unit-triples that large plans may hold in a zone, or null for the
+   *     default
    */
   @Nullable ExceededQuota findExceededQuota(
-      EncodedPlan plan, FootprintBuilder footprints, long usedBytes, long maxBytes) {
+      EncodedPlan plan,
+      FootprintBuilder footprints,
+      long usedBytes,
+      long maxBytes,
+      @Nullable Long maxZoneAmount) {
+    long zoneLimit = maxZoneAmount == null ? defaultZoneLimit : maxZoneAmount;
     long operatorHash = PlanCodec.hashOperator(plan.content());
     long itemCount = itemCountByOperator.get(operatorHash);
     if (itemCount == 0) {
@@ -139,11 +146,13 @@ final class OperatorQuotas {
         && countEntries(footprint) > Arrays.stream(targets).mapToLong(plans::getEntryCount).sum()) {
       return new ExceededQuota(operator, ExceededQuota.Resource.MEMORY, heldBytes, maxBytes);
     }
-    return account == null ? null : findExceededZoneQuota(operator, account, footprint, targets);
+    return account == null
+        ? null
+        : findExceededZoneQuota(operator, account, footprint, targets, zoneLimit);
   }
 
   private @Nullable ExceededQuota findExceededZoneQuota(
-      String operator, Account account, TileFootprint footprint, int[] targets) {
+      String operator, Account account, TileFootprint footprint, int[] targets, long zoneLimit) {
     Long2LongCounterMap releasedAmountByZone = new Long2LongCounterMap(0);
     for (int target : targets) {
       addAmounts(releasedAmountByZone, zoneAmountsByHandle.get(target), 1);

@@ -291,9 +291,11 @@ final class ShardEngine implements Engine {
   }
 
   @Override
-  public @Nullable ExceededQuota findExceededQuota(EncodedPlan plan, long maxBytes) {
+  public @Nullable ExceededQuota findExceededQuota(
+      EncodedPlan plan, long maxBytes, @Nullable Long maxZoneAmount) {
     long usedBytes = state.getByteCount() - state.getFreeByteCount();
-    return state.quotas.findExceededQuota(plan, state.footprints, usedBytes, maxBytes);
+    return state.quotas.findExceededQuota(
+        plan, state.footprints, usedBytes, maxBytes, maxZoneAmount);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.engine.RandomHistory.Entry;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.OccupancyEntry;
@@ -11,6 +12,8 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RuleEdit;
+import com.nightjar.skyway.model.RuleViolations;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
@@ -20,8 +23,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Reads a {@link RandomRegion} while it runs, and compares the answers with the serial rule. */
 final class RandomReader {
@@ -208,6 +213,18 @@ final class RandomReader {
       }
     }
     EncodedPlan plan = history.createPlan(getCurrentSeconds(position));
+    if (plan.decodePlan().options().change() instanceof ConfigurationChange(_, RuleEdit edit)) {
+      RuleViolations violations =
+          region.shards.stream()
+              .map(shard -> shard.engine.startDryRun(plan, position).startViolationScan(edit))
+              .flatMap(scan -> Stream.generate(scan::runSlice).filter(Objects::nonNull).limit(1))
+              .reduce(RuleViolations::mergeViolations)
+              .orElseThrow();
+      checks.add(
+          new Check(
+              position,
+              rule -> assertThat(violations).isEqualTo(rule.listViolations(edit, position + 1))));
+    }
     Verdict answer =
         region.shards.stream()
             .map(shard -> shard.engine.checkPlan(plan, position))

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -48,6 +49,38 @@ public final class AirspaceRules {
   public long getCapacity(long cell, long slot, long endPosition) {
     long capacity = getOwnCapacity(cell, slot, endPosition);
     return capacity == RuleChange.NO_CAPACITY ? getDefaultCapacity(slot, endPosition) : capacity;
+  }
+
+  /**
+   * Reduces, with {@code select}, the capacities that a cell and slot may have if any of the {@code
+   * undecided} changes are admitted too.
+   */
+  public long getCapacityBound(
+      long cell,
+      long slot,
+      long endPosition,
+      List<RuleChange> undecided,
+      LongBinaryOperator select) {
+    long bound = getCapacity(cell, slot, endPosition);
+    if (undecided.isEmpty()) {
+      return bound;
+    }
+    long defaultBound = getDefaultCapacity(slot, endPosition);
+    boolean mayFollowDefault = getOwnCapacity(cell, slot, endPosition) == RuleChange.NO_CAPACITY;
+    for (int index = 0; index < undecided.size(); index++) {
+      RuleChange change = undecided.get(index);
+      if (change.appliesTo(slot, endPosition)) {
+        long capacity = change.getOwnCapacity(cell);
+        Long defaultCapacity = change.getEdit().defaultCapacity();
+        mayFollowDefault |= capacity == RuleChange.NO_CAPACITY;
+        bound = capacity < 0 ? bound : select.applyAsLong(bound, capacity);
+        defaultBound =
+            defaultCapacity == null
+                ? defaultBound
+                : select.applyAsLong(defaultBound, defaultCapacity);
+      }
+    }
+    return mayFollowDefault ? select.applyAsLong(bound, defaultBound) : bound;
   }
 
   /** Returns the lowest capacity that a cell and slot has at any position. */
@@ -130,12 +163,14 @@ public final class AirspaceRules {
                 .addLong(cell));
     cellsByCapacity.remove(RuleChange.NO_CAPACITY);
     return initial.withCapacities(
-        getDefaultCapacity(slot, endPosition),
-        cellsByCapacity.entrySet().stream()
-            .map(entry ->
-                new AirspaceConfig.Capacity(
-                    CellSet.of(entry.getValue().toLongArray()), entry.getKey()))
-            .toList());
+        getDefaultCapacity(slot, endPosition), createCapacities(cellsByCapacity));
+  }
+
+  static List<AirspaceConfig.Capacity> createCapacities(Map<Long, LongArrayList> cellsByCapacity) {
+    return cellsByCapacity.entrySet().stream()
+        .map(entry ->
+            new AirspaceConfig.Capacity(CellSet.of(entry.getValue().toLongArray()), entry.getKey()))
+        .toList();
   }
 
   long getOwnCapacity(long cell, long slot, long endPosition) {
@@ -157,7 +192,7 @@ public final class AirspaceRules {
     }
     for (int index = candidates.size() - 1; index >= 0; index--) {
       RuleChange change = candidates.get(index);
-      if (change.getPosition() < endPosition && change.getStartSlot() <= slot) {
+      if (change.appliesTo(slot, endPosition)) {
         return change;
       }
     }

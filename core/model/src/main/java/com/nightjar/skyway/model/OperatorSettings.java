@@ -35,6 +35,25 @@ public record OperatorSettings(
         reader.readOptional(BinaryReader::readVarint));
   }
 
+  public OperatorSettings withAccess(boolean isSuspended, @Nullable Instant revocationTime) {
+    return new OperatorSettings(
+        operator, isSuspended, revocationTime, maxRequestRate, maxMemoryBytes, maxZoneUnitTriples);
+  }
+
+  public OperatorSettings withQuotas(
+      @Nullable Long requestRate, @Nullable Long memoryBytes, @Nullable Long zoneUnitTriples) {
+    return new OperatorSettings(
+        operator, suspended, tokensRevokedBefore, requestRate, memoryBytes, zoneUnitTriples);
+  }
+
+  /** Raises {@link RequestException} if the operator is suspended. */
+  public void requireNotSuspended() {
+    if (suspended) {
+      throw new RequestException(
+          ErrorCode.FORBIDDEN, "operator \"%s\" is suspended".formatted(operator));
+    }
+  }
+
   @Override
   public void writeTo(BinaryWriter writer) {
     writer

@@ -78,6 +78,24 @@ public final class RuleChange {
         : edit.defaultCapacity();
   }
 
+  /** Returns whether the default capacity of {@code rules} falls in any slot. */
+  public boolean lowersDefault(AirspaceRules rules) {
+    for (long slot = startSlot;
+        slot != AirspaceRules.LATEST;
+        slot = rules.findNextStartSlot(slot)) {
+      if (edit.defaultCapacity() != null
+          && edit.defaultCapacity() < rules.getDefaultCapacity(slot, position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean appliesTo(long slot, long endPosition) {
+    return position < endPosition && startSlot <= slot;
+  }
+
+  /** Returns a negative value unless the change gives the cell a capacity of its own. */
   long getOwnCapacity(long cell) {
     return capacityByCell.get(cell);
   }

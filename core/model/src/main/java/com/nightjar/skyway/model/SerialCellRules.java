@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -77,8 +78,30 @@ final class SerialCellRules {
 
   /** Returns the first triple in which the counted plans exceed a capacity of {@code change}. */
   @Nullable Conflict findChangeConflict(RuleChange change, Predicate<AdmittedPlan> isCounted) {
+    Map.Entry<Conflict, List<Term>> first = findOverloads(change, isCounted).firstEntry();
+    if (first == null) {
+      return null;
+    }
+    Conflict triple = first.getKey();
+    List<Term> core =
+        CellDemand.ofCapacity(change.getNewCapacity(getRules.get(), triple.cell(), triple.slot()))
+            .findCore(first.getValue(), Term::demand);
+    return Conflict.createCapacity(triple.slot(), triple.cell(), triple.layer(), listIds(core));
+  }
+
+  Stream<RuleViolations> streamViolations(RuleChange change, Predicate<AdmittedPlan> isCounted) {
+    return findOverloads(change, isCounted).entrySet().stream()
+        .map(entry -> new RuleViolations(listIds(entry.getValue()), entry.getKey().slot() + 1));
+  }
+
+  private static List<PlanId> listIds(List<Term> terms) {
+    return terms.stream().map(term -> term.plan().id).toList();
+  }
+
+  private TreeMap<Conflict, List<Term>> findOverloads(
+      RuleChange change, Predicate<AdmittedPlan> isCounted) {
     AirspaceRules rules = getRules.get();
-    TreeSet<Conflict> failures = new TreeSet<>(Conflict.REPORT_ORDER);
+    TreeMap<Conflict, List<Term>> termsByTriple = new TreeMap<>(Conflict.REPORT_ORDER);
     long[] cells =
         change.getEdit().defaultCapacity() == null
             ? change.getCells().stream().toArray()
@@ -91,24 +114,19 @@ final class SerialCellRules {
           slot -> {
             CellDemand limit = CellDemand.ofCapacity(change.getNewCapacity(rules, cell, slot));
             for (int layer = 0; layer < rules.getAirspace().getConfig().layerCount(); layer++) {
-              List<Term> terms =
-                  listLoadsAndCaps(
-                      Conflict.createCapacity(slot, cell, layer, List.of()), isCounted);
+              Conflict triple = Conflict.createCapacity(slot, cell, layer, List.of());
+              List<Term> terms = listLoadsAndCaps(triple, isCounted);
               terms.removeIf(term -> term.demand().load() == 0);
               if (terms.stream()
                   .map(Term::demand)
                   .reduce(limit, CellDemand::addDemand)
                   .isViolated()) {
-                List<PlanId> core =
-                    limit.findCore(terms, Term::demand).stream()
-                        .map(term -> term.plan().id)
-                        .toList();
-                failures.add(Conflict.createCapacity(slot, cell, layer, core));
+                termsByTriple.put(triple, terms);
               }
             }
           });
     }
-    return failures.pollFirst();
+    return termsByTriple;
   }
 
   /**

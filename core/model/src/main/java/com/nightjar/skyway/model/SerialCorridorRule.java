@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The corridor rule of {@link SerialRule}. A predicate selects the plans that count. */
@@ -62,11 +63,7 @@ final class SerialCorridorRule {
    * retires.
    */
   @Nullable Conflict findChangeConflict(RuleChange change, Predicate<AdmittedPlan> isCounted) {
-    return change.getEdit().retiredCorridors().stream()
-        .map(airspace::getCorridor)
-        .flatMap(index -> getRecords(index.networkIndex(), index.corridorIndex()).clauses.stream())
-        .filter(clause ->
-            isCounted.test(clause.plan()) && clause.interval().endSlot() > change.getStartSlot())
+    return streamRetiredClauses(change, isCounted)
         .sorted(Comparator.comparing(OwnedClause::plan, AdmittedPlan.POSITION_ORDER))
         .map(clause ->
             Conflict.createCorridor(
@@ -75,6 +72,20 @@ final class SerialCorridorRule {
                 List.of(clause.plan().id)))
         .min(Conflict.REPORT_ORDER)
         .orElse(null);
+  }
+
+  Stream<RuleViolations> streamViolations(RuleChange change, Predicate<AdmittedPlan> isCounted) {
+    return streamRetiredClauses(change, isCounted)
+        .map(clause -> new RuleViolations(List.of(clause.plan().id), clause.interval().endSlot()));
+  }
+
+  private Stream<OwnedClause> streamRetiredClauses(
+      RuleChange change, Predicate<AdmittedPlan> isCounted) {
+    return change.getEdit().retiredCorridors().stream()
+        .map(airspace::getCorridor)
+        .flatMap(index -> getRecords(index.networkIndex(), index.corridorIndex()).clauses.stream())
+        .filter(clause ->
+            isCounted.test(clause.plan()) && clause.interval().endSlot() > change.getStartSlot());
   }
 
   /** Excludes a plan in the first slot in which one of its constraints names a retired corridor. */

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,16 @@ public final class SerialRule {
 
   public Airspace getAirspace() {
     return airspace;
+  }
+
+  /** Returns the active plans that would break the rules of {@code edit} at {@code position}. */
+  public RuleViolations listViolations(RuleEdit edit, long position) {
+    RuleChange change = new RuleChange(edit, position, airspace);
+    Predicate<AdmittedPlan> isCounted = plan -> isActive(plan.id);
+    return Stream.concat(
+            cellRules.streamViolations(change, isCounted),
+            corridorRule.streamViolations(change, isCounted))
+        .reduce(new RuleViolations(List.of(), 0), RuleViolations::mergeViolations);
   }
 
   /** Returns the rules after the changes so far. */

@@ -8,11 +8,14 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.RuleEdit;
+import com.nightjar.skyway.model.RuleViolations;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A validated read whose answer has type {@code T}. The replica checks the age of its window. */
@@ -65,6 +68,7 @@ public sealed interface Query<T> {
       case ActivePlans area when area.requiresConstraint() -> area.cells().size() > MAX_SLICE_SIZE;
       case ActivePlans area ->
           countCellSlots(area.cells(), area.window(), airspace) > MAX_SLICE_SIZE;
+      case Violations _ -> true;
       case DryRun dryRun ->
           dryRun.plan().id().isChange()
               || dryRun.plan().content().length > MAX_SLICE_SIZE
@@ -134,6 +138,14 @@ public sealed interface Query<T> {
   record DryRun(EncodedPlan plan, List<Integer> zones) implements Query<Verdict> {
     public DryRun(EncodedPlan plan) {
       this(plan, List.of());
+    }
+  }
+
+  /** The active plans that would break the rules of {@code plan}, which has a {@link RuleEdit}. */
+  record Violations(EncodedPlan plan) implements Query<RuleViolations> {
+    public RuleEdit getEdit() {
+      return (RuleEdit)
+          Objects.requireNonNull(PlanCodec.decodeOptions(plan.content()).change()).edit();
     }
   }
 

@@ -2,6 +2,7 @@ package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.checker.Violation;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -16,6 +17,8 @@ import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.Submission;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +91,8 @@ final class History {
   private final List<Exchange<? extends Query<?>, ? extends ReadResult<?>>> latestReads =
       new ArrayList<>();
 
+  private final Map<Long, Configuration> configurationByPosition = new TreeMap<>();
+
   History(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
@@ -125,6 +130,21 @@ final class History {
     reads.add(exchange);
     sendRequest(node, service -> service.runQuery(query, bound, exchange), exchange);
     return exchange;
+  }
+
+  /** Returns the configuration that {@code node} knows, or the initial one if it is down. */
+  Configuration readConfiguration(SimulatedNode node) {
+    ReplicaService service = node.getMachine().getRouter();
+    if (service == null) {
+      return Configuration.INITIAL;
+    }
+    long through = service.getConfigurationThrough();
+    configurationByPosition.put(through, service.getConfiguration().truncateAt(through));
+    return service.getConfiguration();
+  }
+
+  Map<Long, Configuration> getConfigurationByPosition() {
+    return configurationByPosition;
   }
 
   /** Ignores later answers to the requests sent so far, which a final listing might not cover. */

@@ -4,11 +4,13 @@ import static com.nightjar.skyway.simulator.PromiseViolation.requirePromise;
 
 import com.nightjar.skyway.checker.Violation;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.RuleViolations;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
@@ -45,6 +47,20 @@ final class QueryChecker {
   void checkQueries() {
     replayListing();
     history.getLatestReads().forEach(this::checkLatestRead);
+    history
+        .getConfigurationByPosition()
+        .forEach((position, known) ->
+            requirePromise(
+                listVersionIds(known)
+                    .equals(listVersionIds(rule.getConfiguration().truncateAt(position))),
+                Violation.WRONG_READ,
+                "a node had the configuration %s at position %d",
+                known.listVersions(),
+                position));
+  }
+
+  private static List<PlanId> listVersionIds(Configuration configuration) {
+    return configuration.listVersions().stream().map(Configuration.Version::id).toList();
   }
 
   /**
@@ -127,7 +143,12 @@ final class QueryChecker {
                   && (state.decided() == null
                       || isPlanStateCorrect(read.id(), state, result.through()));
           case Query.DryRun dryRun ->
-              rule.checkPlan(dryRun.plan().decodePlan()).equals(result.value());
+              rule.checkPlan(dryRun.plan().decodePlan(), result.through()).equals(result.value());
+          case Query.Violations change ->
+              result.value() instanceof RuleViolations found
+                  && found
+                      .mergeViolations(rule.listViolations(change.getEdit(), result.through() + 1))
+                      .equals(found);
           case Query.ActivePlans area ->
               result.value() instanceof List<?> positions
                   && areActivePlansCorrect(area, positions, applied);

@@ -1,9 +1,12 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
@@ -15,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One client for each region, which files, resends and reads at random. */
 final class RandomClients {
@@ -29,6 +33,7 @@ final class RandomClients {
   private final Map<PlanId, Long> sessionById = new HashMap<>();
   private final List<Plan> sentPlans = new ArrayList<>();
   private final boolean hasFutureSessions;
+  private final @Nullable RandomChanges changes;
   private boolean isStopped;
 
   RandomClients(SimulatedCluster cluster, History history) {
@@ -37,6 +42,7 @@ final class RandomClients {
     random = cluster.getRandom();
     plans = new RandomPlans(cluster);
     hasFutureSessions = random.nextInt(6) == 0;
+    changes = random.nextBoolean() ? new RandomChanges(cluster, plans) : null;
     sessionByClient = new long[cluster.getConfig().regionCount()];
   }
 
@@ -48,7 +54,9 @@ final class RandomClients {
     for (int count = random.nextInt(8) == 0 ? 12 : 1; count > 0; count--) {
       int client = random.nextInt(sessionByClient.length);
       int kind = random.nextInt(100);
-      if (kind < 20) {
+      if (kind >= 94 && changes != null) {
+        sendChange(client, changes);
+      } else if (kind < 20) {
         sendRead(client);
       } else if (kind < 25 && !sentPlans.isEmpty()) {
         sendPlan(client, sentPlans.get(random.nextInt(sentPlans.size())), cluster.pickNode(), 1);
@@ -87,13 +95,41 @@ final class RandomClients {
           Acknowledgement acknowledgement = exchange.result;
           if (acknowledgement != null) {
             sessionByClient[client] = Math.max(sessionByClient[client], acknowledgement.session());
-            if (sessionById.putIfAbsent(acknowledgement.id(), acknowledgement.session()) == null) {
+            if (!acknowledgement.id().isChange()
+                && sessionById.putIfAbsent(acknowledgement.id(), acknowledgement.session())
+                    == null) {
               acknowledgedIds.add(acknowledgement.id());
             }
           } else if (attemptNumber < MAX_ATTEMPT_COUNT && !isStopped && random.nextBoolean()) {
             sendPlan(client, plan, cluster.pickNode(), attemptNumber + 1);
           }
         });
+  }
+
+  /** Checks a change, or files it, at times with a copy or a rival of the same base version. */
+  private void sendChange(int client, RandomChanges source) {
+    SimulatedNode node = cluster.pickNode();
+    long baseVersion = history.readConfiguration(node).getVersion();
+    Plan change = source.createChange(client, baseVersion);
+    EncodedPlan encoded = PlanCodec.encodePlan(change, cluster.getAirspace().getAirspace());
+    int choice = random.nextInt(7);
+    if (choice < 2) {
+      Query<?> query =
+          choice == 0 && change.options().change() instanceof ConfigurationChange(_, RuleEdit _)
+              ? new Query.Violations(encoded)
+              : new Query.DryRun(encoded);
+      history.runQuery(node, query, sessionByClient[client]);
+      return;
+    }
+    sentPlans.add(change);
+    sendPlan(client, change, node, 1);
+    if (choice < 4) {
+      sendPlan(
+          client,
+          choice == 2 ? change : source.createChange(client, baseVersion),
+          cluster.pickNode(),
+          1);
+    }
   }
 
   private void sendRead(int client) {

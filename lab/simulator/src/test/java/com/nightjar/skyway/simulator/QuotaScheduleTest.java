@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
@@ -69,6 +71,17 @@ final class QuotaScheduleTest {
     assertAdmitted(
         createPlan(OFFENDER, false, reserveWeek(Cells.H3.latLngToCell(45, -100, 9), 0), List.of()));
     checkExemptionsAndRelease(cells[0], freeCell);
+  }
+
+  @Test
+  void appliesConfiguredZoneQuota() {
+    OperatorSettings settings =
+        OperatorSettings.createDefault(OFFENDER).withQuotas(null, null, 60_000L);
+    assertAdmitted(new ConfigurationChange(0, settings).toPlan("authority", "quota"));
+
+    bookUntilRefused(new long[] {script.getCell(0)}, 4, "its quota is 60000");
+
+    assertThat(admittedIds).hasSize(2);
   }
 
   private void bookUntilRefused(long[] cells, int weekCount, String expectedText) {

@@ -1,10 +1,12 @@
 package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -42,7 +44,11 @@ public record ConfigurationAnswer(
     }
   }
 
+  /** Raises {@link RequestException} if the caller could read only a part of the history. */
   public Configuration toConfiguration() {
+    if (history.size() != version) {
+      throw new RequestException(ErrorCode.FORBIDDEN, "the token lacks scope configuration");
+    }
     return new Configuration(history.stream().map(Entry::toVersion).toList());
   }
 }

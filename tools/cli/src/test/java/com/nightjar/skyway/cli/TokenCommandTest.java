@@ -2,6 +2,7 @@ package com.nightjar.skyway.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
 import com.nightjar.skyway.server.security.ApiSecurity;
@@ -33,7 +34,9 @@ class TokenCommandTest {
             2);
 
     Caller caller =
-        ApiSecurity.load(files, "dallas-0").verifier().verifyToken(result.output().strip());
+        ApiSecurity.load(files, "dallas-0")
+            .getVerifier(Configuration.INITIAL)
+            .verifyToken(result.output().strip());
     assertThat(caller.operator()).isEqualTo("faa");
     assertThat(caller.scopes()).containsExactly(Scope.PLANS, Scope.AUTHORITY);
     assertThat(caller.expiry())

@@ -21,6 +21,7 @@ import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.api.ViolationsAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
@@ -262,6 +263,27 @@ public final class SkywayClient implements AutoCloseable {
     return readJson(
         caller.createReadTarget("/v1/configuration", Consistency.LATEST),
         ConfigurationAnswer.class);
+  }
+
+  /** Lists the active plans that the rule change in {@code plan} conflicts with. */
+  public ViolationsAnswer listViolations(Plan plan) {
+    return caller.sendPlanRead(
+        plan,
+        caller.createReadTarget("/v1/configuration/violations", Consistency.LATEST),
+        ViolationsAnswer.class);
+  }
+
+  /** Returns one page of an operator's admitted plans that are not replaced, of any date. */
+  public ListingAnswer listUnreplacedPlans(String operator, @Nullable String after) {
+    return readJson(
+        caller.createReadTarget(
+            "/v1/plans?active=true&include=plan",
+            Consistency.LATEST,
+            "operator",
+            operator,
+            "after",
+            after),
+        ListingAnswer.class);
   }
 
   /** Reads the airspace of one version of the configuration. Version 0 has no change. */

@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.RuleViolations;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.replica.AreaLoad;
@@ -30,6 +31,7 @@ public final class QueryCodec {
   private static final int ACKNOWLEDGED_POSITION = 6;
   private static final int STORED_PLAN = 7;
   private static final int DRY_RUN = 8;
+  private static final int VIOLATIONS = 15;
 
   /** The operations on one type of answer. */
   public record ResultType<T>(
@@ -97,6 +99,11 @@ public final class QueryCodec {
                   pages -> PlanPage.mergePages(pages, listing.limit()));
           case Query.State _ -> SUMMARY;
           case Query.DryRun _ -> VERDICT;
+          case Query.Violations _ ->
+              new ResultType<>(
+                  RuleViolations::writeTo,
+                  RuleViolations::readFrom,
+                  createReducer(RuleViolations::mergeViolations));
           case Query.AppendPosition _, Query.AcknowledgedPosition _ -> POSITION;
         };
   }
@@ -119,12 +126,14 @@ public final class QueryCodec {
       case Query.State _ -> writer.writeVarint(STATE);
       case Query.AppendPosition _ -> writer.writeVarint(APPEND_POSITION);
       case Query.AcknowledgedPosition _ -> writer.writeVarint(ACKNOWLEDGED_POSITION);
+      case Query.Violations change -> change.plan().writeTo(writer.writeVarint(VIOLATIONS));
       case Query.DryRun dryRun -> dryRun.plan().writeTo(writer.writeVarint(DRY_RUN));
     }
   }
 
   static Query<?> readQuery(BinaryReader reader) {
-    return switch (reader.readInt(DRY_RUN)) {
+    return switch (reader.readInt(VIOLATIONS)) {
+      case VIOLATIONS -> new Query.Violations(EncodedPlan.readFrom(reader));
       case PLAN_BY_ID -> new Query.PlanById(PlanId.readFrom(reader));
       case OCCUPANCY ->
           new Query.Occupancy(FilterCodec.readCells(reader), FilterCodec.readWindow(reader));

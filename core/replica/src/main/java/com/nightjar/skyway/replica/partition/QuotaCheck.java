@@ -3,14 +3,18 @@ package com.nightjar.skyway.replica.partition;
 import com.nightjar.skyway.engine.EngineReader;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.engine.ExceededQuota;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OperatorSettings;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the plans of an operator that holds more than its share of memory or of a zone. */
 final class QuotaCheck {
@@ -55,7 +59,7 @@ final class QuotaCheck {
           Math.max(indexLimitBytes / MIN_SHARE_DIVISOR, FREE_MEMORY_FACTOR * freeBytes)
               / partitionCount;
     }
-    ExceededQuota quota = engine.findExceededQuota(plan, maxBytes);
+    ExceededQuota quota = findExceededQuota(plan);
     if (quota != null) {
       counters.incrementCounter(Counter.QUOTA_REFUSALS);
       String unit =
@@ -68,5 +72,21 @@ final class QuotaCheck {
           "operator %s holds %d %s, and its quota is %d; the plan is not saved"
               .formatted(quota.operator(), quota.heldAmount(), unit, quota.limit()));
     }
+  }
+
+  private @Nullable ExceededQuota findExceededQuota(EncodedPlan plan) {
+    Configuration configuration = engine.getConfiguration();
+    OperatorSettings settings =
+        configuration.getSettingsByOperator().isEmpty()
+            ? null
+            : configuration.findOperatorSettings(PlanCodec.decodeOperator(plan.content()));
+    if (settings == null) {
+      return engine.findExceededQuota(plan, maxBytes, null);
+    }
+    Long nodeBytes = settings.maxMemoryBytes();
+    return engine.findExceededQuota(
+        plan,
+        nodeBytes == null ? maxBytes : nodeBytes / partitionCount,
+        settings.maxZoneUnitTriples());
   }
 }

@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.DryRun;
 import com.nightjar.skyway.engine.EngineReader;
+import com.nightjar.skyway.engine.ViolationScan;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -12,11 +13,13 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RuleViolations;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.AreaLoad;
 import com.nightjar.skyway.replica.PackedEntries;
 import com.nightjar.skyway.replica.Query;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -99,6 +102,7 @@ final class ReadSlicer {
           case Query.Occupancy area -> sliceOccupancy(area, position);
           case Query.ActivePlans area -> sliceActivePlans(area, position);
           case Query.DryRun dryRun -> sliceDryRun(dryRun.plan(), position);
+          case Query.Violations change -> sliceViolations(change, position);
           default -> throw new IllegalArgumentException(query + " is never large");
         };
   }
@@ -199,6 +203,16 @@ final class ReadSlicer {
           return vote != null;
         },
         () -> verdict[0]);
+  }
+
+  private Slices<RuleViolations> sliceViolations(Query.Violations query, long position) {
+    ViolationScan scan =
+        engine.startDryRun(query.plan(), position).startViolationScan(query.getEdit());
+    List<RuleViolations> results = new ArrayList<>(1);
+    return new Slices<>(
+        1,
+        _ -> scan.runSlice() instanceof RuleViolations result && results.add(result),
+        results::getFirst);
   }
 
   /** Returns the vote of all but the corridor rule, or null if it depends on an undecided plan. */

@@ -42,7 +42,8 @@ public final class EngineBenchmark {
     PROFILES,
     LARGE,
     WIDE,
-    FORMULA;
+    FORMULA,
+    CHANGES;
 
     @Override
     public String toString() {
@@ -103,6 +104,10 @@ public final class EngineBenchmark {
         // The case appends plans, so later cases need a new log.
         rushLog = null;
         runDrivers(log, driver -> runWideConstraints(log, driver));
+      }
+      case CHANGES -> {
+        ChangeBenchmark benchmark = new ChangeBenchmark(planCount, seed, output);
+        runDrivers(benchmark.getLog(), benchmark::runStretches);
       }
       case FORMULA -> {
         PlanLog log = SyntheticPlans.createCorridorLog(seed);

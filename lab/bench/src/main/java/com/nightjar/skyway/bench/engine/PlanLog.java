@@ -45,15 +45,18 @@ final class PlanLog {
 
   /** Returns the first {@code planCount} plans of a generated workload. */
   static PlanLog generateLog(Profile profile, int planCount, long seed) {
+    GeneratedWorkload workload = createWorkload(profile, planCount, seed);
+    PlanLog log = new PlanLog(new Airspace(workload.getAirspace()));
+    workload.streamPlans(BASE_SECONDS).limit(planCount).forEach(log::appendPlan);
+    return log;
+  }
+
+  static GeneratedWorkload createWorkload(Profile profile, int planCount, long seed) {
     int ratePerSecond = 40_000;
     // Up to a tenth of the operations are reads. A longer workload would leave the airspace
     // emptier.
     int seconds = Math.ceilDiv(planCount, ratePerSecond / 10 * 9);
-    GeneratedWorkload workload =
-        new GeneratedWorkload(new WorkloadConfig(profile, ratePerSecond, seconds, seed));
-    PlanLog log = new PlanLog(new Airspace(workload.getAirspace()));
-    workload.streamPlans(BASE_SECONDS).limit(planCount).forEach(log::appendPlan);
-    return log;
+    return new GeneratedWorkload(new WorkloadConfig(profile, ratePerSecond, seconds, seed));
   }
 
   static long getPosition(int index) {

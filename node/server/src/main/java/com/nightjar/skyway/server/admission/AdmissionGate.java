@@ -1,11 +1,14 @@
 package com.nightjar.skyway.server.admission;
 
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeLoad;
 import com.nightjar.skyway.server.security.Caller;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,6 +29,7 @@ public final class AdmissionGate implements AutoCloseable {
           Math.min(MAX_QUEUED_BYTES, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR));
   private final long originNanos = System.nanoTime();
   private @Nullable Thread controlThread;
+  private long configurationVersion;
   private boolean isPolling;
   private boolean isClosed;
 
@@ -57,6 +61,19 @@ public final class AdmissionGate implements AutoCloseable {
         Thread.ofPlatform().name("admission").daemon().start(() -> runControl(loadProbe));
   }
 
+  /** Adopts the operators' request rates, if {@code configuration} is new. */
+  public synchronized void applyConfiguration(Configuration configuration) {
+    if (configuration.getVersion() > configurationVersion) {
+      configurationVersion = configuration.getVersion();
+      Map<String, Long> rateByOperator = new HashMap<>();
+      configuration
+          .getSettingsByOperator()
+          .forEach((operator, settings) ->
+              rateByOperator.computeIfAbsent(operator, _ -> settings.maxRequestRate()));
+      policy.setQuotaRates(rateByOperator);
+    }
+  }
+
   /** Returns whether the request may start now. Otherwise it needs {@link #queueRequest}. */
   public synchronized boolean tryStartRequest(Caller caller, int byteCount) {
     return policy.tryStartRequest(getOperator(caller), byteCount, getNowMicros());
@@ -65,7 +82,13 @@ public final class AdmissionGate implements AutoCloseable {
   /** Calls {@code operation} on {@code executor} in the caller's turn, or fails with a refusal. */
   public synchronized <T> CompletableFuture<T> queueRequest(
       Caller caller, int byteCount, Executor executor, Supplier<CompletableFuture<T>> operation) {
-    QueuedCall<T> call = new QueuedCall<>(executor, operation);
+    QueuedCall<T> call =
+        new QueuedCall<>(
+            executor,
+            () -> {
+              caller.accessCheck().run();
+              return operation.get();
+            });
     policy.queueRequest(getOperator(caller), byteCount, call, getNowMicros());
     if (isClosed) {
       policy.refuseAllRequests();

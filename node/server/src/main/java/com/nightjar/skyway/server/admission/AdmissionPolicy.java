@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.admission;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeLoad;
+import java.util.Map;
 
 /** Starts, queues and refuses one node's requests. It is deterministic, and not thread-safe. */
 final class AdmissionPolicy {
@@ -121,6 +122,10 @@ final class AdmissionPolicy {
   void refuseAllRequests() {
     queue.expireRequests(Long.MAX_VALUE, (request, _) -> refuseNow(request, SHUTTING_DOWN));
     pacer.flushRefusals(QueuedRequest::sendRefusal);
+  }
+
+  void setQuotaRates(Map<String, Long> rateByOperator) {
+    queue.setQuotaRates(rateByOperator);
   }
 
   Rates getRates() {

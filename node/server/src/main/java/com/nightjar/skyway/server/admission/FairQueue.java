@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts requests within {@link Rates}. Those that must wait start in the order of start-time fair
@@ -29,6 +30,7 @@ final class FairQueue<T> {
   private static final int IDLE_INTERVAL_COUNT = 400;
   private static final double NODE_BURST_SECONDS = 0.01;
   private static final double OPERATOR_BURST_SECONDS = 0.05;
+  private static final double QUOTA_BURST_SECONDS = 1;
 
   /**
    * The {@linkplain RequestCost#getExcess excess cost} that one operator may start in a second. A
@@ -50,7 +52,9 @@ final class FairQueue<T> {
     final Deque<Entry<T>> entries = new ArrayDeque<>(0);
     final TokenBucket bucket = new TokenBucket(OPERATOR_BURST_SECONDS);
     final TokenBucket excessBucket = new TokenBucket(EXCESS_BURST_SECONDS);
+    final TokenBucket quotaBucket = new TokenBucket(QUOTA_BURST_SECONDS);
     final boolean isAnonymous;
+    @Nullable Long quotaRate;
     long queuedBytes;
     double finishTag;
 
@@ -62,14 +66,18 @@ final class FairQueue<T> {
 
     Account(String operator) {
       isAnonymous = operator.equals(ANONYMOUS_OPERATOR);
+      quotaRate = quotaRateByOperator.get(operator);
     }
 
     boolean hasTokens(long nowMicros) {
       return isAnonymous || bucket.hasTokens(rates.operatorRate(), nowMicros);
     }
 
-    boolean hasExcessTokens(long nowMicros) {
-      return isAnonymous || excessBucket.hasTokens(EXCESS_RATE, nowMicros);
+    /** Checks the rates that do not follow the load. */
+    boolean hasFixedRateTokens(long nowMicros) {
+      return isAnonymous
+          || (excessBucket.hasTokens(EXCESS_RATE, nowMicros)
+              && (quotaRate == null || quotaBucket.hasTokens(quotaRate, nowMicros)));
     }
   }
 
@@ -79,6 +87,7 @@ final class FairQueue<T> {
   private final TokenBucket nodeBucket = new TokenBucket(NODE_BURST_SECONDS);
   private final long maxQueuedBytes;
   private Rates rates;
+  private Map<String, Long> quotaRateByOperator = Map.of();
   private double virtualTime;
   private long queuedBytes;
   private boolean isNodeBacklogged;
@@ -97,6 +106,14 @@ final class FairQueue<T> {
     rates = newRates;
   }
 
+  void setQuotaRates(Map<String, Long> rateByOperator) {
+    if (!rateByOperator.equals(quotaRateByOperator)) {
+      quotaRateByOperator = rateByOperator;
+      accountByOperator.forEach(
+          (operator, account) -> account.quotaRate = rateByOperator.get(operator));
+    }
+  }
+
   boolean isEmpty() {
     return backloggedAccounts.isEmpty();
   }
@@ -111,7 +128,7 @@ final class FairQueue<T> {
     if (isNodeBacklogged
         || !account.entries.isEmpty()
         || !account.hasTokens(nowMicros)
-        || !account.hasExcessTokens(nowMicros)
+        || !account.hasFixedRateTokens(nowMicros)
         || !nodeBucket.hasTokens(rates.nodeRate(), nowMicros)) {
       return false;
     }
@@ -159,10 +176,10 @@ final class FairQueue<T> {
     List<Account> limitedAccounts = new ArrayList<>();
     while (!isEmpty() && nodeBucket.hasTokens(rates.nodeRate(), nowMicros)) {
       Account account = backloggedAccounts.remove();
-      boolean hasExcessTokens = account.hasExcessTokens(nowMicros);
-      if (!hasExcessTokens || !account.hasTokens(nowMicros)) {
-        // A higher operator rate would not help an account without excess tokens.
-        wasOperatorLimited |= hasExcessTokens;
+      boolean hasFixedRateTokens = account.hasFixedRateTokens(nowMicros);
+      if (!hasFixedRateTokens || !account.hasTokens(nowMicros)) {
+        // A higher operator rate would not help an account that a fixed rate limits.
+        wasOperatorLimited |= hasFixedRateTokens;
         limitedAccounts.add(account);
         continue;
       }
@@ -244,6 +261,9 @@ final class FairQueue<T> {
 
   private void chargeAccount(Account account, double cost) {
     account.bucket.removeTokens(cost);
+    if (account.quotaRate != null) {
+      account.quotaBucket.removeTokens(cost);
+    }
     nodeBucket.removeTokens(cost);
     account.finishTag = Math.max(account.finishTag, virtualTime) + cost;
     account.intervalCost =

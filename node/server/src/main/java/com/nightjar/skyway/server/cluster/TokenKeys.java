@@ -14,6 +14,7 @@ import java.security.GeneralSecurityException;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Manages the keys of a cluster's bearer tokens. The key set holds the earlier keys, the signing
@@ -21,7 +22,17 @@ import java.util.List;
  * tokens.
  */
 public final class TokenKeys {
+  /** The field of a key set with the Unix millisecond of its last change. */
+  public static final String UPDATE_TIME_FIELD = "updated_at_ms";
+
   private TokenKeys() {}
+
+  /** Returns the {@link #UPDATE_TIME_FIELD}, or 0 if there is none. */
+  public static long getUpdateMillis(JWKSet keySet) {
+    return keySet.getAdditionalMembers().get(UPDATE_TIME_FIELD) instanceof Number millis
+        ? millis.longValue()
+        : 0;
+  }
 
   /** Writes a new signing key and its successor, and a key set that holds only those. */
   public static void generateKeys(SecurityFiles files)
@@ -42,13 +53,7 @@ public final class TokenKeys {
         files.getTokenSigningKey(),
         readKey(hasSuccessor ? files.getNextTokenSigningKey() : files.getTokenSigningKey()));
     JWK successor = generateKey();
-    List<JWK> keys;
-    try {
-      keys = new ArrayList<>(JWKSet.load(files.getTokenKeySet().toFile()).getKeys());
-    } catch (ParseException exception) {
-      throw new IOException(
-          files.getTokenKeySet() + " is not a JWK set: " + exception.getMessage(), exception);
-    }
+    List<JWK> keys = new ArrayList<>(readKeySet(files).getKeys());
     keys.add(successor);
     writeKeySet(files, keys);
     writeKey(files.getNextTokenSigningKey(), successor);
@@ -88,8 +93,21 @@ public final class TokenKeys {
     ClusterFileWriter.writePrivateFile(file, key.toJSONString() + "\n");
   }
 
+  private static JWKSet readKeySet(SecurityFiles files) throws IOException {
+    try {
+      return JWKSet.load(files.getTokenKeySet().toFile());
+    } catch (ParseException exception) {
+      throw new IOException(
+          files.getTokenKeySet() + " is not a JWK set: " + exception.getMessage(), exception);
+    }
+  }
+
   private static void writeKeySet(SecurityFiles files, List<JWK> keys) throws IOException {
+    long previousMillis =
+        Files.exists(files.getTokenKeySet()) ? getUpdateMillis(readKeySet(files)) : 0;
+    long updateMillis = Math.max(previousMillis + 1, System.currentTimeMillis());
     ClusterFileWriter.writePublicFile(
-        files.getTokenKeySet(), new JWKSet(keys).toPublicJWKSet() + "\n");
+        files.getTokenKeySet(),
+        new JWKSet(keys, Map.of(UPDATE_TIME_FIELD, updateMillis)).toPublicJWKSet() + "\n");
   }
 }

@@ -144,6 +144,11 @@ final class Endpoints {
               .configurations()
               .getConfiguration(context)
               .thenApplyAsync(Endpoints::createSuccess, services.workers());
+      case LIST_VIOLATIONS ->
+          services
+              .configurations()
+              .listViolations(context, parsePlan(request))
+              .thenApplyAsync(Endpoints::createSuccess, services.workers());
       case GET_ROUTING -> routeCells(request.body().parseJson(RoutingRequest::readRequest));
       case GET_CLUSTER -> layouts.getCluster();
       case GET_LAYOUTS -> layouts.getLayouts(context.caller());

@@ -44,6 +44,7 @@ enum Route {
   GET_STATE("GET", "/v1/state", "consistency"),
   GET_AIRSPACE("GET", "/v1/airspace", "version", "consistency"),
   GET_CONFIGURATION("GET", "/v1/configuration", "consistency"),
+  LIST_VIOLATIONS("POST", "/v1/configuration/violations", "consistency"),
   GET_ROUTING("POST", "/v1/routing"),
   GET_CLUSTER("GET", "/v1/cluster"),
   GET_CLUSTER_STATUS("GET", "/v1/cluster/status"),

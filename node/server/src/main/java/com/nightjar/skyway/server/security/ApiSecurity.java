@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.security;
 
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.server.cluster.ReloadableSslContext;
 import com.nightjar.skyway.server.cluster.ReloadableValue;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
@@ -11,9 +13,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLContext;
@@ -24,16 +24,25 @@ public final class ApiSecurity {
   /** The optional file in the cluster directory that lists outside token issuers. */
   public static final String ISSUERS_FILE_NAME = "token-issuers.json";
 
+  /** The verifier that follows from the files and one configuration. */
+  private record CachedVerifier(
+      TokenTrust fileTrust, long version, TokenTrust trust, TokenVerifier verifier) {}
+
   private final SecurityFiles files;
   private final String nodeName;
-  private final ReloadableValue<TokenVerifier> verifier;
+  private final ReloadableValue<TokenTrust> fileTrust;
+  private volatile CachedVerifier cache;
+  private Configuration latestConfiguration = Configuration.INITIAL;
   private final List<ReloadableSslContext> contexts = new CopyOnWriteArrayList<>();
 
   private ApiSecurity(SecurityFiles files, String nodeName) throws IOException {
     this.files = files;
     this.nodeName = nodeName;
-    this.verifier =
-        new ReloadableValue<>(() -> IssuerFiles.listFiles(files), () -> loadVerifier(files));
+    fileTrust =
+        new ReloadableValue<>(
+            () -> IssuerFiles.listFiles(files), () -> TokenTrust.readFiles(files));
+    TokenTrust trust = fileTrust.get();
+    cache = new CachedVerifier(trust, 0, trust, trust.createVerifier());
   }
 
   public static ApiSecurity load(SecurityFiles files, String nodeName) throws IOException {
@@ -41,8 +50,22 @@ public final class ApiSecurity {
   }
 
   /** Returns the verifier of the latest valid token keys and issuers. */
-  public TokenVerifier verifier() {
-    return verifier.get();
+  @SuppressWarnings("ReferenceEquality") // Each request asks, and a reload yields another object.
+  public TokenVerifier getVerifier(Configuration configuration) {
+    CachedVerifier cached = cache;
+    return cached.version() >= configuration.getVersion() && cached.fileTrust() == fileTrust.get()
+        ? cached.verifier()
+        : updateVerifier(configuration);
+  }
+
+  /**
+   * Raises {@link RequestException} if {@code change} has keys or issuers that no node would adopt.
+   */
+  public void validateChange(ConfigurationChange change, Configuration configuration) {
+    fileTrust
+        .get()
+        .applyConfiguration(configuration)
+        .validateEdit(change.edit(), change.baseVersion() >= configuration.getVersion());
   }
 
   public Path caCertificate() {
@@ -51,18 +74,21 @@ public final class ApiSecurity {
 
   /** Adopts changed certificates, token keys and issuers. */
   public void reloadIfChanged() {
-    verifier.reloadIfChanged();
+    fileTrust.reloadIfChanged();
     contexts.forEach(ReloadableSslContext::reloadIfChanged);
   }
 
-  private static TokenVerifier loadVerifier(SecurityFiles files) throws IOException {
-    List<TrustedIssuer> issuers = new ArrayList<>();
-    issuers.add(TrustedIssuer.loadClusterIssuer(files.getTokenKeySet()));
-    Path issuersPath = files.clusterDirectory().resolve(ISSUERS_FILE_NAME);
-    if (Files.exists(issuersPath)) {
-      issuers.addAll(TrustedIssuer.readFile(issuersPath));
+  /** Keeps the verifier, and so every verified token, unless the keys or issuers differ. */
+  private synchronized TokenVerifier updateVerifier(Configuration configuration) {
+    if (configuration.getVersion() > latestConfiguration.getVersion()) {
+      latestConfiguration = configuration;
     }
-    return new TokenVerifier(issuers);
+    TokenTrust latestFileTrust = fileTrust.get();
+    TokenTrust trust = latestFileTrust.applyConfiguration(latestConfiguration);
+    TokenVerifier verifier =
+        trust.equals(cache.trust()) ? cache.verifier() : trust.createVerifier();
+    cache = new CachedVerifier(latestFileTrust, latestConfiguration.getVersion(), trust, verifier);
+    return verifier;
   }
 
   /** Returns a client context that trusts only {@code caCertificate}. */

@@ -1,14 +1,17 @@
 package com.nightjar.skyway.server.security;
 
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +32,16 @@ public final class Authenticator {
       TokenVerifier verifier, CompletableFuture<Caller> caller, Instant staleTime) {}
 
   private final @Nullable ApiSecurity security;
+  private final Supplier<Configuration> getConfiguration;
   private final Executor verificationExecutor;
   private final Map<String, Verification> verificationByHeader = new ConcurrentHashMap<>();
 
   /** Without {@code security}, every caller is {@link Caller#UNRESTRICTED}. */
-  public Authenticator(@Nullable ApiSecurity security, Executor verificationExecutor) {
+  public Authenticator(
+      @Nullable ApiSecurity security,
+      Supplier<Configuration> getConfiguration,
+      Executor verificationExecutor) {
+    this.getConfiguration = getConfiguration;
     this.security = security;
     this.verificationExecutor = verificationExecutor;
   }
@@ -50,7 +58,7 @@ public final class Authenticator {
               ErrorCode.UNAUTHENTICATED, "expected the header \"Authorization: Bearer JWT\""));
     }
     Instant now = Instant.now();
-    TokenVerifier verifier = security.verifier();
+    TokenVerifier verifier = security.getVerifier(getConfiguration.get());
     Verification verification = verificationByHeader.get(header);
     if (verification == null
         || !verification.verifier().equals(verifier)
@@ -60,7 +68,7 @@ public final class Authenticator {
     return verification
         .caller()
         .thenApply(caller -> {
-          caller.requireUnexpired(now);
+          caller.requireAccess(now);
           return caller;
         });
   }
@@ -82,7 +90,16 @@ public final class Authenticator {
       verificationExecutor.execute(() -> {
         try {
           String token = header.substring(BEARER_PREFIX.length()).strip();
-          verification.caller().complete(tokenVerifier.verifyToken(token));
+          Caller caller = tokenVerifier.verifyToken(token);
+          TokenGrant grant =
+              new TokenGrant(
+                  token,
+                  caller,
+                  tokenVerifier,
+                  Objects.requireNonNull(security),
+                  getConfiguration,
+                  verificationExecutor);
+          verification.caller().complete(caller.withAccessCheck(grant::requireAccess));
         } catch (RuntimeException exception) {
           failVerification.accept(exception);
         }

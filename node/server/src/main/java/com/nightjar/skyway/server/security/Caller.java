@@ -14,11 +14,27 @@ import org.jspecify.annotations.Nullable;
  * The sender of a request, and the authorization rules of every endpoint.
  *
  * @param operator the token's subject, or null in an insecure cluster
+ * @param issueTime when the token was issued, or the epoch if it does not say
+ * @param accessCheck raises {@link RequestException} once the caller has lost its rights
  */
-public record Caller(@Nullable String operator, Set<Scope> scopes, Instant expiry) {
+public record Caller(
+    @Nullable String operator,
+    Set<Scope> scopes,
+    Instant expiry,
+    Instant issueTime,
+    Runnable accessCheck) {
   /** Every caller of an insecure cluster. */
   public static final Caller UNRESTRICTED =
       new Caller(null, EnumSet.allOf(Scope.class), Instant.MAX);
+
+  /** Creates a caller whose rights end only at {@code expiry}. */
+  public Caller(@Nullable String operator, Set<Scope> scopes, Instant expiry) {
+    this(operator, scopes, expiry, Instant.EPOCH, () -> {});
+  }
+
+  Caller withAccessCheck(Runnable check) {
+    return new Caller(operator, scopes, expiry, issueTime, check);
+  }
 
   public boolean isAuthority() {
     return scopes.contains(Scope.AUTHORITY);
@@ -104,10 +120,12 @@ public record Caller(@Nullable String operator, Set<Scope> scopes, Instant expir
     requireScope(isAuthority(), Scope.AUTHORITY, "an operator's statement");
   }
 
-  public void requireUnexpired(Instant now) {
+  /** Checks that the token is neither expired nor revoked, and its operator not suspended. */
+  public void requireAccess(Instant now) {
     if (!now.isBefore(expiry)) {
       throw new RequestException(ErrorCode.UNAUTHENTICATED, "the token expired at " + expiry);
     }
+    accessCheck.run();
   }
 
   private boolean mayOwnPlans() {

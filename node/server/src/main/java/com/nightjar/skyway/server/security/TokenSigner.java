@@ -46,6 +46,7 @@ public final class TokenSigner {
             .claim(
                 "scope",
                 scopes.stream().sorted().map(Scope::getApiName).collect(Collectors.joining(" ")))
+            .issueTime(Date.from(Instant.now()))
             .expirationTime(Date.from(expiry))
             .build();
     JWSHeader header =

@@ -16,6 +16,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.JWTProcessor;
 import java.text.ParseException;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +55,11 @@ public final class TokenVerifier {
         throw createUnauthenticated("its claims sub and exp must have values");
       }
       return new Caller(
-          claims.getSubject(), readScopes(claims), claims.getExpirationTime().toInstant());
+          claims.getSubject(),
+          readScopes(claims),
+          claims.getExpirationTime().toInstant(),
+          claims.getIssueTime() == null ? Instant.EPOCH : claims.getIssueTime().toInstant(),
+          () -> {});
     } catch (RateLimitReachedException _) {
       // The key may be new, so this is not a 401. Anyone can cause it, so it is not logged.
       throw new RequestException(

@@ -2,20 +2,29 @@ package com.nightjar.skyway.server.security;
 
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.TokenIssuers;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -32,68 +41,120 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
   private static final int FETCH_TIMEOUT_MILLIS = 3000;
   private static final int MAX_KEY_SET_BYTES = 256 << 10;
 
-  static TrustedIssuer loadClusterIssuer(Path keySetPath) throws IOException {
+  /** Raises {@link RequestException} for invalid keys, URLs or certificates. */
+  static TrustedIssuer of(TokenIssuers.Issuer issuer) {
+    String url = issuer.jwksUrl();
+    String certificates = issuer.caCertificates();
     return new TrustedIssuer(
-        TokenSigner.CLUSTER_ISSUER, TokenSigner.CLUSTER_ISSUER, loadKeys(keySetPath));
+        issuer.issuer(),
+        issuer.audience(),
+        url == null
+            ? new ImmutableJWKSet<>(parseKeySet(Objects.requireNonNull(issuer.jwks())))
+            : createUrlSource(
+                parseUrl(url), certificates == null ? null : createSocketFactory(certificates)));
   }
 
-  /** Reads the JSON array of outside issuers in {@code path}. */
-  static List<TrustedIssuer> readFile(Path path) throws IOException {
+  static JWKSet parseKeySet(String text) {
+    try {
+      return JWKSet.parse(text.replace("\uFEFF", ""));
+    } catch (ParseException exception) {
+      throw RequestException.createInvalid(
+          "jwks is not a JWK set: %s", String.valueOf(exception.getMessage()));
+    }
+  }
+
+  /** Returns the public part of the JWK set in {@code path}. */
+  static String readKeySet(Path path) throws IOException {
+    try {
+      return parseKeySet(Files.readString(path)).toPublicJWKSet().toString();
+    } catch (RequestException exception) {
+      throw new IOException(path + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Reads the JSON array of outside issuers in {@code path}, and the files that it names. */
+  static List<TokenIssuers.Issuer> readFile(Path path) throws IOException {
     return JsonInput.parseFile(path, input -> input.readList(element -> readIssuer(element, path)));
   }
 
-  private static TrustedIssuer readIssuer(JsonInput input, Path path) throws IOException {
+  private static TokenIssuers.Issuer readIssuer(JsonInput input, Path path) throws IOException {
     String issuer = "";
     String audience = "";
-    List<JWKSource<SecurityContext>> sources = new ArrayList<>();
-    URL url = null;
-    SSLSocketFactory socketFactory = null;
+    String keySet = null;
+    String url = null;
+    String certificates = null;
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
         case "issuer" -> issuer = input.readString();
         case "audience" -> audience = input.readString();
-        case "jwks_file" -> sources.add(readFileSource(input, path));
+        case "jwks_file" -> keySet = readKeySetFile(input, path);
         case "jwks_url" -> url = readUrl(input);
-        case "ca_file" -> socketFactory = readSocketFactory(input, path);
+        case "ca_file" -> certificates = readCertificates(input, path);
         default -> throw fields.createUnhandled();
       }
     }
     fields.requireFields(List.of("issuer", "audience"));
-    if (url != null) {
-      sources.add(createUrlSource(url, socketFactory));
-    }
-    if (sources.size() != 1) {
+    if ((keySet == null) == (url == null)) {
       throw RequestException.createInvalid(
           "%s needs exactly one of jwks_file and jwks_url", input.getPath());
     }
-    return new TrustedIssuer(issuer, audience, sources.getFirst());
+    return new TokenIssuers.Issuer(issuer, audience, keySet, url, certificates);
   }
 
-  private static JWKSource<SecurityContext> readFileSource(JsonInput input, Path path)
-      throws IOException {
+  private static String readKeySetFile(JsonInput input, Path path) throws IOException {
     Path keySetPath = path.resolveSibling(input.readString());
     try {
-      return loadKeys(keySetPath);
+      return readKeySet(keySetPath);
     } catch (IOException exception) {
       throw input.createMismatch("a readable JWK set (" + exception + ")");
     }
   }
 
-  private static URL readUrl(JsonInput input) throws IOException {
+  private static String readUrl(JsonInput input) throws IOException {
     String url = input.readString();
     if (!url.startsWith("https://")) {
       throw input.createMismatch("an https:// URL");
     }
-    return URI.create(url).toURL();
+    return url;
   }
 
-  private static SSLSocketFactory readSocketFactory(JsonInput input, Path path) throws IOException {
+  private static String readCertificates(JsonInput input, Path path) throws IOException {
+    Path certificatePath = path.resolveSibling(input.readString());
     try {
-      return ApiSecurity.createClientContext(path.resolveSibling(input.readString()))
-          .getSocketFactory();
-    } catch (IllegalArgumentException exception) {
+      String certificates = Files.readString(certificatePath, StandardCharsets.ISO_8859_1);
+      var _ = createSocketFactory(certificates);
+      return certificates;
+    } catch (IOException | RequestException exception) {
       throw input.createMismatch("a readable PEM certificate (" + exception.getMessage() + ")");
+    }
+  }
+
+  private static URL parseUrl(String text) {
+    try {
+      URL url = URI.create(text).toURL();
+      if (!url.getProtocol().equals("https")) {
+        throw new MalformedURLException("the scheme is " + url.getProtocol());
+      }
+      return url;
+    } catch (MalformedURLException | IllegalArgumentException exception) {
+      throw RequestException.createInvalid(
+          "jwks_url is not an https:// URL: %s", exception.toString());
+    }
+  }
+
+  private static SSLSocketFactory createSocketFactory(String certificates) {
+    try {
+      SslContext context =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .trustManager(
+                  new ByteArrayInputStream(certificates.getBytes(StandardCharsets.ISO_8859_1)))
+              .build();
+      return ((JdkSslContext) context).context().getSocketFactory();
+    } catch (SSLException | IllegalArgumentException exception) {
+      throw RequestException.createInvalid(
+          "ca_certificates is not valid: %s", exception.toString());
     }
   }
 
@@ -107,14 +168,5 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
         .refreshAheadCache(false)
         .outageTolerant(true)
         .build();
-  }
-
-  private static JWKSource<SecurityContext> loadKeys(Path keySetPath) throws IOException {
-    try {
-      String text = Files.readString(keySetPath).replace("\uFEFF", "");
-      return new ImmutableJWKSet<>(JWKSet.parse(text).toPublicJWKSet());
-    } catch (ParseException exception) {
-      throw new IOException(keySetPath + " is not a JWK set: " + exception.getMessage(), exception);
-    }
   }
 }

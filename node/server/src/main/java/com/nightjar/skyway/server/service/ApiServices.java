@@ -43,6 +43,7 @@ public record ApiServices(
   public static final int MAX_INLINE_REQUEST_BYTES = RequestCost.MAX_INLINE_BYTES;
 
   private static final long MAX_BUFFERED_REQUEST_BYTES = 128L << 20;
+  private static final long QUOTA_POLL_INTERVAL_MILLIS = 100;
 
   public static ApiServices create(
       ApiConfig config, ReplicaService replica, MeterRegistry registry) {
@@ -60,14 +61,21 @@ public record ApiServices(
     WorkerPool workers = new WorkerPool("skyway-api-worker");
     WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
     AdmissionGate admission = new AdmissionGate(registry);
-    PlanService plans = new PlanService(airspace, calls, admission, config.layouts(), registry);
+    var _ =
+        schedulerThread.scheduleWithFixedDelay(
+            () -> admission.applyConfiguration(replica.getConfiguration()),
+            0,
+            QUOTA_POLL_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
     ConfigurationService configurations =
-        new ConfigurationService(airspace, replica, calls, workers);
+        new ConfigurationService(airspace, security, replica, calls, workers);
+    PlanService plans =
+        new PlanService(airspace, calls, admission, configurations, config.layouts(), registry);
     ListingService listings = new ListingService(airspace, calls);
     return new ApiServices(
         config,
         replica,
-        new Authenticator(security, securityWorkers),
+        new Authenticator(security, replica::getConfiguration, securityWorkers),
         admission,
         new OpenRequests(),
         plans,

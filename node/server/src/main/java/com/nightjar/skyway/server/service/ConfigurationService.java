@@ -3,17 +3,27 @@ package com.nightjar.skyway.server.service;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConfigurationAnswer;
+import com.nightjar.skyway.api.ViolationsAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OperatorSettings;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleEdit;
+import com.nightjar.skyway.model.TokenIssuers;
+import com.nightjar.skyway.model.TokenKeySet;
 import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.security.Caller;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -37,12 +47,18 @@ public final class ConfigurationService {
   private final ReplicaService replica;
   private final ReplicaCalls calls;
   private final Executor workers;
+  private final @Nullable ApiSecurity security;
   private volatile IndexedRules indexedRules;
   private volatile @Nullable AirspaceFile currentFile;
 
   ConfigurationService(
-      Supplier<Airspace> airspace, ReplicaService replica, ReplicaCalls calls, Executor workers) {
+      Supplier<Airspace> airspace,
+      @Nullable ApiSecurity security,
+      ReplicaService replica,
+      ReplicaCalls calls,
+      Executor workers) {
     this.airspace = airspace;
+    this.security = security;
     this.replica = replica;
     this.calls = calls;
     this.workers = workers;
@@ -97,6 +113,46 @@ public final class ConfigurationService {
   /** Returns the cells around {@code center} with their present capacities. */
   public GridAnswer createGrid(String center, long ringCount) {
     return GridAnswer.create(center, ringCount, getRules(), getCurrentSlot());
+  }
+
+  /** Lists the active plans that the rule change in {@code plan} conflicts with. */
+  public CompletableFuture<ViolationsAnswer> listViolations(RequestContext context, Plan plan) {
+    PlanValidator.validatePlan(plan, airspace.get());
+    context.caller().authorizeFiling(plan);
+    if (plan.options().change() == null || !(plan.options().change().edit() instanceof RuleEdit)) {
+      throw RequestException.createInvalid("the plan has no change.airspace, expected one");
+    }
+    return calls
+        .runQuery(context, new Query.Violations(PlanCodec.encodePlan(plan, airspace.get())))
+        .thenApply(result -> ViolationsAnswer.of(result.value(), airspace.get(), result.through()));
+  }
+
+  /** Refuses a suspended operator's plan, also in an insecure cluster, and an unusable change. */
+  void authorizeFiling(Caller caller, Plan plan) {
+    if (plan.options().change() != null) {
+      authorizeChange(caller, plan.options().change());
+    } else if (replica.getConfiguration().findOperatorSettings(plan.operator())
+        instanceof OperatorSettings settings) {
+      settings.requireNotSuspended();
+    }
+  }
+
+  private void authorizeChange(Caller caller, ConfigurationChange change) {
+    ConfigurationEdit edit = change.edit();
+    if (edit instanceof OperatorSettings settings
+        && settings.suspended()
+        && settings.operator().equals(caller.operator())) {
+      throw RequestException.createInvalid(
+          "operator \"%s\" cannot suspend itself", settings.operator());
+    }
+    if (security != null) {
+      security.validateChange(change, replica.getConfiguration());
+    } else if (edit instanceof TokenKeySet
+        || edit instanceof TokenIssuers
+        || (edit instanceof OperatorSettings settings
+            && (settings.tokensRevokedBefore() != null || settings.maxRequestRate() != null))) {
+      throw RequestException.createInvalid("the change needs tokens, but the cluster is insecure");
+    }
   }
 
   /** Completes once this node knows every change at or below {@code position}. */

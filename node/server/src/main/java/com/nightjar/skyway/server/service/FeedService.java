@@ -261,7 +261,7 @@ public final class FeedService {
     }
 
     private CompletableFuture<List<FeedEvent>> selectEvents(FeedPage page) {
-      caller.requireUnexpired(Instant.now());
+      caller.requireAccess(Instant.now());
       context.requireCurrent(page.isStale() && !replica.hasMajority());
       if (page.isStale() && page.getEnd() <= position && replica.hasStableMajority()) {
         return readUnorderedEvents();

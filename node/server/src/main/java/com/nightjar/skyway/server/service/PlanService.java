@@ -57,6 +57,7 @@ public final class PlanService {
   private final Supplier<Airspace> airspace;
   private final AdmissionGate admission;
   private final Disclosure disclosure;
+  private final ConfigurationService configurations;
   private final RetentionGuard retention;
   private final Timer verdictLatency;
 
@@ -64,10 +65,12 @@ public final class PlanService {
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       AdmissionGate admission,
+      ConfigurationService configurations,
       LayoutService layouts,
       MeterRegistry registry) {
     this.airspace = airspace;
     this.admission = admission;
+    this.configurations = configurations;
 
     this.replica = replica;
     retention = new RetentionGuard(replica, layouts);
@@ -194,6 +197,7 @@ public final class PlanService {
     Airspace current = airspace.get();
     PlanValidator.validatePlan(plan, current);
     caller.authorizeFiling(plan);
+    configurations.authorizeFiling(caller, plan);
 
     return PlanCodec.encodePlan(plan, current);
   }

@@ -26,6 +26,7 @@ public record StatusAnswer(
     String through,
     String freedThrough,
     @Nullable Long lagMicros,
+    long configurationVersion,
     int waitingRequestCount,
     ReplicationStatus replication,
     EngineStatistics engine,
@@ -38,7 +39,8 @@ public record StatusAnswer(
   /** The number of times that are at most {@code maxMillis}. */
   public record Bucket(double maxMillis, long count) {}
 
-  static StatusAnswer of(Topology.Node node, NodeStatus status, Latency verdictLatency) {
+  static StatusAnswer of(
+      Topology.Node node, NodeStatus status, long configurationVersion, Latency verdictLatency) {
     long lagMicros = status.getLagMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     return new StatusAnswer(
         node.name(),
@@ -49,6 +51,7 @@ public record StatusAnswer(
         Positions.formatPosition(status.through()),
         Positions.formatPosition(status.freedThrough()),
         status.through() == Positions.ORIGIN ? null : Long.valueOf(Math.max(0, lagMicros)),
+        configurationVersion,
         status.waitingRequestCount(),
         status.replication(),
         status.engine(),

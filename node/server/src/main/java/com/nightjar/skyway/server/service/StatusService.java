@@ -59,7 +59,11 @@ public final class StatusService implements AutoCloseable {
   }
 
   public StatusAnswer getStatus() {
-    return StatusAnswer.of(config.getNode(), replica.getStatus(), plans.getVerdictLatency());
+    return StatusAnswer.of(
+        config.getNode(),
+        replica.getStatus(),
+        replica.getConfiguration().getVersion(),
+        plans.getVerdictLatency());
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -140,6 +141,27 @@ final class AdmissionPolicyTest {
     assertThat(policy.getRefusalCount()).isZero();
     assertThat(policy.getQueuedBytes()).isZero();
     assertThat(getP99Millis(request -> !request.operator.equals("burst"))).isLessThan(3);
+  }
+
+  @Test
+  void limitsOperatorToItsQuotaUntilThatIsRemoved() {
+    policy.setQuotaRates(Map.of("limited", 100L));
+    runLoad(
+        6_000,
+        millis -> {
+          sendRush(4);
+          sendRequest("limited", 1);
+          if (millis == 4_000) {
+            policy.setQuotaRates(Map.of());
+          }
+        });
+
+    assertThat(requests).allMatch(Request::isStarted);
+    // The burst of one second, and then the rate.
+    assertThat(requests)
+        .filteredOn(request -> request.operator.equals("limited") && request.startMillis < 4_000)
+        .hasSizeBetween(490, 510);
+    assertThat(getP99Millis(request -> !request.operator.equals("limited"))).isLessThan(6);
   }
 
   @Test

@@ -290,6 +290,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
               .toList();
       case Query.AppendPosition _, Query.AcknowledgedPosition _ -> through;
       case Query.State _ -> summary;
+      case Query.Violations change -> rule.listViolations(change.getEdit(), through + 1);
       case Query.DryRun dryRun -> rule.checkPlan(dryRun.plan().decodePlan());
     };
   }

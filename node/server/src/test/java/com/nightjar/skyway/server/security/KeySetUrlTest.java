@@ -74,7 +74,8 @@ class KeySetUrlTest {
             directory.resolve(ApiSecurity.ISSUERS_FILE_NAME),
             "[{\"issuer\": \"login\", \"audience\": \"skyway\", \"ca_file\": \"ca.crt\", \"jwks_url\": \"https://127.0.0.1:%d/keys\"}]"
                 .formatted(issuer.getAddress().getPort()));
-    verifier = new TokenVerifier(TrustedIssuer.readFile(path));
+    verifier =
+        new TokenVerifier(TrustedIssuer.readFile(path).stream().map(TrustedIssuer::of).toList());
   }
 
   @AfterEach

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nightjar.skyway.analysis.order.PartialOrder.Edge;
 import com.nightjar.skyway.analysis.order.PartialOrder.Reason;
 import com.nightjar.skyway.api.ConflictAnswer;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -17,6 +19,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RandomPlans;
 import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.TestHistory;
 import java.util.ArrayList;
@@ -56,6 +59,22 @@ class PartialOrderTest {
             IntStream.range(0, 2000)
                 .anyMatch(seed -> findDivergence(seed, edge -> edge.reason() != reason) != null))
         .isTrue();
+  }
+
+  @Test
+  void keepsPlansOnTheirSideOfRuleChangeAndOrdersReuseUnderLowerCapacity() {
+    PlanId first = history.addPlan(createFlight("a", 0, 1, 50)).getId();
+    RuleEdit edit = new RuleEdit(1L, List.of(), CellSet.of(), List.of(), List.of(), null);
+    PlanId change = history.addPlan(new ConfigurationChange(0, edit).toPlan("faa", "b")).getId();
+    PlanId cancellation = history.addPlan(createCancellation("c", first)).getId();
+    PlanId second = history.addPlan(createFlight("d", 0, 1, 50)).getId();
+
+    assertThat(buildOrder(history, 0).edges())
+        .contains(
+            new Edge(first, change, Reason.CONFIGURATION),
+            new Edge(change, second, Reason.CONFIGURATION));
+    assertThat(buildOrder(history, 2).edges())
+        .containsExactly(new Edge(cancellation, second, Reason.RELEASE));
   }
 
   @Test

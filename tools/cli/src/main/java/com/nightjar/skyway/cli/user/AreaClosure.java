@@ -1,7 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.ListedPlan;
-import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.client.SkywayClient;
@@ -9,15 +8,11 @@ import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,19 +22,6 @@ import java.util.concurrent.CompletionException;
 
 /** The steps of closing an area: freeze it, list its flights, withdraw them. */
 final class AreaClosure {
-  /** What became of a flight in the area. */
-  enum FlightState {
-    ACTIVE,
-    EMERGENCY,
-    /** It was not withdrawn, because it may be airborne. */
-    STARTED,
-    WITHDRAWN,
-    /** Another plan replaced it first. An amendment may still be in the area. */
-    REPLACED
-  }
-
-  private static final Plan.Options UNLESS_STARTED =
-      new Plan.Options(RuleVersion.CURRENT, null, null, true);
 
   private final SkywayClient client;
   private final String operator;
@@ -67,7 +49,7 @@ final class AreaClosure {
     List<PlanId> ids = new ArrayList<>();
     for (CompletableFuture<SubmitAnswer> future : answers) {
       SubmitAnswer answer = joinAnswer(future);
-      requireAdmitted("freeze", answer);
+      Withdrawals.requireAdmitted("freeze", answer);
 
       ids.add(answer.id());
     }
@@ -100,57 +82,8 @@ final class AreaClosure {
                 && overlapsArea(freeze.cells(), freeze.window()));
   }
 
-  /** Withdraws those of {@code flights} that have not started, and returns the state of each. */
-  Map<PlanId, FlightState> withdrawFlights(List<PlanId> flights) {
-    Map<PlanId, FlightState> states = new HashMap<>();
-    for (int index = 0; index < flights.size(); index += PlanValidator.MAX_REPLACES_COUNT) {
-      withdrawBatch(
-          flights.subList(
-              index, Math.min(flights.size(), index + PlanValidator.MAX_REPLACES_COUNT)),
-          states);
-    }
-    return states;
-  }
-
-  /**
-   * One inactive or started target fails a whole batch. The rest is retried in halves, so that a
-   * stream of cancellations cannot delay the other withdrawals for long.
-   */
-  private void withdrawBatch(List<PlanId> targets, Map<PlanId, FlightState> states) {
-    if (targets.isEmpty()) {
-      return;
-    }
-    SubmitAnswer answer;
-    try {
-      answer =
-          client.submitPlan(
-              CancelCommand.createCancellation(
-                      operator, PlanSplitter.appendSuffix(reference, " (withdrawal)"), targets)
-                  .withOptions(UNLESS_STARTED));
-    } catch (RequestException error) {
-      if (error.getCode() != ErrorCode.INVALID_REQUEST) {
-        throw error;
-      }
-      if (targets.size() == 1) {
-        states.put(targets.getFirst(), FlightState.STARTED);
-      } else {
-        withdrawHalves(targets, states);
-      }
-      return;
-    }
-    PlanId inactive = answer.conflict() == null ? null : answer.conflict().target();
-    if (inactive == null) {
-      requireAdmitted("withdrawal", answer);
-      targets.forEach(target -> states.put(target, FlightState.WITHDRAWN));
-      return;
-    }
-    states.put(inactive, FlightState.REPLACED);
-    withdrawHalves(targets.stream().filter(target -> !target.equals(inactive)).toList(), states);
-  }
-
-  private void withdrawHalves(List<PlanId> targets, Map<PlanId, FlightState> states) {
-    withdrawBatch(targets.subList(0, targets.size() / 2), states);
-    withdrawBatch(targets.subList(targets.size() / 2, targets.size()), states);
+  Withdrawals createWithdrawals() {
+    return new Withdrawals(client, operator, reference);
   }
 
   private boolean overlapsArea(CellSet otherCells, Window otherWindow) {
@@ -170,14 +103,6 @@ final class AreaClosure {
             inactive.getId());
       }
       throw error.getCause() instanceof RuntimeException cause ? cause : error;
-    }
-  }
-
-  private static void requireAdmitted(String description, SubmitAnswer answer) {
-    if (answer.status() != PlanStatus.ADMITTED) {
-      throw new IllegalStateException(
-          "%s %s is %s, so the closure is incomplete; run the command again"
-              .formatted(description, answer.id(), answer.status().getApiName()));
     }
   }
 }

@@ -5,10 +5,12 @@ import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,8 +42,23 @@ final class AreaOptions {
   @Option(names = "--cells", split = ",", paramLabel = "CELL", description = "H3 cells.")
   private @Nullable List<String> cells;
 
+  boolean isPresent() {
+    return Stream.of(center, radiusMeters, areaFile, cells).anyMatch(Objects::nonNull);
+  }
+
   /** Returns every cell that the area touches. */
   CellSet coverArea(Airspace airspace, WindowOptions times, Output output) throws IOException {
+    return coverArea(airspace, times.getStart(), times.getEnd(), output);
+  }
+
+  /** Returns every cell that the area touches within the booking horizon. */
+  CellSet coverArea(Airspace airspace, Output output) throws IOException {
+    Instant now = Instant.now();
+    return coverArea(airspace, now, now.plusSeconds(PlanValidator.MAX_FUTURE_SECONDS), output);
+  }
+
+  private CellSet coverArea(Airspace airspace, Instant start, Instant end, Output output)
+      throws IOException {
     if (Stream.of(center, areaFile, cells).filter(Objects::nonNull).count() != 1) {
       throw RequestException.createInvalid("expected exactly one of --at, --area and --cells");
     }
@@ -58,9 +75,7 @@ final class AreaOptions {
     }
     Importer importer =
         new Importer(
-            airspace,
-            new ImportOptions(times.getStart(), times.getEnd(), null, null, null, AreaRole.CLOSURE),
-            times.getStart());
+            airspace, new ImportOptions(start, end, null, null, null, AreaRole.CLOSURE), start);
     try (InputStream input = InputFiles.openFile(Objects.requireNonNull(areaFile))) {
       return importer.coverAreas(input);
     } finally {

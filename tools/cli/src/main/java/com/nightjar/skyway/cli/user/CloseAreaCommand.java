@@ -2,7 +2,7 @@ package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.cli.ConnectionOptions;
-import com.nightjar.skyway.cli.user.AreaClosure.FlightState;
+import com.nightjar.skyway.cli.user.Withdrawals.FlightState;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -127,11 +126,13 @@ public final class CloseAreaCommand implements Callable<Integer> {
               .filter(plan -> closure.reservesArea(plan) && !flightById.containsKey(plan.id()))
               .toList();
       Map<PlanId, FlightState> states =
-          closure.withdrawFlights(
-              flights.stream()
-                  .filter(flight -> isWithdrawing && !isEmergency(flight))
-                  .map(ListedPlan::id)
-                  .toList());
+          closure
+              .createWithdrawals()
+              .withdrawFlights(
+                  flights.stream()
+                      .filter(flight -> isWithdrawing && !isEmergency(flight))
+                      .map(ListedPlan::id)
+                      .toList());
       for (ListedPlan flight : flights) {
         FlightState state =
             states.getOrDefault(
@@ -169,11 +170,7 @@ public final class CloseAreaCommand implements Callable<Integer> {
         .flights()
         .forEach(flight ->
             lines.add(
-                "%-11s %s  %s"
-                    .formatted(
-                        flight.state().name().toLowerCase(Locale.ROOT),
-                        flight.id(),
-                        PlanText.formatLabel(flight.operator(), flight.reference()))));
+                flight.state().describeFlight(flight.id(), flight.operator(), flight.reference())));
     if (report.flights().stream().anyMatch(flight -> flight.state() == FlightState.ACTIVE)) {
       lines.add("active flights keep their airspace; add --withdraw to withdraw them");
     }

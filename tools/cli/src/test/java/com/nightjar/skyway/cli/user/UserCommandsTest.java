@@ -346,14 +346,14 @@ class UserCommandsTest {
                   .status())
           .isEqualTo(PlanStatus.ADMITTED);
 
-      assertThat(closure.withdrawFlights(listed))
+      assertThat(closure.createWithdrawals().withdrawFlights(listed))
           .hasSize(300)
           .allSatisfy((id, state) ->
               assertThat(state)
                   .isEqualTo(
                       cancelled.contains(id)
-                          ? AreaClosure.FlightState.REPLACED
-                          : AreaClosure.FlightState.WITHDRAWN));
+                          ? Withdrawals.FlightState.REPLACED
+                          : Withdrawals.FlightState.WITHDRAWN));
       assertThat(closure.listActivePlans()).noneMatch(closure::reservesArea);
       authority.submitPlan(CancelCommand.createCancellation("authority", "reopen", freezes));
       assertThatThrownBy(closure::freezeArea).hasMessageContaining("the area is open");

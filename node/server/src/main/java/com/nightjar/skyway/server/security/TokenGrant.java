@@ -1,0 +1,72 @@
+package com.nightjar.skyway.server.security;
+
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OperatorSettings;
+import com.nightjar.skyway.model.RequestException;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that what a verified token grants has not been withdrawn since. It is thread-safe. */
+final class TokenGrant {
+  private final String token;
+  private final String operator;
+  private final Instant issueTime;
+  private final ApiSecurity security;
+  private final Supplier<Configuration> getConfiguration;
+  private final Executor verificationExecutor;
+  private volatile TokenVerifier verifier;
+  private volatile @Nullable RequestException rejection;
+
+  TokenGrant(
+      String token,
+      Caller caller,
+      TokenVerifier verifier,
+      ApiSecurity security,
+      Supplier<Configuration> getConfiguration,
+      Executor verificationExecutor) {
+    this.token = token;
+    operator = Objects.requireNonNull(caller.operator());
+    issueTime = caller.issueTime();
+    this.verifier = verifier;
+    this.security = security;
+    this.getConfiguration = getConfiguration;
+    this.verificationExecutor = verificationExecutor;
+  }
+
+  /** Raises {@link RequestException} once the token, its key or its operator is not accepted. */
+  void requireAccess() {
+    Configuration configuration = getConfiguration.get();
+    OperatorSettings settings = configuration.findOperatorSettings(operator);
+    if (settings != null) {
+      Instant revocationTime = settings.tokensRevokedBefore();
+      if (revocationTime != null && issueTime.isBefore(revocationTime)) {
+        throw new RequestException(
+            ErrorCode.UNAUTHENTICATED,
+            "the token is revoked, expected one whose claim iat is %s or later"
+                .formatted(revocationTime));
+      }
+      settings.requireNotSuspended();
+    }
+    TokenVerifier latestVerifier = security.getVerifier(configuration);
+    if (!latestVerifier.equals(verifier)) {
+      verificationExecutor.execute(() -> verifyAgain(latestVerifier));
+      verifier = latestVerifier;
+    }
+    RequestException error = rejection;
+    if (error != null) {
+      throw error;
+    }
+  }
+
+  private void verifyAgain(TokenVerifier latestVerifier) {
+    try {
+      var _ = latestVerifier.verifyToken(token);
+    } catch (RequestException error) {
+      rejection = error;
+    }
+  }
+}

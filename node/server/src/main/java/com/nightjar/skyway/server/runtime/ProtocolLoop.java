@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.runtime;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.sequencer.Sequencer;
+import com.nightjar.skyway.replication.PollIntervals;
 import com.nightjar.skyway.replication.SyncRequest;
 import java.nio.ByteBuffer;
 import java.util.Queue;
@@ -13,10 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The thread of the {@link Sequencer} and the live connections. It sleeps, and polls its sockets,
  * queue and log on a {@link PollSchedule}. Only a sync that a peer's commit waits for wakes it, or
- * a proposal while it is idle. See journal/node-runtime.md and journal/frame-pacing.md.
+ * a proposal while it is idle or its commits have no slack. See journal/node-runtime.md and
+ * journal/frame-pacing.md.
  */
 final class ProtocolLoop {
   private static final int BULK_BYTES_PER_POLL = 256 << 10;
+
+  /** A node that passes on its commits this often has no slack, and the CPU for more wake-ups. */
+  private static final long MAX_URGENT_INTERVAL_MICROS = 1_000;
 
   private final LoadedReplica replica;
   private final Sequencer sequencer;
@@ -24,7 +29,10 @@ final class ProtocolLoop {
   private final Runnable workerWakeup;
   private final BulkInbox catchUpInbox = new BulkInbox();
   private final CoreThread thread;
-  private volatile @Nullable Thread idleThread;
+
+  /** The parked thread, if a proposal should wake it. */
+  private volatile @Nullable Thread wakeableThread;
+
   private long highestEntryPosition;
   private long reportedSequence;
 
@@ -39,7 +47,7 @@ final class ProtocolLoop {
         new PollSchedule(TimeUnit.MICROSECONDS.toNanos(flushIntervalMicros), System.nanoTime());
     this.workerWakeup = workerWakeup;
     this.thread = new CoreThread("protocol", failure, this::runPoll);
-    replica.environment().setSequencerWakeup(this::wakeIdleThread);
+    replica.environment().setSequencerWakeup(this::wakeForProposal);
   }
 
   CoreThread getThread() {
@@ -61,17 +69,14 @@ final class ProtocolLoop {
     waitForPoll();
     boolean isFlushDue =
         schedule.startPoll(
-            System.nanoTime(),
-            TimeUnit.MICROSECONDS.toNanos(
-                replica.registry().getReport().replication().pollIntervals().frameMicros()));
+            System.nanoTime(), TimeUnit.MICROSECONDS.toNanos(getPollIntervals().frameMicros()));
     thread.getEventLoop().runNow();
     catchUpInbox.deliverMessages(
         BULK_BYTES_PER_POLL,
         message -> handleMessage(message.sourceNode(), MessageCategory.BULK, message.payload()));
-    Queue<SequencerMessage> messages = replica.environment().getSequencerQueue();
-    for (int count = messages.size(); count > 0; count--) {
-      sequencer.handleMessage(messages.remove());
-    }
+    // Earlier than the flush, because a peer's commit may wait for this sync.
+    requestDueSync();
+    handleQueuedMessages();
     if (highestEntryPosition != replica.registry().getHighestEntryPosition()) {
       highestEntryPosition = replica.registry().getHighestEntryPosition();
       schedule.recordActivity(System.nanoTime());
@@ -82,13 +87,7 @@ final class ProtocolLoop {
     } else {
       sequencer.flushUrgentOutput();
     }
-    SyncRequest request = sequencer.pollSyncRequest();
-    if (request != SyncRequest.NONE) {
-      long sequence = replica.environment().getLog().requestSync();
-      if (request == SyncRequest.URGENT) {
-        replica.syncProgress().requestWakeup(sequence);
-      }
-    }
+    requestDueSync();
     // An idle worker's own timer is soon enough for watermarks.
     if (!schedule.isIdle()) {
       workerWakeup.run();
@@ -96,28 +95,57 @@ final class ProtocolLoop {
     thread.getEventLoop().runNonBlockingTasks(0);
   }
 
-  /** Sleeps until the next poll, and meanwhile sends the votes that urgent syncs allow. */
+  private PollIntervals getPollIntervals() {
+    return replica.registry().getReport().replication().pollIntervals();
+  }
+
+  /** Returns whether there was any message. */
+  private boolean handleQueuedMessages() {
+    Queue<SequencerMessage> messages = replica.environment().getSequencerQueue();
+    int messageCount = messages.size();
+    for (int count = 0; count < messageCount; count++) {
+      sequencer.handleMessage(messages.remove());
+    }
+    return messageCount > 0;
+  }
+
+  private void requestDueSync() {
+    SyncRequest request = sequencer.pollSyncRequest();
+    if (request != SyncRequest.NONE) {
+      long sequence = replica.environment().getLog().requestSync();
+      if (request == SyncRequest.URGENT) {
+        replica.syncProgress().requestWakeup(sequence);
+      }
+    }
+  }
+
+  /** Sleeps until the next poll, and meanwhile sends urgent votes and entries. */
   private void waitForPoll() {
     while (!parkUntilPoll()) {
       reportSyncedRecords();
+      if (handleQueuedMessages()) {
+        sequencer.flushUrgentOutput();
+      }
       thread.getEventLoop().runNonBlockingTasks(0);
     }
   }
 
   /** Returns false if the thread was woken before the poll is due. */
   private boolean parkUntilPoll() {
-    idleThread = schedule.isIdle() ? Thread.currentThread() : null;
+    boolean isUrgent = getPollIntervals().commitMicros() <= MAX_URGENT_INTERVAL_MICROS;
+    wakeableThread = schedule.isIdle() || isUrgent ? Thread.currentThread() : null;
     LockSupport.parkNanos(schedule.getNextPollNanos() - System.nanoTime());
-    if (schedule.isIdle() && idleThread == null) {
+    if (schedule.isIdle() && wakeableThread == null) {
       schedule.recordActivity(System.nanoTime());
     }
+    wakeableThread = null;
     return schedule.getNextPollNanos() - System.nanoTime() <= 0;
   }
 
-  private void wakeIdleThread() {
-    Thread parkedThread = idleThread;
+  private void wakeForProposal() {
+    Thread parkedThread = wakeableThread;
     if (parkedThread != null) {
-      idleThread = null;
+      wakeableThread = null;
       LockSupport.unpark(parkedThread);
     }
   }

@@ -42,9 +42,16 @@ final class FairQueue<T> {
   /** Also the longest time for which one plan delays its operator's later requests. */
   private static final double EXCESS_BURST_SECONDS = 0.25;
 
-  /** The cost that started in an interval, and whether each rate delayed a request. */
+  /**
+   * The cost that started in an interval, whether each rate delayed a request, and whether one
+   * joined a queue.
+   */
   record Usage(
-      double totalCost, double maxOperatorCost, boolean isNodeLimited, boolean isOperatorLimited) {}
+      double totalCost,
+      double maxOperatorCost,
+      boolean isNodeLimited,
+      boolean isOperatorLimited,
+      boolean hasQueuedArrival) {}
 
   private record Entry<T>(T request, double cost, int byteCount, long arrivalMicros) {}
 
@@ -96,6 +103,7 @@ final class FairQueue<T> {
   private double maxOperatorCost;
   private boolean wasNodeLimited;
   private boolean wasOperatorLimited;
+  private boolean hasQueuedArrival;
 
   FairQueue(Rates rates, long maxQueuedBytes) {
     this.maxQueuedBytes = maxQueuedBytes;
@@ -140,6 +148,7 @@ final class FairQueue<T> {
 
   /** Returns false if the operator already holds as many bytes as remain free. */
   boolean offerRequest(String operator, T request, double cost, int bodyBytes, long nowMicros) {
+    hasQueuedArrival = true;
     int byteCount = bodyBytes + REQUEST_OVERHEAD_BYTES;
     Account account = getAccount(operator);
     if (account.queuedBytes + byteCount > maxQueuedBytes - queuedBytes) {
@@ -218,7 +227,10 @@ final class FairQueue<T> {
 
   /** Returns the usage since the previous call. */
   Usage finishInterval() {
-    Usage usage = new Usage(intervalCost, maxOperatorCost, wasNodeLimited, wasOperatorLimited);
+    Usage usage =
+        new Usage(
+            intervalCost, maxOperatorCost, wasNodeLimited, wasOperatorLimited, hasQueuedArrival);
+    hasQueuedArrival = false;
     intervalIndex++;
     intervalCost = 0;
     maxOperatorCost = 0;

@@ -25,7 +25,16 @@ final class RateController {
    * busy node without a queueing delay starts 60,000 small plans within the queue's timeout. See
    * journal/large-plan-bursts.md.
    */
-  private static final double BURST_OPERATOR_RATE = 7_000;
+  private static final double BURST_OPERATOR_RATE = 8_500;
+
+  /**
+   * Beside other operators, only a demand that lasts this many intervals raises the rate above
+   * {@link #BURST_OPERATOR_RATE}. The idle time of this node's threads says little about that of
+   * its peers or its host, and a burst may wait.
+   */
+  private static final int SUSTAINED_INTERVAL_COUNT = 80;
+
+  private static final double MIN_RATE_OF_OTHERS = 50;
 
   private static final double BURST_UTILIZATION_ALLOWANCE = 0.25;
 
@@ -60,6 +69,8 @@ final class RateController {
   private double meanRateOfOthers;
   private double previousDelaySeconds;
   private double onsetDelaySeconds;
+  private int excessIntervalCount;
+  private int idleIntervalCount;
   private int congestedIntervalCount;
   private int limitedIntervalCount;
   private int unlimitedIntervalCount;
@@ -84,8 +95,7 @@ final class RateController {
     double delaySeconds = delayMicros / 1e6;
     double allowance = operatorRate < BURST_OPERATOR_RATE ? BURST_UTILIZATION_ALLOWANCE : 0;
     updateOperatorRate(
-        usage.isOperatorLimited(),
-        delaySeconds > NEGLIGIBLE_DELAY_SECONDS ? 1 : utilization - allowance);
+        usage, delaySeconds > NEGLIGIBLE_DELAY_SECONDS ? 1 : utilization - allowance);
     if (nodeRate == Rates.UNLIMITED) {
       detectCongestion(delaySeconds);
     } else {
@@ -94,12 +104,24 @@ final class RateController {
     previousDelaySeconds = delaySeconds;
   }
 
-  private void updateOperatorRate(boolean isLimited, double utilization) {
+  private void updateOperatorRate(FairQueue.Usage usage, double utilization) {
+    boolean isLimited = usage.isOperatorLimited();
+    idleIntervalCount = isLimited || operatorRate > BURST_OPERATOR_RATE ? 0 : idleIntervalCount + 1;
+    if (idleIntervalCount == END_INTERVAL_COUNT) {
+      excessIntervalCount = 0;
+    } else if (isLimited && usage.hasQueuedArrival()) {
+      excessIntervalCount = Math.min(excessIntervalCount + 1, SUSTAINED_INTERVAL_COUNT);
+    }
+    boolean isBurst =
+        excessIntervalCount < SUSTAINED_INTERVAL_COUNT && meanRateOfOthers > MIN_RATE_OF_OTHERS;
     if (!isLimited) {
       operatorRate =
           INITIAL_OPERATOR_RATE + (operatorRate - INITIAL_OPERATOR_RATE) * OPERATOR_DECAY_FACTOR;
     } else if (utilization < LOW_UTILIZATION) {
-      operatorRate *= OPERATOR_INCREASE_FACTOR;
+      operatorRate =
+          Math.min(
+              operatorRate * OPERATOR_INCREASE_FACTOR,
+              isBurst ? Math.max(operatorRate, BURST_OPERATOR_RATE) : Rates.UNLIMITED);
     } else if (utilization > HIGH_UTILIZATION) {
       operatorRate *= OPERATOR_DECREASE_FACTOR;
     }

@@ -128,6 +128,25 @@ final class AdmissionPolicyTest {
   }
 
   @Test
+  void raisesOperatorRateForSustainedDemandButNotForBurst() {
+    List<Double> rates = new ArrayList<>();
+    runLoad(
+        16_000,
+        millis -> {
+          sendRush(2);
+          int requestCount = millis <= 1_000 ? 40 : 0;
+          for (int index = 0; index < (millis > 8_000 ? 14 : requestCount); index++) {
+            sendRequest("large", 1);
+          }
+          rates.add(policy.getRates().operatorRate());
+        });
+
+    assertThat(rates.subList(0, 8_000)).allMatch(rate -> rate <= 8_500);
+    assertThat(policy.getRefusalCount()).isZero();
+    assertThat(getP99Millis(request -> request.arrivalMillis > 14_000)).isLessThan(10);
+  }
+
+  @Test
   void refusesNoBurstWhilePeersKeepTheThreadBusy() {
     runLoad(
         20_000,

@@ -21,6 +21,7 @@ final class ClockSynchronizer {
   private long reachedMicros;
 
   private long shardCorrectionMicros;
+  private long predecessorMicros;
 
   ClockSynchronizer(
       MemberState member, MemberClock clock, PeerGroup peers, List<StreamReplica> streams) {
@@ -40,6 +41,10 @@ final class ClockSynchronizer {
             -ServiceClock.MAX_SMALL_CORRECTION_MICROS,
             ServiceClock.MAX_SMALL_CORRECTION_MICROS);
     reachedMicros = Math.max(reachedMicros, positionMicros);
+  }
+
+  void followPredecessor(long positionMicros) {
+    predecessorMicros = Math.max(predecessorMicros, positionMicros);
   }
 
   void removeLag() {
@@ -73,11 +78,15 @@ final class ClockSynchronizer {
       clock.service.setOffset(sortAndGetMedian(collectWallOffsets(link -> link.delay.hasSample())));
       long loggedPosition =
           streams.stream().mapToLong(StreamReplica::findMaxPosition).max().orElseThrow();
-      // Only a group without any entry, which is new or restored, trusts the wall clocks.
+      // Only a new or restored cluster, which has no entry yet, trusts the wall clocks.
       startMicros =
-          loggedPosition == 0
+          loggedPosition == 0 && !member.isSuccessor
               ? clock.getServiceMicros()
-              : Math.min(Positions.getMicros(loggedPosition), clock.getServiceMicros());
+              : Math.min(
+                  loggedPosition == 0
+                      ? findPredecessorMicros(now)
+                      : Positions.getMicros(loggedPosition),
+                  clock.getServiceMicros());
     }
     // Watermarks follow the clock, so one below the decided plans would decide nothing more.
     long closedPosition =
@@ -87,8 +96,17 @@ final class ClockSynchronizer {
     clock.position.startClock(now, Math.max(startMicros, decidedMicros) - now);
   }
 
+  /** A member in a new region learns the predecessor's clock only from its peers. */
+  private long findPredecessorMicros(long now) {
+    int peerCount =
+        collectOffsets(link -> link.delay.hasSample(), PeerLink::getSteeredOffsetMicros);
+    return predecessorMicros > 0 || peerCount == 0
+        ? predecessorMicros
+        : now + Arrays.stream(offsets, 0, peerCount).max().orElseThrow();
+  }
+
   private void followPeers(long now) {
-    long reachedOffset = reachedMicros - now;
+    long reachedOffset = Math.max(reachedMicros, predecessorMicros) - now;
     long minServiceOffset = clock.service.getOffsetMicros();
     long maxServiceOffset = minServiceOffset;
     for (PeerLink link : peers.getLinks()) {

@@ -89,9 +89,14 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
-  public void disableAutomaticFirstStart() {
-    requireStarted(false, "disableAutomaticFirstStart");
-    member.hasAutomaticFirstStart = false;
+  public void markSuccessor() {
+    requireStarted(false, "markSuccessor");
+    member.isSuccessor = true;
+  }
+
+  @Override
+  public void followPredecessor(long positionMicros) {
+    synchronizer.followPredecessor(positionMicros);
   }
 
   @Override

@@ -46,7 +46,8 @@ final class MemberState {
   /** See {@link Replicator#markDataLost}. */
   boolean hasLostData;
 
-  boolean hasAutomaticFirstStart = true;
+  /** See {@link Replicator#markSuccessor}. */
+  boolean isSuccessor;
 
   /** An {@link OperatorStatement} names the current incarnation. */
   boolean isAttested;

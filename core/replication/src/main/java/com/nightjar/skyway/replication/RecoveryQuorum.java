@@ -34,10 +34,7 @@ final class RecoveryQuorum {
     return hasAttestedQuorum()
         || hasDiskQuorum()
         || hasProxyQuorum()
-        || (!hasPromise
-            && member.hasAutomaticFirstStart
-            && lostDataMask == 0
-            && getMissingMask() == 0);
+        || (!hasPromise && !member.isSuccessor && lostDataMask == 0 && getMissingMask() == 0);
   }
 
   boolean hasMajority() {

@@ -20,9 +20,14 @@ public interface Replicator {
   void markDataLost();
 
   /**
-   * Makes a first start wait for {@link OperatorStatement.NewGroup}, even if all members answer.
+   * Reports that the group continues another's history. Its first start then needs {@link
+   * OperatorStatement.NewGroup}, because a disk from before the layout change is empty in it, and
+   * takes its position clock from {@link #followPredecessor}.
    */
-  void disableAutomaticFirstStart();
+  void markSuccessor();
+
+  /** Steers the position clock toward a time that the predecessor's has reached. */
+  void followPredecessor(long positionMicros);
 
   /**
    * Starts recovery after the replay.

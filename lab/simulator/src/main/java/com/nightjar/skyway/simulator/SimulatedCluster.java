@@ -31,6 +31,7 @@ final class SimulatedCluster {
   private final Set<Long> sentHashes = new HashSet<>();
 
   private SimulatedGeneration generation;
+  private long handoverCount;
   private long skippedMicros;
   private long skippedWallMicros;
   private boolean hasMajorityClockError;
@@ -68,6 +69,11 @@ final class SimulatedCluster {
 
   void setGeneration(SimulatedGeneration successor) {
     generation = successor;
+    handoverCount++;
+  }
+
+  long getHandoverCount() {
+    return handoverCount;
   }
 
   List<SimulatedGeneration> getGenerations() {
@@ -188,7 +194,10 @@ final class SimulatedCluster {
                   node.getGeneration().getId(),
                   process == null
                       ? "down"
-                      : process.getRegistry().getGenerationStatus() + " " + process.getStatus()));
+                      : List.of(
+                          process.getRegistry().getGenerationStatus(),
+                          "clock=" + process.getRegistry().getClockMicros(),
+                          process.getStatus())));
     }
     return text.toString();
   }

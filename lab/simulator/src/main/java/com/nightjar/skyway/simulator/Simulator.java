@@ -240,6 +240,8 @@ public final class Simulator {
           .counters()
           .forEach((name, value) -> counters.merge(name, value, Long::sum));
     }
+    counters.put("started_layout_changes", cluster.getGenerations().size() - 1L);
+    counters.put("finished_layout_changes", cluster.getHandoverCount());
     return new Result(summary, loop.getEventCount(), counters);
   }
 }

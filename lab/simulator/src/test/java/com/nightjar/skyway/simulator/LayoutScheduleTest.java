@@ -208,6 +208,40 @@ final class LayoutScheduleTest {
   }
 
   @Test
+  void successorTakesClockOfPredecessorWhileWallClocksAreYearAhead() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    Plan flight = script.createFlight(3, script.getCell(0));
+    script.submitPlan(script.getNode(0, 0), script.createFlight(3, script.getCell(0)));
+    script.cluster.setClocksAhead(script.cluster.getNodes(), 365 * 86_400 * SECOND_MICROS);
+    LayoutChange change = prepareChange(script, 3, 1);
+    script.cluster.getNodes().forEach(node -> node.setLargeClockError(0));
+    script.loop.runFor(11 * SECOND_MICROS);
+
+    finishChange(script, change);
+
+    assertThat(script.awaitStatus(script.sendPlan(script.getNode(0, 0), flight)))
+        .isEqualTo(Status.EXCLUDED);
+    script.checkPromises();
+  }
+
+  @Test
+  void successorKeepsClockLagOfPredecessor() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    script.cluster.getNodes().forEach(SimulatedNode::crashNode);
+    script.cluster.skipTime(3600 * SECOND_MICROS);
+    script.simulator.startCluster();
+    long lagMicros = getClockLagMicros(script.getNode(0, 0));
+
+    finishChange(script, prepareChange(script, 4, 2));
+
+    assertThat(lagMicros).isPositive();
+    assertThat(script.cluster.getNodes())
+        .extracting(LayoutScheduleTest::getClockLagMicros)
+        .containsOnly(lagMicros);
+    script.checkPromises();
+  }
+
+  @Test
   void removesRegionThatNeverReturns() {
     ScriptedCluster script = new ScriptedCluster(4, 1);
     script.submitPlan(script.getNode(0, 3), script.createFlight(1, script.getCell(0)));
@@ -302,6 +336,10 @@ final class LayoutScheduleTest {
   private static void awaitPhase(ScriptedCluster script, SimulatedNode node, Phase phase) {
     script.cluster.requireProgress(
         phase.name(), 5 * SECOND_MICROS, () -> getStatus(node).phase() == phase);
+  }
+
+  private static long getClockLagMicros(SimulatedNode node) {
+    return Objects.requireNonNull(node.getProcess()).getStatus().replication().clockLagMicros();
   }
 
   private static GenerationStatus getStatus(SimulatedNode node) {

@@ -89,6 +89,7 @@ public final class PredecessorFollower {
     } else if (response.after() <= postedPosition) {
       nextPage = page;
       nextBase = response.base();
+      registry.publishPredecessorPosition(response.through());
     }
   }
 

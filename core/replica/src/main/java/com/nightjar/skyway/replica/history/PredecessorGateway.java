@@ -1,10 +1,12 @@
 package com.nightjar.skyway.replica.history;
 
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
@@ -39,7 +41,10 @@ public final class PredecessorGateway {
     ResponseHandler<PeerMessage.HistoryResponse> handler =
         ResponseHandlers.createHandler(
             onResponse,
-            _ -> onResponse.accept(new PeerMessage.HistoryResponse(after, null, StoreBase.NONE)));
+            _ ->
+                onResponse.accept(
+                    new PeerMessage.HistoryResponse(
+                        after, Positions.ORIGIN, null, StoreBase.NONE)));
     ReplicaService predecessor = environment.findPredecessor();
     if (predecessor == null) {
       handler.onError(NodeStatus.createEndedError());
@@ -60,7 +65,7 @@ public final class PredecessorGateway {
                 environment.postToWorker(
                     readWorker,
                     new WorkerMessage.CallSucceeded<>(
-                        handler, createResponse(after, result.value(), base))),
+                        handler, createResponse(after, result, base))),
             error ->
                 environment.postToWorker(
                     readWorker, new WorkerMessage.CallFailed(handler, error))));
@@ -69,12 +74,16 @@ public final class PredecessorGateway {
 
   /** Drops the archived plans, whether or not this replica has removed them yet. */
   private static PeerMessage.HistoryResponse createResponse(
-      long after, PlanPage page, StoreBase base) {
+      long after, ReadResult<PlanPage> result, StoreBase base) {
+    PlanPage page = result.value();
     List<PlanRecord> records =
         page.records().stream()
             .filter(record -> !base.range().isRemoved(record.getPosition()))
             .toList();
     return new PeerMessage.HistoryResponse(
-        after, new PlanPage(records, page.completeThrough()), base.abridgeAfter(after));
+        after,
+        result.through(),
+        new PlanPage(records, page.completeThrough()),
+        base.abridgeAfter(after));
   }
 }

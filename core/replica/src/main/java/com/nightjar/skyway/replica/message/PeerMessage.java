@@ -37,6 +37,7 @@ public sealed interface PeerMessage extends WireMessage {
                   reader ->
                       new HistoryResponse(
                           reader.readLong(),
+                          reader.readLong(),
                           reader.readOptional(PlanPage::readFrom),
                           StoreBase.readFrom(reader))),
               new MessageCodec.Type<>(Ping.class, reader -> new Ping(reader.readInt())),
@@ -91,11 +92,12 @@ public sealed interface PeerMessage extends WireMessage {
   }
 
   /** The answer to a {@link HistoryRequest}. {@code page} is null if the gateway's read failed. */
-  record HistoryResponse(long after, @Nullable PlanPage page, StoreBase base)
+  record HistoryResponse(long after, long through, @Nullable PlanPage page, StoreBase base)
       implements PeerMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
-      base.writeTo(writer.writeLong(after).writeOptional(page, PlanPage::writeTo));
+      base.writeTo(
+          writer.writeLong(after).writeLong(through).writeOptional(page, PlanPage::writeTo));
     }
   }
 

@@ -43,6 +43,12 @@ public final class Sequencer {
    */
   private static final long ORIGIN_DELAY = Positions.createPosition(2_000_000, 0);
 
+  /**
+   * The predecessor's decided position trails its clock, and a clock follows another by whole
+   * seconds.
+   */
+  private static final long PREDECESSOR_DELAY_MICROS = 500_000;
+
   private final ReplicaConfig config;
   private final SequencerEnvironment environment;
   private final Counters counters = new Counters();
@@ -78,8 +84,7 @@ public final class Sequencer {
             events);
     replicator.setFailbackEnabled(false);
     if (config.generation().hasPredecessor()) {
-      // A disk from before the layout change is empty in this group.
-      replicator.disableAutomaticFirstStart();
+      replicator.markSuccessor();
     }
     pacer = new PacketPacer(config.topology().nodes().size(), config.flushIntervalMicros());
     batcher = new MessageBatcher<>(ProposalMessage.CODEC, this::sendBatch);
@@ -272,11 +277,9 @@ public final class Sequencer {
 
   private void exchangeReports() {
     raiseOrigin();
-    long copiedPosition = registry.getMinimum(PartitionProgress::appendPosition);
-    if (config.generation().hasPredecessor()
-        && copiedPosition <= registry.getGenerationRange().startPosition()) {
-      shardClocks.followPredecessor(
-          Positions.getMicros(copiedPosition), environment.getMonotonicMicros());
+    if (registry.getPredecessorPosition() != Positions.ORIGIN) {
+      replicator.followPredecessor(
+          Positions.getMicros(registry.getPredecessorPosition()) + PREDECESSOR_DELAY_MICROS);
     }
 
     // A node that is catching up does not take its stream back.

@@ -44,11 +44,6 @@ final class ShardClocks {
     }
   }
 
-  /** Steps toward a time that the predecessor's position clock has reached. */
-  void followPredecessor(long positionMicros, long nowMicros) {
-    replicator.followShards(findMedianDifferenceMicros(nowMicros), positionMicros);
-  }
-
   void receiveRequest(int senderNode, ProposalMessage.ClockRequest request) {
     // A recovering node's clocks are provisional.
     if (replicator.isVoting()) {

@@ -57,6 +57,7 @@ public final class StatusRegistry {
   private volatile long outageEndMicros;
   private volatile long highestEntryPosition;
   private volatile boolean hasDurableStart;
+  private volatile long predecessorPosition;
   private final AtomicReference<Configuration> configuration =
       new AtomicReference<>(Configuration.INITIAL);
   private final AtomicLong configurationThrough = new AtomicLong(Positions.ORIGIN);
@@ -140,6 +141,15 @@ public final class StatusRegistry {
   /** Adds what one partition knows. Unlike the other values, this one has several writers. */
   public void publishGenerationRange(GenerationRange range) {
     generationRange.accumulateAndGet(range, GenerationRange::mergeRange);
+  }
+
+  /** Sets how far the predecessor had decided at the last page of its history. */
+  public void publishPredecessorPosition(long position) {
+    predecessorPosition = position;
+  }
+
+  public long getPredecessorPosition() {
+    return predecessorPosition;
   }
 
   public GenerationRange getGenerationRange() {

@@ -11,6 +11,9 @@ final class PeerLink {
   final DelayEstimator delay = new DelayEstimator();
   final LagHistory lags = new LagHistory();
 
+  /** The lags by the monotonic clocks, which a step of a position clock does not raise. */
+  final LagHistory frameAges = new LagHistory();
+
   /** The lowest tail reported with the current promise. Any such tail completes the promise. */
   private final LogTail[] promiseTails;
 
@@ -36,13 +39,14 @@ final class PeerLink {
       return false;
     }
     long nowMicros = clock.getNowMicros();
-    if (report.isVoting()) {
-      lags.recordLag(nowMicros, clock.getSteeredMicros() - clocks.steeredMicros());
-    } else if (delay.hasSample()) {
-      // A peer that stalls while it recovers then leads its stream with a watermark lead. Its
-      // position clock is not set yet.
-      lags.recordLag(nowMicros, getLatenessMicros(nowMicros) + delay.getMinRoundTripMicros() / 2);
-    }
+    long ageMicros =
+        delay.hasSample() ? getLatenessMicros(nowMicros) + delay.getMinRoundTripMicros() / 2 : 0;
+    frameAges.recordLag(nowMicros, ageMicros);
+    // A peer that stalls while it recovers then leads its stream with a watermark lead. Its
+    // position clock is not set yet.
+    lags.recordLag(
+        nowMicros,
+        report.isVoting() ? clock.getSteeredMicros() - clocks.steeredMicros() : ageMicros);
     sequence = frame.sequence();
     clocks = frame.clocks();
     incarnations = frame.incarnations();

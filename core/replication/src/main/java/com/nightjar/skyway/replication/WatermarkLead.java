@@ -62,7 +62,7 @@ final class WatermarkLead {
             ? 0
             : link.lags.findRecurringLagMicros();
     // A stall that causes a fence costs every region so much that one justifies a short-lived lead.
-    long recentMicros = link.lags.findRecentLagMicros();
+    long recentMicros = link.frameAges.findRecentLagMicros();
     if (recentMicros > acceptedMicros + Timing.FENCE_TIMEOUT_MICROS) {
       lagMicros = Math.max(lagMicros, recentMicros);
     }

@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class HeapPretouch {
   /** Holds a day's plans and the garbage between two marking cycles. */
-  private static final long SINGLE_SHARD_HEAP_BYTES = 2000L << 20;
+  private static final long SINGLE_SHARD_HEAP_BYTES = 2600L << 20;
 
   private static final long MIN_HEAP_BYTES = 400L << 20;
 

@@ -10,6 +10,7 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
+import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
 import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
@@ -144,7 +145,27 @@ final class SnapshotReceiver {
 
     // Asking for every peer has all of them probed before the next choice.
     int[] usableRegions = listNextRegions(directory::isUsable);
-    return isFirstRequest || usableRegions.length == 0 ? offeringRegion : usableRegions[0];
+    if (isFirstRequest) {
+      return chooseFirstSource();
+    }
+    return usableRegions.length == 0 ? offeringRegion : usableRegions[0];
+  }
+
+  /**
+   * Gives each partition another live peer, because the nearest one also serves this region's
+   * clients.
+   */
+  private int chooseFirstSource() {
+    List<StreamStatus> streams = health.getReport().replication().streams();
+    int[] liveRegions =
+        IntStream.range(0, streams.size())
+            .filter(region -> region != config.getRegion() && streams.get(region).isOwnerTimely())
+            .toArray();
+    int offset =
+        config.getRegion() * config.shardMap().listShardPartitions(config.getShard()).length;
+    return liveRegions.length == 0
+        ? offeringRegion
+        : liveRegions[(offset + partition) % liveRegions.length];
   }
 
   private int findConfirmedSource() {

@@ -38,6 +38,10 @@ public record RuleEdit(
         reader.readOptional(BinaryReader::readInstant));
   }
 
+  public boolean changesCapacities() {
+    return defaultCapacity != null || !capacities.isEmpty() || defaultCells.size() > 0;
+  }
+
   public RuleEdit withStart(@Nullable Instant newStart) {
     return new RuleEdit(
         defaultCapacity, capacities, defaultCells, retiredCorridors, reinstatedCorridors, newStart);

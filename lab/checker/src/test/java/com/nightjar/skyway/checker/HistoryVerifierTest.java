@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -19,6 +20,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Verdict;
@@ -347,6 +349,28 @@ final class HistoryVerifierTest {
   }
 
   @Test
+  void judgesRuleChangeInComponentThatItViolates() {
+    addCapacityChange(0, null);
+    assertThat(listing.getLast().verdict().conflict().core()).isNotEmpty();
+    assertViolations();
+
+    listing.removeLast();
+    addCapacityChange(0, Verdict.ADMITTED);
+    assertViolations(Violation.WRONG_VERDICT);
+  }
+
+  @Test
+  void acceptsFlightsAboveInitialCapacityOnlyAfterRaise() {
+    int changeIndex = listing.size();
+    addCapacityChange(9, null);
+    IntStream.range(0, 4).forEach(index -> addFlight("raised-" + index, CELL));
+    assertViolations();
+
+    listing.remove(changeIndex);
+    assertViolations(Violation.WRONG_VERDICT);
+  }
+
+  @Test
   void detectsWrongDigest() {
     states.put(
         "node", new StateAnswer(1, 0, 0, StateSummary.EMPTY.formatDigest(), AppliedSet.of(10)));
@@ -366,6 +390,23 @@ final class HistoryVerifierTest {
   void allowsRealTimeInversionOnDisjointCells() {
     setExchange(DISTANT, new HistoryEntry.Exchange(Outcome.ANSWERED, 8000, 9000, 0));
     assertViolations();
+  }
+
+  /**
+   * Lists a change of the default capacity with {@code verdict}, or else with the serial rule's.
+   */
+  private void addCapacityChange(long capacity, Verdict verdict) {
+    RuleEdit edit = new RuleEdit(capacity, List.of(), CellSet.of(), List.of(), List.of(), null);
+    EncodedPlan plan =
+        PlanCodec.encodePlan(
+            new ConfigurationChange(0, edit).toPlan("authority", "change"), AIRSPACE);
+    long position = 10L * (listing.size() + 1);
+    listing.add(
+        new DecidedPlan(
+            plan,
+            position,
+            verdict != null ? verdict : rule.applyPlan(plan, position),
+            new Evidence(Evidence.Path.RESIDUE, 0, 0)));
   }
 
   private void addFlight(String reference, long cell) {

@@ -2,8 +2,11 @@ package com.nightjar.skyway.server.maintenance;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.AirspaceRules;
+import com.nightjar.skyway.model.CapacityDifference;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -13,6 +16,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
@@ -46,6 +50,7 @@ final class AirspaceChange {
   static void checkChange(History history, Airspace airspace) throws IOException {
     AirspaceChange change = new AirspaceChange(history.getAirspace(), airspace);
     change.checkGrid();
+    change.requireUnreplicatedCapacities(history);
     change.checkCapacities();
     change.checkNetworks();
     if (!change.extendedZones.isEmpty()) {
@@ -86,6 +91,26 @@ final class AirspaceChange {
       throw RequestException.createInvalid(
           "default_noise_db is %d, expected at most %d: it cannot increase",
           newConfig.defaultNoiseDb(), oldConfig.defaultNoiseDb());
+    }
+  }
+
+  /** Replicated capacities override the file's, so a raise there could be void, or even a fall. */
+  private void requireUnreplicatedCapacities(History history) throws IOException {
+    AirspaceConfig config = newAirspace.getConfig();
+    Airspace target =
+        new Airspace(
+            oldAirspace.getConfig().withCapacities(config.defaultCapacity(), config.capacities()));
+    if (CapacityDifference.addDifference(
+            RuleEdit.EMPTY, new AirspaceRules(oldAirspace, List.of()), 0, target)
+        .changesCapacities()) {
+      history.scanPlans(plan -> {
+        if (plan.isAdmittedChange()
+            && Configuration.Version.of(plan).edit() instanceof RuleEdit edit
+            && edit.changesCapacities()) {
+          throw RequestException.createInvalid(
+              "the capacities differ from those in the cluster directory's airspace.json, but are replicated by now; change them with 'skyway config airspace'");
+        }
+      });
     }
   }
 

@@ -6,9 +6,15 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RuleEdit;
+import com.nightjar.skyway.model.Verdict;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,6 +44,21 @@ class AirspaceChangeTest {
         .isEqualTo("default_capacity is 3, expected at least 4: it cannot decrease");
     assertThat(findRefusal(createConfig(4, 11, NETWORK)))
         .startsWith("the capacity of cell " + Cells.formatCell(NORTH_CELL) + " is 11");
+  }
+
+  @Test
+  void refusesOtherCapacitiesOnceTheyAreReplicated() throws IOException {
+    RuleEdit edit = new RuleEdit(8L, List.of(), CellSet.of(), List.of(), List.of(), null);
+    Plan change = new ConfigurationChange(0, edit).toPlan("authority", "raise");
+    history.plans.add(
+        new DecidedPlan(
+            PlanCodec.encodePlan(change, history.getAirspace()),
+            history.through,
+            Verdict.ADMITTED,
+            Evidence.EMPTY));
+
+    assertThat(findRefusal(createConfig(5, 12, NETWORK))).contains("skyway config airspace");
+    assertThat(findRefusal(EXTENDED)).isNull();
   }
 
   @Test

@@ -87,3 +87,30 @@ of 3, 5 and 12 members.
 Thirty single changes weakened one rule each in the source: six fences or limits, closing on fences, no truncation, no span check, a limit after a later promise, each kind of
 inheritance omitted, and so on. The scripted schedules caught 29. The survivor applied another ballot's limit. Its test had read the ballot before the new candidacy was
 synced, and so never held an election. The corrected test catches it. After the last change to the fence, 15,600 new seeds of the replication module's random schedules passed.
+
+## Second round: the onset, and three stalling regions
+
+On separate machines, three stalling regions cost 7 to 9 ms and a delayed one 10 ms more than a dead one. The simulation showed the first gap but not the second,
+so the second had to lie in the onset, which the simulated runs had left out. On nodes that onset lasted 2 s and had two takeovers, which is 4% of a run.
+
+Each row is one change, in simulated time. Each except the second has a test that fails when its file is reverted.
+
+| change | cause | gain |
+|---|---|---|
+| No slack for the peers between the usual and the fallback quorum | Slack was the distance to the nearer of the two. With three leads they lie up to 29 ms apart, and the peer that replaces *one* stalled voter was batched for 7 ms. | three stalling: p99 / p99.9 from 96 to 98 / 101 to 93 / 96, against 90 without a fault. Overlapping stalls: 112 to 104 |
+| Lag windows of 250 ms, not 1 s | A lead needs two windows. | The lead is set after 0.3 s. **No gain in latency alone,** because of the next row. |
+| Seals 550 ms ahead, not 220 | A slow owner's election and first commit outlasted the surrogate's last seal, so the hand-back caused a second takeover. | longest verdict at that hand-back from 119 to under 100. The owner forwards its plans 330 ms longer. |
+| A lead for 3 s after one stall that is long enough for a fence | Each of the first two stalls of 150 ms cost every region 100 ms. | On nodes, three slow seconds at the onset instead of four. |
+| Lags are recorded while a peer recovers | Five members that return with stalls of up to 120 ms raised the maximum from 125 to between 159 and 195. | On nodes, rejoining members took their streams back with leads of 79 to 218 ms. Its latency was not measured alone. |
+| A member that is rejoining or has a lead ranks last as a surrogate | A node that was still applying missed plans took over another's stream, and then stalled. | not measured alone |
+
+The one-stall rule first used the position clocks' lag, so a clock step of 80 ms caused a lead. It now uses the monotonic age of the frames.
+I did not extend it to stalls of 80 ms: any long collection would then make a region forward its plans.
+
+[Performance](../docs/performance.md#a-slow-or-failed-minority) has the runs on nodes: 1c8c43bf for the first and the third row, 143ff61c before its rebase for most others, and 4d3582cb, without
+these changes, for the last two. Those machines were too noisy to confirm a target of 5 ms. The median second's p99 was 111 without a fault, with three stalling regions (115 before, on other machines), with a
+delayed region and with a dead one. Over a whole run, three stalling regions gave 131 against 113, and the delay's first second had a maximum of 382. In the slow run without a fault, the two nodes that I examined
+kept their usual decision lag, so the time was lost outside the replication.
+
+The earlier release, on quieter machines and with `bench run`, gave these p99 / p99.9 / maximum: 102 / 109 / 127 without a fault, 104 / 114 / 167 with one stalling region, 107 / 135 / 326 with 0.5% loss, and
+367 / 652 / 774 when five lost power. The stall and the loss were not run again. 7,000 new seeds of the simulator passed before the last two small changes (5a84f981). [Rejoining](rejoin-time.md) has its own entry.

@@ -11,16 +11,16 @@ from result_files import download_available_files, download_files, publish_text,
 
 
 def export_listing(host, options, _):
-    """Records each region's digest, stops the nodes, and exports the plans of one node of each shard."""
+    """Records each region's digest, then stops one node of each shard and exports its plans."""
     if host.node is None:
         return 0
     if host.node["shard"] == 0:
         state = retry_call(lambda: host.run.call_api(host.node, "/v1/state", 30), "GET /v1/state", 90)
         publish_text(host.result_directory / f"digest-{options.label}-{host.name}", json.loads(state)["digest"])
-    download_digests(host, options.label)
-    host.process.stop_process(signal.SIGTERM)
     if host.node not in host.run.list_exporting_nodes():
         return 0
+    download_digests(host, options.label)
+    host.process.stop_process(signal.SIGTERM)
     listing_file = host.result_directory / f"listing-{options.label}-{host.name}"
     arguments = [
         *("bench", "export-listing", "--cluster", host.run.cluster_directory, "--name", host.node["name"]),
@@ -35,7 +35,7 @@ def export_listing(host, options, _):
 def download_digests(host, label):
     """Each region's digest covers all shards, so no node may stop before they are recorded."""
     sources = [(node["host"], f"digest-{label}-{node['host']}") for node in host.run.list_shard_groups()[0]]
-    if not download_available_files(sources, host.download_directory / label, 20):
+    if not download_available_files(sources, host.download_directory / label, 40):
         sys.exit("no region has recorded its digest")
 
 

@@ -8,12 +8,6 @@ import java.util.Arrays;
  * majority. Every other link has <i>slack</i>. See journal/frame-pacing.md.
  */
 final class FramePacer {
-  /**
-   * From this flush interval on, the machines are small, and a packet costs more latency under load
-   * than waiting for the next one does. See journal/shard-packets.md.
-   */
-  private static final long MIN_SPARSE_FLUSH_INTERVAL_MICROS = 6_000;
-
   private final MemberState member;
   private final PeerGroup peers;
   private final PeerHealth health;
@@ -61,16 +55,8 @@ final class FramePacer {
   /** Returns the time between two frames to {@code peer} while entries for it wait. */
   long getEntryIntervalMicros(int peer) {
     return Math.min(
-        (isSparse() ? member.flushIntervalMicros : member.pollIntervalMicros) + getSlackMicros(peer) - getRequestedVoteDelayMicros(peer),
+        member.pollIntervalMicros + getSlackMicros(peer) - getRequestedVoteDelayMicros(peer),
         getBusyIntervalMicros(peer));
-  }
-
-  /**
-   * Returns the least time between a frame to {@code leader} and the next one with a vote. Such a
-   * frame takes entries along, which in turn need a vote.
-   */
-  long getVoteIntervalMicros(int leader) {
-    return isSparse() ? member.flushIntervalMicros + 2 * getVoteDelayMicros(leader) : 0;
   }
 
   /** Returns the time between two frames to {@code peer} while it lacks votes on other streams. */
@@ -119,10 +105,6 @@ final class FramePacer {
             health.getQuorumRoundTripMicros() - roundTripMicros,
             roundTripMicros - fallbackRoundTripMicros);
     return computeSlackMicros(Math.max(0, marginMicros));
-  }
-
-  private boolean isSparse() {
-    return member.flushIntervalMicros >= MIN_SPARSE_FLUSH_INTERVAL_MICROS;
   }
 
   /** Leaves a third of {@code marginMicros} to absorb jitter. */

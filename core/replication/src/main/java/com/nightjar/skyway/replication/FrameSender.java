@@ -72,7 +72,7 @@ final class FrameSender {
 
   /** Sends the frames whose votes cannot wait for the next poll. */
   void sendDueVotes() {
-    sendFrames(this::isVoteDue);
+    sendFrames(link -> isVoteDue(outboxes.get(link.peer)));
   }
 
   private void sendFrames(Predicate<PeerLink> filter) {
@@ -96,14 +96,13 @@ final class FrameSender {
       intervalMicros = pacer.getHeartbeatIntervalMicros(link.peer);
     }
     return isDue(outbox.sentAtMicros + intervalMicros)
-        || isVoteDue(link)
+        || isVoteDue(outbox)
         || outbox.sentChangeCount != member.changeCount
         || !outbox.requests.isEmpty();
   }
 
-  private boolean isVoteDue(PeerLink link) {
-    Outbox outbox = outboxes.get(link.peer);
-    return isDue(outbox.voteDeadlineMicros) && isDue(outbox.sentAtMicros + pacer.getVoteIntervalMicros(link.peer));
+  private boolean isVoteDue(Outbox outbox) {
+    return isDue(outbox.voteDeadlineMicros);
   }
 
   /** Returns whether no later poll is nearer to {@code deadlineMicros}. */

@@ -43,19 +43,6 @@ class FrameTimingTest {
   }
 
   @Test
-  void sendsFewFramesAtFlushIntervalOfSmallMachines() {
-    VerdictTimer timer = new VerdictTimer(1, 6_000);
-    timer.submitIntervalMicros = 200;
-    SimulatedMember dallas = timer.group.getMember(5);
-    Arrays.fill(dallas.sentFrameCounts, 0);
-
-    timer.runLoad(SECOND_MICROS);
-
-    assertThat(Arrays.stream(dallas.sentFrameCounts).sum()).isLessThan(1_200);
-    assertThat(timer.measureLatencyMicros(_ -> true, 0.99)).isLessThan(100_000);
-  }
-
-  @Test
   void stopsDeferringFramesToSubstituteOfCrashedVoters() {
     group.appendIntervalMicros = 100;
     group.getMember(3).crashProcess();

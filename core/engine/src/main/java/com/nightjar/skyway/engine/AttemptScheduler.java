@@ -298,7 +298,7 @@ final class AttemptScheduler {
     attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, evaluation.worstCaseUnits);
     if (attempt.path == Evidence.Path.CERTIFIED) {
       if (evaluation.isInadmissible()) {
-        attempt.path = Evidence.Path.DOOMED;
+        attempt.path = Evidence.Path.INADMISSIBLE;
       } else if (!evaluation.blockers.isEmpty() || evaluation.view.hasUsedRelease()) {
         attempt.path = Evidence.Path.RESIDUE;
       }

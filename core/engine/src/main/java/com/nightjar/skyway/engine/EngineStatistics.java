@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record EngineStatistics(
     long certifiedCount,
-    long doomedCount,
+    long inadmissibleCount,
     long residueCount,
     long undecidedCount,
     long livePlanCount,

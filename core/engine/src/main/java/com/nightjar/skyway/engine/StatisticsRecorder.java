@@ -34,7 +34,7 @@ final class StatisticsRecorder {
   EngineStatistics createStatistics(EngineState state) {
     return new EngineStatistics(
         pathCounts[Evidence.Path.CERTIFIED.ordinal()] + pathCounts[Evidence.Path.GUARDED.ordinal()],
-        pathCounts[Evidence.Path.DOOMED.ordinal()],
+        pathCounts[Evidence.Path.INADMISSIBLE.ordinal()],
         pathCounts[Evidence.Path.RESIDUE.ordinal()],
         undecidedCount,
         state.plans.getRowCount(),

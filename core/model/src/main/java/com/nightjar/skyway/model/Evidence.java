@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import java.util.Locale;
 import java.util.List;
 
 /**
@@ -18,7 +19,7 @@ public record Evidence(Path path, long frontier, long worstCaseUnits, long decis
   public static final Evidence EMPTY = new Evidence(Path.CERTIFIED, Positions.ORIGIN, 0);
 
   private static final List<Path> PATHS_BY_SEVERITY =
-      List.of(Path.CERTIFIED, Path.GUARDED, Path.RESIDUE, Path.DOOMED);
+      List.of(Path.CERTIFIED, Path.GUARDED, Path.RESIDUE, Path.INADMISSIBLE);
   private static final List<Path> PATHS = List.of(Path.values());
 
   /** The decision delay is stored above this many bits of the path. */
@@ -29,7 +30,7 @@ public record Evidence(Path path, long frontier, long worstCaseUnits, long decis
     /** Passed the guard, and commutes with all plans that were undecided. */
     CERTIFIED,
     /** Not admissible even in the best case. */
-    DOOMED,
+    INADMISSIBLE,
     /** Decided in order with the plans that it conflicts with. */
     RESIDUE,
     /**
@@ -37,6 +38,18 @@ public record Evidence(Path path, long frontier, long worstCaseUnits, long decis
      * changed.
      */
     GUARDED;
+
+    public static Path parseApiName(String name) {
+      return PATHS.stream()
+          .filter(path -> path.getApiName().equalsIgnoreCase(name))
+          .findFirst()
+          .orElseThrow(() -> RequestException.createInvalid("path is \"%.128s\", expected one of %s", name, PATHS.stream().map(Path::getApiName).toList()));
+    }
+
+    /** The API's name of {@link #INADMISSIBLE} differs, and clients depend on it. */
+    public String getApiName() {
+      return this == INADMISSIBLE ? "doomed" : name().toLowerCase(Locale.ROOT);
+    }
 
     public boolean hasPassedGuard() {
       return this == CERTIFIED || this == GUARDED;

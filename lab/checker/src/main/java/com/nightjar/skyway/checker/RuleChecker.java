@@ -73,8 +73,8 @@ final class RuleChecker {
     } else if (certificateDefect != null) {
       reportDefect(Violation.INVALID_CERTIFICATE, listed, certificateDefect);
     } else if (expected.status() == Status.ADMITTED
-        && listed.evidence().path() == Evidence.Path.DOOMED) {
-      reportDefect(Violation.INVALID_CERTIFICATE, listed, "it is admitted, but its path is doomed");
+        && listed.evidence().path() == Evidence.Path.INADMISSIBLE) {
+      reportDefect(Violation.INVALID_CERTIFICATE, listed, "it is admitted, but its path is INADMISSIBLE");
     }
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.Evidence;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -83,6 +84,11 @@ public final class AnswerJson {
         Instant.class,
         (generator, time) -> generator.writeString(Rfc3339.formatTime(time)),
         input -> Instant.EPOCH.plusNanos(input.readTimeNanos()));
+    addType(
+        module,
+        Evidence.Path.class,
+        (generator, path) -> generator.writeString(path.getApiName()),
+        input -> Evidence.Path.parseApiName(input.readString()));
     addType(module, CellSet.class, JsonOutput::writeCells, JsonInput::readCells);
     addType(module, Topology.class, TopologyJson::writeTopology, TopologyJson::readTopology);
     addType(module, ShardMap.class, ShardMapJson::writeShardMap, ShardMapJson::readShardMap);

@@ -26,6 +26,13 @@ class AnswerJsonTest {
   private static final PlanId ID = new PlanId(1, 2, 3);
 
   @Test
+  void keepsApiNameOfInadmissiblePath() throws IOException {
+    byte[] json = AnswerJson.formatAnswer(Evidence.Path.INADMISSIBLE);
+    assertThat(json).asString().isEqualTo("\"doomed\"");
+    assertThat(AnswerJson.parseAnswer(json, Evidence.Path.class)).isEqualTo(Evidence.Path.INADMISSIBLE);
+  }
+
+  @Test
   void writesZeroLayerAndEmptyCoreButNoAbsentField() {
     Verdict verdict =
         Verdict.createExcluded(

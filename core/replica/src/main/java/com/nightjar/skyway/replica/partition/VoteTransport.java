@@ -265,13 +265,13 @@ final class VoteTransport {
   }
 
   /**
-   * Other plans wait for a vote in the residue, but rarely for one on a doomed attempt. A client
+   * Other plans wait for a vote in the residue, but rarely for one on an inadmissible attempt. A client
    * may wait at the node that stamped or asked.
    */
   private static Urgency selectUrgency(
       SharedAttempt.Address target, SharedAttempt shared, boolean isRequest) {
     Evidence.Path path = shared.combinedEvidence.path();
-    if (path == Evidence.Path.RESIDUE || (shared.isInadmissible && path != Evidence.Path.DOOMED)) {
+    if (path == Evidence.Path.RESIDUE || (shared.isInadmissible && path != Evidence.Path.INADMISSIBLE)) {
       return Urgency.IMMEDIATE;
     }
     boolean isAwaited =

@@ -14,7 +14,7 @@ final class EngineTotals {
   static EngineStatistics sumStatistics(List<EngineStatistics> engines) {
     return new EngineStatistics(
         sumValues(engines, EngineStatistics::certifiedCount),
-        sumValues(engines, EngineStatistics::doomedCount),
+        sumValues(engines, EngineStatistics::inadmissibleCount),
         sumValues(engines, EngineStatistics::residueCount),
         sumValues(engines, EngineStatistics::undecidedCount),
         sumValues(engines, EngineStatistics::livePlanCount),

@@ -71,7 +71,7 @@ final class NodeMetrics {
     addGauge("index.limit.bytes", status -> status.memory().indexLimitBytes());
     addGauge("memory.full", status -> status.memory().level() == MemoryLevel.NORMAL ? 0 : 1);
     addCounter("certified.plans", status -> status.engine().certifiedCount());
-    addCounter("doomed.plans", status -> status.engine().doomedCount());
+    addCounter("doomed.plans", status -> status.engine().inadmissibleCount());
     addCounter("residue.plans", status -> status.engine().residueCount());
     addGauge("layout.generation", _ -> current.get().getLayout().generation());
   }

@@ -18,7 +18,7 @@ final class PlanRateMeter {
   /** Is called every {@link #INTERVAL_MILLIS}. */
   void takeSample() {
     EngineStatistics engine = replica.getStatus().engine();
-    long count = engine.certifiedCount() + engine.doomedCount() + engine.residueCount();
+    long count = engine.certifiedCount() + engine.inadmissibleCount() + engine.residueCount();
     rate = 1000.0 * (double) (count - previousCount) / INTERVAL_MILLIS;
     previousCount = count;
   }

@@ -84,7 +84,7 @@ open" takes under 3,200 steps; it was near the bound of 2^19 nodes. Deleting ran
 
 **What remains.** The corridor check is 37% of `dense-conflicts`, which still costs 1.5 times the rush: 17% in the walk, mostly cache misses, 8% in
 the guard, 5% reading reservations and 3% in cores. A short constraint that passes costs 6 µs. One that waits and is excluded costs 55, in two evaluations.
-Prefetching the intervals of a clause's corridors left the walk at 17%. Keeping the first evaluation's clauses for the second was not built; it would save about 5%.
+Prefetching the intervals of a clause's corridors left the walk at 17%. [dense-conflicts](dense-conflicts.md) continues from here.
 A component with thousands of clauses in one slot still costs each plan on it time in proportion.
 
 ## An independent check

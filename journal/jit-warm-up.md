@@ -162,3 +162,17 @@ These were not measured apart. Then we tried to forbid the traps. Rows are singl
 
 A limit of 0 (dc93756) left 4 to 9 deoptimizations in those 4 s, and we first took it for free. It cost the engine 35%, and a profile showed a native call for each capturing lambda.
 A nice value of 8 for the compiler from the start doubled the start-up to 90 s, because the warm-up's own threads then outranked it.
+
+## One connection limited the warm-up
+
+Under `dense-conflicts` and `bookings`, engine methods still deoptimized after the training had been given those shapes. Its log showed why: 35,000 answers, of about
+170,000. One plan in 17 used a single HTTP/1.1 connection, where each takes a round trip, and the sender waited for it. That limited all traffic to about 600 plans a second,
+so the training ran into its limit of 60 s before its crash. A plan now takes HTTP/2 if that connection is full.
+
+Each row is one run of each workload, with three secure nodes at 40,000/s on a shared machine. Other changes landed between the rows.
+
+| `dense-conflicts`; `bookings` | start, s | deoptimizations a node in 15 s | C2's cores a node in the first 5 s |
+|---|---|---|---|
+| warm-up with `incident` (the rush: 36 s, 36 and 0.21) | 43; 33 | 48; 45 | 0.36; 0.25 |
+| training and warm-up with `mixed` | 42; 43 | 43; 47 | 0.17; 0.22 |
+| **and no wait for HTTP/1.1** | 25; 21 | 23; 20 | 0.11; 0.11 |

@@ -56,3 +56,12 @@ second, and every 429 came from the fair queue.
 - In the overload, young collections paused for 50 to 160 ms, against 6 to 35 ms afterwards.
 - Queued requests and delayed refusals hold their HTTP/2 streams, of which a connection has 4,096. The load generator shares connections among operators,
   and in the overload it often found no free stream or window for 2 s. A higher limit was not tried: it also raises the memory that one connection can hold.
+
+## The store's index
+
+Each zone of a flight was indexed on every day from its first reservation to its last. So a recurring booking visited its keys once for each leg and day, and a plan of 10,000 scattered cells
+with one more reservation a month later would have had 300,000 keys. A zone now gets the days of its own reservations. Under `bookings`, visiting those keys fell from 12.6% to 8.7% of the
+store's thread, but the extraction as a whole did not get cheaper. The gain is the bound.
+
+Indexing a plan in the engine is still not sliced. A route or a recurring booking of 10,000 triples takes 0.25 to 0.65 ms, and a freeze of 10,000 adjacent cells with 256 cancellations 0.6 to 1.1 ms.
+Only scattered cells take longer: 5 to 6 ms for a flight and 8 to 10 ms for a freeze, divided among the partitions. Slicing would let a higher plan into a bucket before a lower one.

@@ -62,6 +62,26 @@ class HyperedgeTest {
     checkHyperedge(100, Rule.CORRIDOR, plans);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void findsCorridorCoreAfterEitherOutcomeOfLastReserver(boolean isCommitted) {
+    ScriptedShard shard = new ScriptedShard(4);
+    Attempt first = shard.submitPlan(1, createFlight("first", 1, CORRIDOR_CELL));
+    Attempt last = shard.addPlan(2, createFlight("last", 1, CORRIDOR_CELL));
+    Attempt access = shard.addPlan(3, createConstraints("access", createClause(false, 1, 1, 2)));
+    Attempt closure = shard.submitPlan(4, createConstraints("closure", createClause(true, 1, 0, 2)));
+    shard.commitAttempt(access);
+    assertThat(shard.findStatus(closure)).isNull();
+
+    if (isCommitted) {
+      shard.commitAttempt(last);
+    } else {
+      shard.voidAttempt(last);
+    }
+
+    assertThat(shard.getConflict(closure).core()).isEqualTo(ScriptedShard.listIds(isCommitted ? last : first, access));
+  }
+
   @Test
   void certifiesBesideUndecidedPlanOnlyWithCertificate() {
     List<Status> statuses = new ArrayList<>();

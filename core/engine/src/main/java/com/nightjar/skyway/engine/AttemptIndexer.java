@@ -1,5 +1,10 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
@@ -29,7 +34,10 @@ final class AttemptIndexer {
   /** A larger footprint's buckets are prefetched in parts of this size, and not with its batch. */
   private static final int PREFETCHED_AREA_COUNT = 256;
 
-  private final EngineState state;
+  private final EngineConfig config;
+private final ResourceIndex resources;
+private final PlanTable plans;
+private final OperatorQuotas quotas;
   private final AttemptQueues queues;
   private final LoadGuard guard;
   private final AttemptScheduler scheduler;
@@ -40,12 +48,16 @@ final class AttemptIndexer {
   private long prefetchSum;
 
   AttemptIndexer(
-      EngineState state, AttemptQueues queues, LoadGuard guard, AttemptScheduler scheduler) {
-    this.state = state;
+      EngineConfig config, ResourceIndex resources, PlanTable plans, OperatorQuotas quotas, FootprintBuilder footprints, AttemptQueues queues, LoadGuard guard, AttemptScheduler scheduler) {
+    this.config = config;
+this.resources = resources;
+this.plans = plans;
+this.quotas = quotas;
+this.footprints = footprints;
     this.queues = queues;
     this.guard = guard;
     this.scheduler = scheduler;
-    footprints = state.createFootprintBuilder();
+    
   }
 
   void enqueueAttempt(TrackedAttempt attempt) {
@@ -123,7 +135,7 @@ final class AttemptIndexer {
     for (TrackedAttempt attempt : attempts) {
       sum +=
           attempt.zones.length
-              + state.plans.getOperatorHash(attempt.handle)
+              + plans.getOperatorHash(attempt.handle)
               + attempt.plan.id().hashLow();
     }
     for (TrackedAttempt attempt : attempts) {
@@ -148,14 +160,14 @@ final class AttemptIndexer {
 
   private void addToIndex(TrackedAttempt attempt, TileFootprint footprint) {
     List<Area> areas = footprint.areas();
-    state.quotas.addFootprint(attempt.handle, footprint);
+    quotas.addFootprint(attempt.handle, footprint);
     for (int index = 0; index < areas.size(); index++) {
       if (areas.size() > PREFETCHED_AREA_COUNT && index % PREFETCHED_AREA_COUNT == 0) {
         prefetchBuckets(
             areas.subList(index, Math.min(index + PREFETCHED_AREA_COUNT, areas.size())));
       }
       Area area = areas.get(index);
-      long maxUnits = state.reservations.addEntry(area, attempt.handle, footprint);
+      long maxUnits = resources.reservations.addEntry(area, attempt.handle, footprint);
       if (attempt.isUndecided()) {
         guard.checkArea(attempt, footprint, area, maxUnits);
       }
@@ -163,18 +175,18 @@ final class AttemptIndexer {
     for (int index = 0; index < footprint.constraints().size(); index++) {
       TileConstraint constraint = footprint.constraints().get(index);
       attempt.candidateRuleMask |= LoadGuard.getRuleBit(constraint.rule());
-      state.addConstraint(constraint, footprint.constraints().size());
+      resources.addConstraint(constraint, footprint.constraints().size());
     }
   }
 
   private void prefetchBuckets(List<Area> areas) {
-    state.reservations.prefetchAreas(areas, state.airspace.getConfig().defaultCapacity() - 1L);
+    resources.reservations.prefetchAreas(areas, resources.airspace.getConfig().defaultCapacity() - 1L);
   }
 
   /** {@code zones} is sorted, so its network zones are last. */
   private boolean mayHaveOwnNetworkZone(int[] zones) {
     for (int index = zones.length - 1; index >= 0 && Zones.isNetworkZone(zones[index]); index--) {
-      if (state.isOwnZone(zones[index])) {
+      if (config.isOwnZone(zones[index])) {
         return true;
       }
     }

@@ -1,5 +1,10 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
@@ -26,7 +31,8 @@ final class AttemptScheduler {
    */
   private static final int MAX_BLOCKED_SHARED_COUNT = 24;
 
-  private final EngineState state;
+  private final PlanDirectory directory;
+private final ChangeLog changes;
   private final EnginePositions positions;
   private final AttemptQueues queues;
   private final EngineListener listener;
@@ -48,7 +54,7 @@ final class AttemptScheduler {
   private final ArrayDeque<TrackedAttempt> suspendedAttempts = new ArrayDeque<>();
 
   AttemptScheduler(
-      EngineState state,
+      PlanDirectory directory, ChangeLog changes,
       EnginePositions positions,
       AttemptQueues queues,
       EngineListener listener,
@@ -57,7 +63,8 @@ final class AttemptScheduler {
       Evaluator evaluator,
       int sliceCost) {
     this.sliceCost = sliceCost;
-    this.state = state;
+    this.directory = directory;
+this.changes = changes;
     this.positions = positions;
     this.queues = queues;
     this.listener = listener;
@@ -69,38 +76,38 @@ final class AttemptScheduler {
 
   /** Creates an attempt, and links it to the other attempts of its plan and to its targets. */
   TrackedAttempt registerAttempt(long position, EncodedPlan plan, int[] zones, boolean isShared) {
-    int[] siblings = state.plans.listHandles(plan.id());
+    int[] siblings = directory.plans.listHandles(plan.id());
     PlanCodec.Preamble preamble = PlanCodec.decodePreamble(plan.content());
     long operatorHash = PlanCodec.hashOperator(plan.content());
     int handle = retention.addRow(plan.id(), operatorHash, position, preamble.latestEndSeconds());
 
     TrackedAttempt attempt =
         new TrackedAttempt(position, plan, preamble.replaces(), handle, zones, isShared);
-    state.directory.attempts.setAttempt(handle, attempt);
+    directory.attempts.setAttempt(handle, attempt);
     statistics.recordAdded();
     if (plan.id().isChange()) {
       attempt.candidateRuleMask = Evaluator.ALL_RULES;
       attempt.path = Evidence.Path.RESIDUE;
-      state.changes.addAttempt(attempt);
+      changes.addAttempt(attempt);
     }
-    if (state.directory.replacements.isUndecidedTarget(plan.id())) {
-      state.plans.setFlag(handle, PlanTable.Flag.TARGETED);
+    if (directory.replacements.isUndecidedTarget(plan.id())) {
+      directory.plans.setFlag(handle, PlanTable.Flag.TARGETED);
     }
     if (!attempt.targets.isEmpty()) {
       attempt.candidateRuleMask |= LoadGuard.getRuleBit(Rule.TARGET_INACTIVE);
       for (PlanId target : attempt.targets) {
         boolean isDecided = false;
-        for (int targetHandle : state.plans.listHandles(target)) {
-          state.plans.setFlag(targetHandle, PlanTable.Flag.TARGETED);
+        for (int targetHandle : directory.plans.listHandles(target)) {
+          directory.plans.setFlag(targetHandle, PlanTable.Flag.TARGETED);
           attempt.targetHandle = targetHandle;
-          isDecided |= state.plans.hasFlag(targetHandle, PlanTable.Flag.DECIDED);
+          isDecided |= directory.plans.hasFlag(targetHandle, PlanTable.Flag.DECIDED);
         }
-        state.directory.replacements.addUndecided(attempt, target, isDecided);
+        directory.replacements.addUndecided(attempt, target, isDecided);
       }
     }
     if (linkSiblings(attempt, siblings)
         || (!retention.isRowRetained(preamble)
-            && state.directory.history.findPlanById(plan.id()) != null)) {
+            && directory.history.findPlanById(plan.id()) != null)) {
       // The caller has no handle yet, so onDropped is called in the next step.
       removeFromWorstCase(attempt);
       attempt.isDuplicate = true;
@@ -159,17 +166,14 @@ final class AttemptScheduler {
   void removeFromWorstCase(TrackedAttempt attempt) {
     if (!attempt.isInadmissible) {
       attempt.isInadmissible = true;
-      state.removePlan(attempt.handle);
+      retention.removePlan(attempt.handle);
       if (attempt.plan.id().isChange()) {
-        state.changes.removeAttempt(attempt);
+        changes.removeAttempt(attempt);
       }
       if (attempt.getPhase() == Phase.EVALUATING) {
-        TileFootprint footprint = attempt.getFootprint();
-        for (Area area : footprint.areas()) {
-          state.reservations.removeEntry(area, attempt.handle, footprint);
-        }
+        retention.removeEntries(attempt.handle, attempt.getFootprint());
       }
-      state.directory.replacements.removeAttempt(attempt);
+      directory.replacements.removeAttempt(attempt);
       WaitGroup.wakeGroups(attempt, wokenGroups);
     }
   }
@@ -180,11 +184,11 @@ final class AttemptScheduler {
     if (attempt.isDeferred) {
       queues.deferred.remove(attempt);
     }
-    state.plans.dropRow(attempt.handle);
-    state.directory.attempts.setAttempt(attempt.handle, null);
+    directory.plans.dropRow(attempt.handle);
+    directory.attempts.setAttempt(attempt.handle, null);
     statistics.recordDropped();
     if (attempt.hasSibling) {
-      readyAttempts.addAll(state.directory.listUndecidedAttempts(attempt.plan.id()));
+      readyAttempts.addAll(directory.listUndecidedAttempts(attempt.plan.id()));
     }
     listener.onDropped(attempt);
   }
@@ -198,10 +202,10 @@ final class AttemptScheduler {
       throw new IllegalStateException(
           "plan %s is admitted, but was marked inadmissible".formatted(plan.getId()));
     } else {
-      state.plans.setFlag(attempt.handle, PlanTable.Flag.ADMITTED);
-      state.directory.replacements.markAdmitted(attempt);
+      directory.plans.setFlag(attempt.handle, PlanTable.Flag.ADMITTED);
+      directory.replacements.markAdmitted(attempt);
       if (plan.getId().isChange()) {
-        state.changes.admitAttempt(attempt, plan);
+        changes.admitAttempt(attempt, plan);
       }
       WaitGroup.wakeGroups(attempt, wokenGroups);
     }
@@ -209,14 +213,14 @@ final class AttemptScheduler {
     if (attempt.isDeferred) {
       queues.decidedDeferred.add(attempt);
     }
-    state.plans.setFlag(attempt.handle, PlanTable.Flag.DECIDED);
+    directory.plans.setFlag(attempt.handle, PlanTable.Flag.DECIDED);
     statistics.recordDecided(plan, attempt.dependencyDepth);
     if (isReported) {
       listener.onDecided(attempt, plan);
     }
     if (attempt.hasSibling) {
       // The lower attempts are void, and the higher ones are duplicates.
-      state.directory.listUndecidedAttempts(plan.getId()).forEach(this::dropAttempt);
+      directory.listUndecidedAttempts(plan.getId()).forEach(this::dropAttempt);
     }
   }
 
@@ -225,10 +229,10 @@ final class AttemptScheduler {
     boolean isDuplicate = false;
     for (int sibling : siblings) {
       attempt.hasSibling = true;
-      if (state.plans.hasFlag(sibling, PlanTable.Flag.DECIDED)) {
-        isDuplicate |= state.plans.getPosition(sibling) <= attempt.position;
+      if (directory.plans.hasFlag(sibling, PlanTable.Flag.DECIDED)) {
+        isDuplicate |= directory.plans.getPosition(sibling) <= attempt.position;
       } else {
-        state.directory.getAttempt(sibling).hasSibling = true;
+        directory.getAttempt(sibling).hasSibling = true;
       }
     }
     return isDuplicate;
@@ -252,7 +256,7 @@ final class AttemptScheduler {
   private void evaluateAttempt(TrackedAttempt attempt) {
     if (attempt.candidateRuleMask == 0) {
       attempt.setVote(
-          Verdict.ADMITTED, positions.appendPosition, state.changes.getLastRulePosition());
+          Verdict.ADMITTED, positions.appendPosition, changes.getLastRulePosition());
       finishAttempt(attempt);
     } else {
       handleEvaluation(attempt, evaluateRules(attempt, createView(attempt)));
@@ -279,7 +283,7 @@ final class AttemptScheduler {
   }
 
   private PlanView createView(TrackedAttempt attempt) {
-    PlanView view = new PlanView(state.directory, attempt.position);
+    PlanView view = new PlanView(directory, attempt.position);
     if (attempt.hasSibling) {
       // This attempt gets a verdict only if the lower ones are void.
       view.ignorePlan(attempt.plan.id());
@@ -319,7 +323,7 @@ final class AttemptScheduler {
     }
     Verdict vote = evaluation.findVote();
     if (vote != null) {
-      attempt.setVote(vote, positions.appendPosition, state.changes.getLastRulePosition());
+      attempt.setVote(vote, positions.appendPosition, changes.getLastRulePosition());
     }
     finishAttempt(attempt);
     if (attempt.isShared
@@ -352,7 +356,7 @@ final class AttemptScheduler {
 
   private @Nullable Verdict findAssumedVote(
       TrackedAttempt attempt, TrackedAttempt blocker, boolean isBlockerAdmitted) {
-    PlanView view = new PlanView(state.directory, attempt.position);
+    PlanView view = new PlanView(directory, attempt.position);
     view.assumeOutcome(blocker.handle, isBlockerAdmitted);
     return evaluateRules(attempt, view).findVote();
   }
@@ -363,7 +367,7 @@ final class AttemptScheduler {
       return;
     }
     if (attempt.hasSibling
-        && state.directory.listUndecidedAttempts(attempt.plan.id()).stream()
+        && directory.listUndecidedAttempts(attempt.plan.id()).stream()
             .anyMatch(sibling -> sibling.position < attempt.position)) {
       attempt.path = attempt.isInadmissible ? attempt.path : Evidence.Path.RESIDUE;
       return;

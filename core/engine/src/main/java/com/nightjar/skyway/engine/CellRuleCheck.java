@@ -1,5 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
@@ -36,7 +42,7 @@ final class CellRuleCheck {
   private static final Comparator<Area> PERIOD_ORDER =
       (first, second) -> Long.compare(first.getPeriod(), second.getPeriod());
 
-  private final EngineState state;
+  private final ResourceIndex resources;
   private final LoadGuard guard;
   private final Evaluation evaluation;
   private final Rule rule;
@@ -48,18 +54,18 @@ final class CellRuleCheck {
   private final boolean hasKnownCandidates;
 
   CellRuleCheck(
-      EngineState state,
+      ResourceIndex resources, Capacities capacities,
       LoadGuard guard,
       RuleCertificates certificates,
       Evaluation evaluation,
       Rule rule) {
-    this.state = state;
+    this.resources = resources;
     this.guard = guard;
     this.evaluation = evaluation;
     this.rule = rule;
-    resourceCheck = new ResourceCheck(state, certificates, evaluation, rule);
+    resourceCheck = new ResourceCheck(resources, capacities, certificates, evaluation, rule);
     ownCaps = OwnCaps.collectCaps(evaluation.footprint, rule);
-    freezeExemptions = rule == Rule.FREEZE ? new FreezeExemptions(state, evaluation) : null;
+    freezeExemptions = rule == Rule.FREEZE ? new FreezeExemptions(resources, evaluation) : null;
     hasKnownCandidates = rule == Rule.CAPACITY && evaluation.capacityCandidates != null;
   }
 
@@ -67,7 +73,7 @@ final class CellRuleCheck {
     long firstSlot =
         evaluation.progress.rule() == rule ? evaluation.progress.slot() : Long.MIN_VALUE;
     List<Area> areas = listReservedAreas(Tiles.getPeriod(firstSlot));
-    long[] cappedPeriods = ownCaps.listPeriods(state.reservations, firstSlot);
+    long[] cappedPeriods = ownCaps.listPeriods(resources.reservations, firstSlot);
     int areaIndex = 0;
     int cappedIndex = 0;
     while (areaIndex < areas.size() || cappedIndex < cappedPeriods.length) {
@@ -87,8 +93,7 @@ final class CellRuleCheck {
       if (period == cappedPeriod) {
         cappedIndex++;
         evaluation.addCost(ownCaps.getTileCount());
-        ownCaps.visitAreas(
-            state, period, (area, caps) -> addCandidates(area, caps, 0, candidateAreas));
+        ownCaps.visitAreas(resources, period, (area, caps) -> addCandidates(area, caps, 0, candidateAreas));
       }
       checkPeriod(candidateAreas);
     }
@@ -184,7 +189,7 @@ final class CellRuleCheck {
       return List.of();
     }
     List<TileConstraint> constraints =
-        state.tileTable.listConstraints(tile, mask, startSlot, endSlot);
+        resources.tileTable.listConstraints(tile, mask, startSlot, endSlot);
     if (!constraints.isEmpty()) {
       constraints.removeIf(other -> other.rule() != rule || other.handle() == evaluation.handle);
     }

@@ -1,5 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.OverloadFinder.Overload;
 import com.nightjar.skyway.engine.index.LayerSlots;
 import com.nightjar.skyway.engine.index.TileConstraint;
@@ -23,42 +29,44 @@ final class ChangeCheck {
           .thenComparingLong(Overload::bit)
           .thenComparingInt(Overload::band);
 
-  private final EngineState state;
+  private final ResourceIndex resources;
+private final ChangeLog changes;
   private final Evaluation evaluation;
   private final RuleChange change;
   private final OverloadFinder finder;
   private final ResourceCheck resourceCheck;
 
   private ChangeCheck(
-      EngineState state, RuleCertificates certificates, Evaluation evaluation, RuleChange change) {
-    this.state = state;
+      ResourceIndex resources, Capacities capacities, ChangeLog changes, RuleCertificates certificates, Evaluation evaluation, RuleChange change) {
+    this.resources = resources;
+this.changes = changes;
     this.evaluation = evaluation;
     this.change = change;
-    finder = new OverloadFinder(state, change);
-    resourceCheck = new ResourceCheck(state, certificates, evaluation, Rule.CAPACITY);
+    finder = new OverloadFinder(resources, changes, change);
+    resourceCheck = new ResourceCheck(resources, capacities, certificates, evaluation, Rule.CAPACITY);
   }
 
   static void checkChange(
-      EngineState state,
+      ResourceIndex resources, Capacities capacities, ChangeLog changes,
       RuleCertificates certificates,
       Evaluation evaluation,
       ConfigurationChange change) {
     long position = evaluation.view.getEndPosition();
-    TrackedAttempt first = state.changes.findFirstPendingAttempt();
+    TrackedAttempt first = changes.findFirstPendingAttempt();
     if (first != null && first.position < position) {
       evaluation.reportBlocker(first);
       return;
     }
     Conflict conflict =
-        state.changes.getConfiguration().truncateAt(position - 1).findVersionConflict(change);
+        changes.getConfiguration().truncateAt(position - 1).findVersionConflict(change);
     if (conflict != null) {
       evaluation.reportFailure(() -> conflict);
       return;
     }
     RuleChange ruleChange =
-        RuleChange.findChange(evaluation.footprint.options(), position, state.airspace);
+        RuleChange.findChange(evaluation.footprint.options(), position, resources.airspace);
     if (ruleChange != null) {
-      ChangeCheck check = new ChangeCheck(state, certificates, evaluation, ruleChange);
+      ChangeCheck check = new ChangeCheck(resources, capacities, changes, certificates, evaluation, ruleChange);
       check.checkCapacities();
       check.checkRetirements();
     }
@@ -68,7 +76,7 @@ final class ChangeCheck {
     long firstSlot = Math.max(change.getStartSlot(), evaluation.progress.slot());
     // Each slice starts by indexing the cells, so it does at least as much other work.
     evaluation.addCost(-change.getCells().size());
-    for (long period : state.reservations.listPeriods(firstSlot, Long.MAX_VALUE)) {
+    for (long period : resources.reservations.listPeriods(firstSlot, Long.MAX_VALUE)) {
       if (isStopped() || evaluation.suspendIfDue(Rule.CAPACITY, Tiles.getStartSlot(period))) {
         return;
       }
@@ -112,7 +120,7 @@ final class ChangeCheck {
     List<TileConstraint> clauses = finder.listRetiredClauses();
     clauses.sort(
         Comparator.comparing(this::createConflict, Conflict.REPORT_ORDER)
-            .thenComparingLong(clause -> state.plans.getPosition(clause.handle())));
+            .thenComparingLong(clause -> evaluation.view.getPosition(clause.handle())));
     for (int index = 0; index < clauses.size() && !isStopped(); index++) {
       TileConstraint clause = clauses.get(index);
       PlanView.Presence presence = evaluation.view.getPresence(clause.handle());
@@ -128,7 +136,7 @@ final class ChangeCheck {
     return Conflict.createCorridor(
         Math.max(clause.startSlot(), change.getStartSlot()),
         Tiles.getNetworkIndex(clause.tile()),
-        List.of(state.plans.getId(clause.handle())));
+        List.of(evaluation.view.getId(clause.handle())));
   }
 
   private boolean isStopped() {

@@ -1,5 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.corridor.CoreSearch;
 import com.nightjar.skyway.engine.corridor.FormulaBuilder;
 import com.nightjar.skyway.engine.corridor.Result;
@@ -17,17 +23,17 @@ import java.util.Map;
  * starts or ends and nothing is reserved. Their result is no worse than that of its last slot.
  */
 final class CorridorRuleCheck {
-  private final EngineState state;
+  private final ResourceIndex resources;
   private final RuleCertificates certificates;
   private final ComponentWalker walker;
   private final NetworkReservations reservations;
   private final FormulaBuilder builder = new FormulaBuilder();
 
-  CorridorRuleCheck(EngineState state, RuleCertificates certificates) {
-    this.state = state;
+  CorridorRuleCheck(ResourceIndex resources, RuleCertificates certificates) {
+    this.resources = resources;
     this.certificates = certificates;
-    walker = new ComponentWalker(state.tileTable.getClauses(), certificates);
-    reservations = new NetworkReservations(state, certificates);
+    walker = new ComponentWalker(resources.tileTable.getClauses(), certificates);
+    reservations = new NetworkReservations(resources, certificates);
   }
 
   void checkRule(Evaluation evaluation) {
@@ -93,7 +99,7 @@ final class CorridorRuleCheck {
         footprint.findNextSlot(endSlot) > endSlot
             ? endSlot
             : Math.min(
-                footprint.findNextChange(block), state.reservations.findNextPeriodStart(endSlot));
+                footprint.findNextChange(block), resources.reservations.findNextPeriodStart(endSlot));
     List<NetworkCheck> networks = new ArrayList<>(1);
     for (Map.Entry<Integer, List<CorridorTerm>> entry : termsByNetwork.entrySet()) {
       int networkIndex = entry.getKey();
@@ -101,7 +107,7 @@ final class CorridorRuleCheck {
       changeSlot = walker.addLowerTerms(evaluation, networkIndex, block, terms, changeSlot);
       reservations.addCountedTerms(evaluation, networkIndex, block, terms);
       networks.add(
-          new NetworkCheck(state, builder, certificates, evaluation, networkIndex, block, terms));
+          new NetworkCheck(resources.airspace, builder, certificates, evaluation, networkIndex, block, terms));
     }
     checkCandidates(evaluation, networks);
     return changeSlot;

@@ -1,5 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.PlanId;
@@ -13,23 +19,29 @@ final class Evaluator {
 
   private static final Rule[] RULES = Rule.values();
 
-  private final EngineState state;
+  private final EngineConfig config;
+private final ResourceIndex resources;
+private final Capacities capacities;
+private final ChangeLog changes;
   private final RuleCertificates certificates;
   private final LoadGuard guard;
   private final CorridorRuleCheck corridorCheck;
 
-  Evaluator(EngineState state, RuleCertificates certificates, LoadGuard guard) {
-    this.state = state;
+  Evaluator(EngineConfig config, ResourceIndex resources, Capacities capacities, ChangeLog changes, RuleCertificates certificates, LoadGuard guard) {
+    this.config = config;
+this.resources = resources;
+this.capacities = capacities;
+this.changes = changes;
     this.certificates = certificates;
     this.guard = guard;
-    corridorCheck = new CorridorRuleCheck(state, certificates);
+    corridorCheck = new CorridorRuleCheck(resources, certificates);
   }
 
   /** Evaluates the rules whose bits are set in {@code ruleMask}. The others are known to hold. */
   void evaluateRules(Evaluation evaluation, int ruleMask) {
     ConfigurationChange change = evaluation.footprint.options().change();
     if (change != null) {
-      ChangeCheck.checkChange(state, certificates, evaluation, change);
+      ChangeCheck.checkChange(resources, capacities, changes, certificates, evaluation, change);
       return;
     }
     int remainingRules = ruleMask & -LoadGuard.getRuleBit(evaluation.progress.rule());
@@ -38,7 +50,7 @@ final class Evaluator {
         switch (rule) {
           case TARGET_INACTIVE -> checkTargets(evaluation);
           case CAPACITY, NOISE, FREEZE ->
-              new CellRuleCheck(state, guard, certificates, evaluation, rule).checkRule();
+              new CellRuleCheck(resources, capacities, guard, certificates, evaluation, rule).checkRule();
           case CORRIDOR -> checkCorridors(evaluation);
         }
       }
@@ -46,20 +58,20 @@ final class Evaluator {
   }
 
   ViolationScan createViolationScan(RuleEdit edit, Supplier<PlanView> createView) {
-    return new ViolationScan(state, edit, createView);
+    return new ViolationScan(resources, changes, edit, createView);
   }
 
   private void checkCorridors(Evaluation evaluation) {
     corridorCheck.checkRule(evaluation);
     if (evaluation.getSuspension() == null) {
-      RetirementCheck.checkRule(state, evaluation);
+      RetirementCheck.checkRule(resources.airspace, changes, evaluation);
     }
   }
 
   /** Only a target's home shard sees all its attempts and replacements, so only it judges. */
   private void checkTargets(Evaluation evaluation) {
     for (PlanId target : evaluation.footprint.targets()) {
-      if (!state.isOwnZone(target.getHomeZone()) || evaluation.isComplete()) {
+      if (!config.isOwnZone(target.getHomeZone()) || evaluation.isComplete()) {
         continue;
       }
       PlanView.Presence presence =

@@ -1,5 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.LayerSlots;
 import com.nightjar.skyway.engine.index.TileConstraint;
@@ -20,13 +26,13 @@ import java.util.stream.Stream;
 
 /** Finds the freezes that do not bind the evaluated plan because of its layers, targets or exit. */
 final class FreezeExemptions {
-  private final EngineState state;
+  private final ResourceIndex resources;
   private final Evaluation evaluation;
   private final TileFootprint footprint;
   private final Map<Integer, Footprint> freezingPlanByHandle = new HashMap<>();
 
-  FreezeExemptions(EngineState state, Evaluation evaluation) {
-    this.state = state;
+  FreezeExemptions(ResourceIndex resources, Evaluation evaluation) {
+    this.resources = resources;
     this.evaluation = evaluation;
     footprint = evaluation.footprint;
   }
@@ -48,7 +54,7 @@ final class FreezeExemptions {
           listFreezes(part.handle(), resource)
               .noneMatch(freeze ->
                   bindsLayers.test(freeze.layerMask())
-                      && !exit.passesFreeze(freeze, resource.slot(), state.airspace)));
+                      && !exit.passesFreeze(freeze, resource.slot(), resources.airspace)));
     }
     return binding;
   }
@@ -65,16 +71,16 @@ final class FreezeExemptions {
     long slot = resource.slot();
     // The index may have evicted so old a slot. FilingDeadline lets a plan have it only if it is
     // held.
-    if (state.airspace.getSlotStartSeconds(slot + 1)
+    if (resources.airspace.getSlotStartSeconds(slot + 1)
         < evaluation.view.getEndSeconds() - PlanValidator.MAX_PAST_SECONDS) {
       return Constraint.Freeze.ALL_LAYERS;
     }
     long heldLayers = 0;
-    for (int band = 0; band < state.reservations.getBandCount(); band++) {
-      EntryCursor entry = state.reservations.openCursor(resource.createArea(state, band, -1L));
+    for (int band = 0; band < resources.reservations.getBandCount(); band++) {
+      EntryCursor entry = resources.reservations.openCursor(resource.createArea(resources, band, -1L));
       while (entry.advanceEntry() && !evaluation.view.isAbove(entry.getHandle())) {
         if (entry.getUnits() >= footprint.units()
-            && footprint.targets().contains(state.plans.getId(entry.getHandle()))
+            && footprint.targets().contains(evaluation.view.getId(entry.getHandle()))
             && mayBeActive(entry.getHandle())) {
           heldLayers |= 1L << LayerSlots.getLayer(band, entry.getLane());
         }
@@ -97,14 +103,11 @@ final class FreezeExemptions {
         freezingPlanByHandle.computeIfAbsent(
             handle,
             _ -> {
-              TrackedAttempt attempt = state.directory.attempts.findAttempt(handle);
-              EncodedPlan content =
-                  attempt == null ? state.directory.getDecidedPlan(handle).plan() : attempt.plan;
-              Plan decoded = content.decodePlan();
+              Plan decoded = evaluation.view.readPlan(handle).decodePlan();
               return new Footprint(
-                  decoded.withEffects(List.of(), decoded.constraints(), List.of()), state.airspace);
+                  decoded.withEffects(List.of(), decoded.constraints(), List.of()), resources.airspace);
             });
-    long cell = state.tiles.getCell(resource.tile(), resource.bit());
+    long cell = resources.tiles.getCell(resource.tile(), resource.bit());
     return plan.listConstraints(Conflict.createFreeze(resource.slot(), cell, List.of())).stream()
         .filter(Constraint.Freeze.class::isInstance)
         .map(Constraint.Freeze.class::cast);

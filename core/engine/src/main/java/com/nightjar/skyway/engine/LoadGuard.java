@@ -1,5 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.EntryCursor;
@@ -25,7 +31,9 @@ final class LoadGuard {
   private static final int MAX_NARROWED_ENTRY_COUNT = 256;
 
   private final UnitCounter unitCounter = new UnitCounter();
-  private final EngineState state;
+  private final ResourceIndex resources;
+private final Capacities capacities;
+private final ChangeLog changes;
   private final RuleCertificates certificates;
   private final boolean isCapacityOrdered;
 
@@ -41,8 +49,10 @@ final class LoadGuard {
   /** The position of the examined plan, whose capacities apply. */
   private long position;
 
-  LoadGuard(EngineState state, RuleCertificates certificates) {
-    this.state = state;
+  LoadGuard(ResourceIndex resources, Capacities capacities, ChangeLog changes, RuleCertificates certificates) {
+    this.resources = resources;
+this.capacities = capacities;
+this.changes = changes;
     this.certificates = certificates;
     isCapacityOrdered = certificates.getPolicy(Rule.CAPACITY) == RuleCertificates.Policy.ORDER;
   }
@@ -59,16 +69,16 @@ final class LoadGuard {
   void checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
     if (Tiles.isCorridorTile(area.getTile())) {
       if ((attempt.candidateRuleMask & getRuleBit(Rule.CORRIDOR)) == 0
-          && state.tileTable.getClauses().hasClause(area)) {
+          && resources.tileTable.getClauses().hasClause(area)) {
         attempt.candidateRuleMask |= getRuleBit(Rule.CORRIDOR);
       }
       return;
     }
-    boolean isMarked = (state.reservations.getLastConstrainedMask() & area.getUnionMask()) != 0;
+    boolean isMarked = (resources.reservations.getLastConstrainedMask() & area.getUnionMask()) != 0;
     long safeUnits =
         isCapacityOrdered || isMarked
             ? TileTable.NO_SAFE_UNITS
-            : state.tileTable.getSafeUnits(area);
+            : resources.tileTable.getSafeUnits(area);
     position = attempt.position;
     if (safeUnits != TileTable.NO_SAFE_UNITS && !isTableExact(area)) {
       safeUnits = getMinCapacity(area);
@@ -84,9 +94,9 @@ final class LoadGuard {
 
   /** Checks an area without constraints, and reads its tile only above {@code safeUnits}. */
   private void checkCapacities(TrackedAttempt attempt, Area area, long maxUnits, long safeUnits) {
-    LoadCounters counters = state.reservations.readCounters(area);
+    LoadCounters counters = resources.reservations.readCounters(area);
     clearCandidates();
-    peakUnits = state.reservations.isLastBoundExact() ? maxUnits : counters.findMaximum(area);
+    peakUnits = resources.reservations.isLastBoundExact() ? maxUnits : counters.findMaximum(area);
     if (peakUnits > safeUnits) {
       addCapacityCandidates(counters, area, List.of(), 0);
     }
@@ -104,7 +114,7 @@ final class LoadGuard {
   private void checkRules(
       TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
     List<TileConstraint> constraints =
-        state.tileTable.listConstraints(
+        resources.tileTable.listConstraints(
             area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
     int ruleMask = 0;
     long safeUnits = getMinCapacity(area);
@@ -148,7 +158,7 @@ final class LoadGuard {
         addCandidates(index, area.getMask(index));
       }
     } else if (rule == Rule.CAPACITY) {
-      findCapacityCandidates(state.reservations.readCounters(area), area, constraints, extraLoad);
+      findCapacityCandidates(resources.reservations.readCounters(area), area, constraints, extraLoad);
     } else {
       // Counters say nothing about a freeze or a corridor clause, so every overlap is a candidate.
       addOverlaps(rule, area, constraints);
@@ -162,7 +172,7 @@ final class LoadGuard {
 
   /** Returns the candidates of {@code area}, which is the last that was examined. */
   Area buildCandidateArea(Area area) {
-    return state.areaBuilder.buildSubset(area, candidateMasks);
+    return resources.areaBuilder.buildSubset(area, candidateMasks);
   }
 
   /** Returns an upper bound on the units of the last area's resources that are not candidates. */
@@ -189,7 +199,7 @@ final class LoadGuard {
       return candidates;
     }
     unitCounter.startArea(candidates);
-    EntryCursor entry = state.reservations.openCursor(candidates);
+    EntryCursor entry = resources.reservations.openCursor(candidates);
     for (int count = 0; entry.advanceEntry() && !view.isAbove(entry.getHandle()); count++) {
       if (count == MAX_NARROWED_ENTRY_COUNT) {
         return candidates;
@@ -215,15 +225,15 @@ final class LoadGuard {
   private void addCapacityCandidates(
       LoadCounters counters, Area area, List<TileConstraint> constraints, long extraUnits) {
 
-    CapacityTable capacities = state.tileTable.getCapacities();
-    int tileOffset = capacities.findOffset(area.getTile());
+    CapacityTable table = resources.tileTable.getCapacities();
+    int tileOffset = table.findOffset(area.getTile());
     long maxCapacity = 0;
     boolean isTableExact = isTableExact(area);
     for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
       long capacity =
           isTableExact
-              ? capacities.getCapacity(tileOffset, rest)
-              : state.capacities.getMinCapacity(area, Long.lowestOneBit(rest), position);
+              ? table.getCapacity(tileOffset, rest)
+              : capacities.getMinCapacity(area, Long.lowestOneBit(rest), position);
       maxCapacity = Math.max(maxCapacity, capacity);
       addOverloads(area, rest, counters.findLanesAbove(rest, capacity - extraUnits));
     }
@@ -240,13 +250,13 @@ final class LoadGuard {
   }
 
   private boolean isTableExact(Area area) {
-    return state.changes.isTableExact(area.getStartSlot(), position);
+    return changes.isTableExact(area.getStartSlot(), position);
   }
 
   private long getMinCapacity(Area area) {
     return isTableExact(area)
-        ? state.tileTable.getCapacities().getMinCapacity(area.getTile())
-        : state.capacities.getMinCapacity(area, area.getUnionMask(), position);
+        ? resources.tileTable.getCapacities().getMinCapacity(area.getTile())
+        : capacities.getMinCapacity(area, area.getUnionMask(), position);
   }
 
   /** Adds the cell of the lowest bit of {@code mask} where the area has it in {@code lanes}. */
@@ -273,8 +283,8 @@ final class LoadGuard {
     for (TileConstraint cap : caps) {
       headroom = Math.min(headroom, cap.limit() - extraEnergy);
     }
-    for (int band = 0; band < state.reservations.getBandCount() && headroom >= 0; band++) {
-      headroom -= state.reservations.getTotalEnergy(area.getTile(), band, area.getPeriod());
+    for (int band = 0; band < resources.reservations.getBandCount() && headroom >= 0; band++) {
+      headroom -= resources.reservations.getTotalEnergy(area.getTile(), band, area.getPeriod());
     }
     if (headroom >= 0) {
       return;
@@ -298,10 +308,10 @@ final class LoadGuard {
         (int) (area.getStartSlot() - startSlot) * Long.SIZE,
         (int) (area.getEndSlot() - startSlot) * Long.SIZE,
         0);
-    for (int band = 0; band < state.reservations.getBandCount(); band++) {
+    for (int band = 0; band < resources.reservations.getBandCount(); band++) {
       EntryCursor entry =
-          state.reservations.openUnpurgedCursor(
-              state.createArea(
+          resources.reservations.openUnpurgedCursor(
+              resources.createArea(
                   area.getTile(),
                   band,
                   area.getPeriod(),

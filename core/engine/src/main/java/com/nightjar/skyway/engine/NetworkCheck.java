@@ -1,5 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.engine.corridor.CoreSearch;
 import com.nightjar.skyway.engine.corridor.FormulaBuilder;
@@ -16,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks, plan by plan, the slots of one block and network that the guard does not pass. */
 final class NetworkCheck {
-  private final EngineState state;
+  private final Airspace airspace;
   private final FormulaBuilder builder;
   private final RuleCertificates certificates;
   private final Evaluation evaluation;
@@ -25,19 +31,19 @@ final class NetworkCheck {
   private final CorridorGuard guard;
 
   NetworkCheck(
-      EngineState state,
+      Airspace airspace,
       FormulaBuilder builder,
       RuleCertificates certificates,
       Evaluation evaluation,
       int networkIndex,
       SlotBlock block,
       List<CorridorTerm> terms) {
-    this.state = state;
+    this.airspace = airspace;
     this.builder = builder;
     this.certificates = certificates;
     this.evaluation = evaluation;
     this.block = block;
-    int limit = evaluation.footprint.options().ruleVersion().getMaxLinkedCorridors(state.airspace);
+    int limit = evaluation.footprint.options().ruleVersion().getMaxLinkedCorridors(airspace);
     network = new FormulaBuilder.Network(networkIndex, limit);
     guard = new CorridorGuard(builder, network, evaluation, isOrdered(), terms);
   }
@@ -175,7 +181,7 @@ final class NetworkCheck {
       int handle,
       NetworkReservations.Reservers reservers) {
     return memberByPosition.computeIfAbsent(
-        state.plans.getPosition(handle),
-        _ -> new CoreSearch.Member(state.plans.getId(handle), reservers.listClauses(handle)));
+        evaluation.view.getPosition(handle),
+        _ -> new CoreSearch.Member(evaluation.view.getId(handle), reservers.listClauses(handle)));
   }
 }

@@ -1,5 +1,10 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
@@ -44,15 +49,15 @@ final class NetworkReservations {
     }
   }
 
-  private final EngineState state;
+  private final ResourceIndex resources;
   private final RuleCertificates certificates;
   private final BitSet closureCorridors = new BitSet();
 
   /** For each of {@link #closureCorridors}, the slots in which a closure names it. */
   private final long[] closureSlots = new long[Airspace.MAX_NETWORK_CORRIDOR_COUNT];
 
-  NetworkReservations(EngineState state, RuleCertificates certificates) {
-    this.state = state;
+  NetworkReservations(ResourceIndex resources, RuleCertificates certificates) {
+    this.resources = resources;
     this.certificates = certificates;
   }
 
@@ -62,7 +67,7 @@ final class NetworkReservations {
     closureCorridors.clear();
     for (CorridorTerm term : terms) {
       if (term.clause.isClosure()) {
-        state.reservations.prefetchCorridors(
+        resources.reservations.prefetchCorridors(
             networkIndex, term.clause.corridors(), block.getFirstSlot(term.slotMask));
         for (int corridor : term.clause.corridors()) {
           long earlierSlots = closureCorridors.get(corridor) ? closureSlots[corridor] : 0;
@@ -120,13 +125,13 @@ final class NetworkReservations {
       remainingSlots &= ~periodSlots;
       // A corridor has only the first layer, whose lanes are the slot offsets.
       long laneShift = Tiles.getStartSlot(period) - block.startSlot();
-      if (!state.reservations.mayHaveEntry(tile, period, periodSlots >>> laneShift)) {
+      if (!resources.reservations.mayHaveEntry(tile, period, periodSlots >>> laneShift)) {
         continue;
       }
       evaluation.addCost(Evaluation.SCAN_COST);
       LoadCounters counters =
-          state.reservations.readCounters(
-              state.createArea(
+          resources.reservations.readCounters(
+              resources.createArea(
                   tile, 0, period, mask, 1, startSlot, block.getLimitSlot(periodSlots)));
       for (long rest = mask; rest != 0; rest &= rest - 1) {
         int corridor = Tiles.getCorridor(tile, rest);
@@ -148,8 +153,8 @@ final class NetworkReservations {
         networkIndex,
         corridors,
         (tile, mask) -> {
-          Area area = state.createArea(tile, 0, Tiles.getPeriod(slot), mask, 1, slot, slot + 1);
-          EntryCursor entry = state.reservations.openCursor(area);
+          Area area = resources.createArea(tile, 0, Tiles.getPeriod(slot), mask, 1, slot, slot + 1);
+          EntryCursor entry = resources.reservations.openCursor(area);
           while (entry.advanceEntry()) {
             for (long rest = entry.getMask(); rest != 0; rest &= rest - 1) {
               entries.addLong(createEntry(entry.getHandle(), Tiles.getCorridor(tile, rest)));

@@ -21,18 +21,20 @@ final class OverloadFinder {
   /** The lanes of one cell and band in which all indexed plans together exceed the new capacity. */
   record Overload(long tile, long bit, int band, long lanes) {}
 
-  private final EngineState state;
+  private final ResourceIndex resources;
+  private final ChangeLog changes;
   private final RuleChange change;
 
   private final Long2LongHashMap maskByTile;
   private final long[] sortedTiles;
 
   /** Every lower change must be decided before the first search. */
-  OverloadFinder(EngineState state, RuleChange change) {
-    this.state = state;
+  OverloadFinder(ResourceIndex resources, ChangeLog changes, RuleChange change) {
+    this.resources = resources;
+    this.changes = changes;
     this.change = change;
 
-    maskByTile = state.tiles.groupCells(change.getCells());
+    maskByTile = resources.tiles.groupCells(change.getCells());
     sortedTiles = maskByTile.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
@@ -41,10 +43,10 @@ final class OverloadFinder {
     List<Bucket> buckets = new ArrayList<>();
     ReservationIndex.BucketVisitor visitor =
         (tile, band) -> buckets.add(new Bucket(tile, band, period));
-    if (change.lowersDefault(state.changes.getRules())) {
-      state.reservations.visitCellBuckets(period, visitor);
+    if (change.lowersDefault(changes.getRules())) {
+      resources.reservations.visitCellBuckets(period, visitor);
     } else {
-      state.reservations.visitBuckets(period, sortedTiles, visitor);
+      resources.reservations.visitBuckets(period, sortedTiles, visitor);
     }
     return buckets;
   }
@@ -54,9 +56,9 @@ final class OverloadFinder {
     Long defaultCapacity = change.getEdit().defaultCapacity();
     long mask =
         defaultCapacity != null
-                && state.reservations.getMaxUnits(tile, bucket.band(), bucket.period())
+                && resources.reservations.getMaxUnits(tile, bucket.band(), bucket.period())
                     > defaultCapacity
-            ? state.tiles.getAllCellsMask()
+            ? resources.tiles.getAllCellsMask()
             : maskByTile.get(tile);
     if (mask == 0) {
       return;
@@ -64,15 +66,15 @@ final class OverloadFinder {
     long startSlot = Math.max(change.getStartSlot(), Tiles.getStartSlot(bucket.period()));
     long endSlot = Tiles.getStartSlot(bucket.period() + 1);
     Area area =
-        state.createArea(tile, bucket.band(), bucket.period(), mask, -1L, startSlot, endSlot);
-    LoadCounters counters = state.reservations.readCounters(area);
+        resources.createArea(tile, bucket.band(), bucket.period(), mask, -1L, startSlot, endSlot);
+    LoadCounters counters = resources.reservations.readCounters(area);
     for (long rest = counters.findUsedResources(mask, area.getLanes());
         rest != 0;
         rest &= rest - 1) {
       long capacity = Long.MAX_VALUE;
       for (long slot = startSlot;
           slot < endSlot;
-          slot = state.changes.getRules().findNextStartSlot(slot)) {
+          slot = changes.getRules().findNextStartSlot(slot)) {
         capacity = Math.min(capacity, getLoweredCapacity(tile, rest, slot));
       }
       long lanes = counters.findLanesAbove(rest, capacity) & area.getLanes();
@@ -84,8 +86,8 @@ final class OverloadFinder {
 
   /** The active plans fit the old capacity, so only a lower one is a limit. */
   long getLoweredCapacity(long tile, long mask, long slot) {
-    AirspaceRules rules = state.changes.getRules();
-    long cell = state.tiles.getCell(tile, mask);
+    AirspaceRules rules = changes.getRules();
+    long cell = resources.tiles.getCell(tile, mask);
     long capacity = change.getNewCapacity(rules, cell, slot);
     return capacity < rules.getCapacity(cell, slot, change.getPosition())
         ? capacity
@@ -96,13 +98,13 @@ final class OverloadFinder {
   List<TileConstraint> listRetiredClauses() {
     List<TileConstraint> clauses = new ArrayList<>();
     for (String name : change.getEdit().retiredCorridors()) {
-      Airspace.CorridorIndex corridor = state.airspace.getCorridor(name);
+      Airspace.CorridorIndex corridor = resources.airspace.getCorridor(name);
       clauses.addAll(
-          state.tileTable.listConstraints(
+          resources.tileTable.listConstraints(
               Tiles.getCorridorTile(corridor.networkIndex(), corridor.corridorIndex()),
               Tiles.getCorridorBit(corridor.corridorIndex()),
               change.getStartSlot(),
-              state.airspace.getEndSlot(Window.OPEN_END_SECONDS)));
+              resources.airspace.getEndSlot(Window.OPEN_END_SECONDS)));
     }
     return clauses;
   }

@@ -1,5 +1,10 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.AreaBuilder;
 import com.nightjar.skyway.engine.index.LayerSlots;
@@ -67,17 +72,17 @@ final class OwnCaps {
   }
 
   /** Visits the capped part of each bucket in {@code period} whose bounds do not meet the caps. */
-  void visitAreas(EngineState state, long period, BiConsumer<Area, List<TileConstraint>> visitor) {
-    state.reservations.visitBuckets(
+  void visitAreas(ResourceIndex resources, long period, BiConsumer<Area, List<TileConstraint>> visitor) {
+    resources.reservations.visitBuckets(
         period,
         sortedTiles,
         (tile, band) -> {
           List<TileConstraint> caps = capsByTileIndex.get(Arrays.binarySearch(sortedTiles, tile));
           long maxLoad =
               rule == Rule.CAPACITY
-                  ? state.reservations.getMaxUnits(tile, band, period)
-                  : state.reservations.getMaxEnergy(tile, period);
-          AreaBuilder builder = state.areaBuilder.startArea(tile, band, period);
+                  ? resources.reservations.getMaxUnits(tile, band, period)
+                  : resources.reservations.getMaxEnergy(tile, period);
+          AreaBuilder builder = resources.areaBuilder.startArea(tile, band, period);
           for (TileConstraint cap : caps) {
             if (cap.limit() < maxLoad) {
               // One layer names a cell for the noise guard, which reads all of them.

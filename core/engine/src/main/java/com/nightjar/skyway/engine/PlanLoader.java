@@ -1,5 +1,8 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
@@ -28,7 +31,7 @@ final class PlanLoader {
   /** Collects plans in batches. A new engine gives out consecutive handles. */
   private abstract class BatchLoader implements Consumer<PreparedPlan> {
     private List<StoredPlan> plans = new ArrayList<>();
-    private int firstHandle = state.plans.getRowCount();
+    private int firstHandle = directory.plans.getRowCount();
 
     @Override
     public void accept(PreparedPlan plan) {
@@ -55,21 +58,21 @@ final class PlanLoader {
   private final class RowLoader extends BatchLoader {
     @Override
     void loadBatch(List<StoredPlan> batch, int firstHandle) {
-      state.plans.prefetchIds(StoredPlan.listIds(batch));
+      directory.plans.prefetchIds(StoredPlan.listIds(batch));
       for (StoredPlan plan : batch) {
         int handle =
             retention.addRow(
                 plan.id(), plan.operatorHash(), plan.position(), plan.latestEndSeconds());
-        state.plans.setFlag(handle, PlanTable.Flag.DECIDED);
+        directory.plans.setFlag(handle, PlanTable.Flag.DECIDED);
         if (plan.isAdmitted()) {
-          state.plans.setFlag(handle, PlanTable.Flag.ADMITTED);
+          directory.plans.setFlag(handle, PlanTable.Flag.ADMITTED);
         }
-        if (state.directory.replacements.isUndecidedTarget(plan.id())) {
-          state.plans.setFlag(handle, PlanTable.Flag.TARGETED);
+        if (directory.replacements.isUndecidedTarget(plan.id())) {
+          directory.plans.setFlag(handle, PlanTable.Flag.TARGETED);
         }
-        state.plans.setReplacementPosition(handle, plan.replacementPosition());
+        directory.plans.setReplacementPosition(handle, plan.replacementPosition());
         if (plan.footprint() == null) {
-          state.plans.setFlag(handle, PlanTable.Flag.REMOVED);
+          directory.plans.setFlag(handle, PlanTable.Flag.REMOVED);
         } else {
           addFootprint(handle, plan.footprint());
           if (plan.replacementPosition() != PlanTable.NOT_REPLACED) {
@@ -141,7 +144,10 @@ final class PlanLoader {
     }
   }
 
-  private final EngineState state;
+  private final ResourceIndex resources;
+private final PlanDirectory directory;
+private final OperatorQuotas quotas;
+private final FootprintBuilder footprints;
   private final Retention retention;
   private final List<ReservationIndex> parts;
   private final List<TrackedAttempt> deferredAttempts = new ArrayList<>();
@@ -152,21 +158,24 @@ final class PlanLoader {
   private final Map<Integer, List<TileConstraint>> constraintsByHandle = new LinkedHashMap<>();
 
   /** Creates a loader that defers the attempts in {@code queues}. */
-  PlanLoader(EngineState state, AttemptQueues queues, Retention retention) {
-    this.state = state;
+  PlanLoader(ResourceIndex resources, PlanDirectory directory, OperatorQuotas quotas, FootprintBuilder footprints, AttemptQueues queues, Retention retention) {
+    this.resources = resources;
+this.directory = directory;
+this.quotas = quotas;
+this.footprints = footprints;
     this.retention = retention;
     firstDeferredPosition = queues.unindexed.getFirstPosition();
     while (!queues.unindexed.isEmpty()) {
       TrackedAttempt attempt = queues.unindexed.removeFirst();
       queues.addDeferred(attempt);
       retention.retainForAttempt(attempt);
-      attempt.footprint = state.footprints.buildFootprint(attempt.plan, attempt.handle);
+      attempt.footprint = footprints.buildFootprint(attempt.plan, attempt.handle);
       if (!attempt.isInadmissible) {
         deferredAttempts.add(attempt);
         addFootprint(attempt.handle, attempt.getFootprint());
       }
     }
-    parts = state.reservations.splitIndex(PART_COUNT);
+    parts = resources.reservations.splitIndex(PART_COUNT);
     loaders.add(new RowLoader());
     for (int part = 0; part < PART_COUNT; part++) {
       loaders.add(new EntryLoader(parts.get(part), part));
@@ -178,20 +187,20 @@ final class PlanLoader {
   }
 
   BiFunction<DecidedPlan, @Nullable Replacement, PreparedPlan> createPlanPreparer() {
-    FootprintBuilder builder = state.createFootprintBuilder();
+    FootprintBuilder builder = footprints.copyBuilder();
     return (plan, replacement) ->
         StoredPlan.preparePlan(plan, replacement, firstDeferredPosition, builder);
   }
 
   void finishLoad(long appendPosition) {
     loaders.forEach(BatchLoader::finishLoad);
-    state.reservations.mergeIndexes(parts);
-    constraintsByHandle.forEach(state::addConstraints);
+    resources.reservations.mergeIndexes(parts);
+    constraintsByHandle.forEach(resources::addConstraints);
     retention.markLoaded(appendPosition, Math.min(appendPosition, firstDeferredPosition - 1));
   }
 
   private void addFootprint(int handle, TileFootprint footprint) {
-    state.quotas.addFootprint(handle, footprint);
+    quotas.addFootprint(handle, footprint);
     if (!footprint.constraints().isEmpty()) {
       constraintsByHandle.put(handle, footprint.constraints());
     }

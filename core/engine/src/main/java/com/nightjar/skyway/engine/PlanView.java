@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
@@ -61,6 +62,20 @@ final class PlanView {
   /** Returns the Unix second of the view's position. */
   long getEndSeconds() {
     return TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(endPosition));
+  }
+
+  PlanId getId(int handle) {
+    return plans.getId(handle);
+  }
+
+  long getPosition(int handle) {
+    return plans.getPosition(handle);
+  }
+
+  /** Returns the content of a row's plan, which may need a read of the history. */
+  EncodedPlan readPlan(int handle) {
+    TrackedAttempt attempt = directory.attempts.findAttempt(handle);
+    return attempt == null ? directory.getDecidedPlan(handle).plan() : attempt.plan;
   }
 
   /** Returns whether the row, and so each later entry of its bucket, is above the view. */

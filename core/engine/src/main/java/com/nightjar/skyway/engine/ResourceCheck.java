@@ -1,5 +1,10 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.PlanTable;
@@ -23,8 +28,8 @@ final class ResourceCheck {
   /** One cell, given by its bit in the tile, in one slot. The layer is 0 except for capacity. */
   record Resource(long slot, long tile, long bit, int layer) {
     /** Returns the cell and slot in those of {@code layerMask} that lie in {@code band}. */
-    Area createArea(EngineState state, int band, long layerMask) {
-      return state.createArea(tile, band, Tiles.getPeriod(slot), bit, layerMask, slot, slot + 1);
+    Area createArea(ResourceIndex resources, int band, long layerMask) {
+      return resources.createArea(tile, band, Tiles.getPeriod(slot), bit, layerMask, slot, slot + 1);
     }
   }
 
@@ -38,7 +43,8 @@ final class ResourceCheck {
     }
   }
 
-  private final EngineState state;
+  private final ResourceIndex resources;
+private final Capacities capacities;
   private final RuleCertificates certificates;
   private final Evaluation evaluation;
   private final Rule rule;
@@ -46,8 +52,9 @@ final class ResourceCheck {
   private @Nullable TrackedAttempt blocker;
 
   ResourceCheck(
-      EngineState state, RuleCertificates certificates, Evaluation evaluation, Rule rule) {
-    this.state = state;
+      ResourceIndex resources, Capacities capacities, RuleCertificates certificates, Evaluation evaluation, Rule rule) {
+    this.resources = resources;
+this.capacities = capacities;
     this.certificates = certificates;
     this.evaluation = evaluation;
     this.rule = rule;
@@ -79,14 +86,14 @@ final class ResourceCheck {
     if (rule == Rule.CAPACITY) {
       long position = evaluation.view.getEndPosition();
       TrackedAttempt change =
-          state.capacities.findBlocker(resource.tile(), resource.bit(), resource.slot(), position);
+          capacities.findBlocker(resource.tile(), resource.bit(), resource.slot(), position);
       if (change != null) {
         evaluation.reportBlocker(change);
         return;
       }
       airspace =
           CellDemand.ofCapacity(
-              state.capacities.getCapacity(
+              capacities.getCapacity(
                   resource.tile(), resource.bit(), resource.slot(), position));
     }
     long ownLoad = demand.load();
@@ -134,8 +141,8 @@ final class ResourceCheck {
   private boolean addLoads(Resource resource, CellDemand certainLimits) {
     long layerMask = rule == Rule.CAPACITY ? 1L << resource.layer() : -1L;
     boolean isScanComplete = true;
-    for (int band = 0; band < state.reservations.getBandCount(); band++) {
-      Area filter = resource.createArea(state, band, layerMask);
+    for (int band = 0; band < resources.reservations.getBandCount(); band++) {
+      Area filter = resource.createArea(resources, band, layerMask);
       isScanComplete &= filter.getLaneCount() == 0 || addBucketLoads(filter, certainLimits);
     }
     return isScanComplete;
@@ -147,7 +154,7 @@ final class ResourceCheck {
    * certified here, so a scan is bounded by the limit and not by the number of undecided plans.
    */
   private boolean addBucketLoads(Area filter, CellDemand certainLimits) {
-    EntryCursor entry = state.reservations.openCursor(filter);
+    EntryCursor entry = resources.reservations.openCursor(filter);
     long worstLoad = 0;
     int previousHandle = PlanTable.NO_HANDLE;
 
@@ -178,7 +185,7 @@ final class ResourceCheck {
     if (!isCertain) {
       blocker = evaluation.view.getBlocker();
     }
-    terms.add(new Term(state.plans.getPosition(handle), handle, isCertain, demand));
+    terms.add(new Term(evaluation.view.getPosition(handle), handle, isCertain, demand));
     return true;
   }
 
@@ -213,9 +220,9 @@ final class ResourceCheck {
   private Conflict createConflict(Resource resource, List<Term> coreTerms) {
     List<PlanId> core = new ArrayList<>(coreTerms.size());
     for (Term term : coreTerms) {
-      core.add(state.plans.getId(term.handle()));
+      core.add(evaluation.view.getId(term.handle()));
     }
-    long cell = state.tiles.getCell(resource.tile(), resource.bit());
+    long cell = resources.tiles.getCell(resource.tile(), resource.bit());
     return new Conflict(rule, resource.slot(), cell, resource.layer(), 0, null, core);
   }
 }

@@ -1,5 +1,12 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.PlanCodec;
@@ -27,7 +34,9 @@ final class Retention {
   /** A compaction starts once the released plans have this fraction of the index's entries. */
   private static final int COMPACTION_DIVISOR = 8;
 
-  private final EngineState state;
+  private final ResourceIndex resources;
+private final PlanTable plans;
+private final OperatorQuotas quotas;
   private final EnginePositions positions;
 
   /** The entries of the plans that were released since the last compaction started. */
@@ -45,9 +54,11 @@ final class Retention {
   /** A lower bound on the windows and positions of the deferred attempts, in Unix seconds. */
   private long minDeferredSeconds = Long.MAX_VALUE;
 
-  Retention(EngineState state, EnginePositions positions) {
+  Retention(ResourceIndex resources, PlanTable plans, OperatorQuotas quotas, EnginePositions positions) {
     this.positions = positions;
-    this.state = state;
+    this.resources = resources;
+this.plans = plans;
+this.quotas = quotas;
   }
 
   /** Ends a load, which has omitted the plans replaced at or below {@code appliedPosition}. */
@@ -84,27 +95,41 @@ final class Retention {
       return false;
     }
     // Every attempt of a bare cancellation is above its targets.
-    int target = state.plans.findDecidedHandle(plan.replaces().getFirst());
+    int target = plans.findDecidedHandle(plan.replaces().getFirst());
     return target != PlanTable.NO_HANDLE
-        && state.plans.getPosition(target) > loadedPosition
-        && getSeconds(state.plans.getPosition(target)) > evictedSeconds;
+        && plans.getPosition(target) > loadedPosition
+        && getSeconds(plans.getPosition(target)) > evictedSeconds;
   }
 
   /** Adds a row that expires after its position, and after the last period of its entries. */
   int addRow(PlanId id, long operatorHash, long position, long latestEndSeconds) {
-    long lastSlot = state.airspace.getStartSlot(latestEndSeconds - 1);
+    long lastSlot = resources.airspace.getStartSlot(latestEndSeconds - 1);
     long periodEndSeconds =
-        state.airspace.getSlotStartSeconds(Tiles.getStartSlot(Tiles.getPeriod(lastSlot) + 1));
-    int handle = state.plans.addRow(id, position, Math.max(periodEndSeconds, getSeconds(position)));
-    state.quotas.addRow(handle, operatorHash);
+        resources.airspace.getSlotStartSeconds(Tiles.getStartSlot(Tiles.getPeriod(lastSlot) + 1));
+    int handle = plans.addRow(id, position, Math.max(periodEndSeconds, getSeconds(position)));
+    quotas.addRow(handle, operatorHash);
     return handle;
   }
 
   /** Records that the applied plan at {@code position} replaces the one in row {@code handle}. */
   void addRelease(int handle, long position) {
-    state.plans.setReplacementPosition(handle, position);
+    plans.setReplacementPosition(handle, position);
     releases.addLong(position);
     releases.addLong(handle);
+  }
+
+  /** Removes a plan's constraints, and lets the next scans drop its entries. */
+  void removePlan(int handle) {
+    plans.setFlag(handle, PlanTable.Flag.REMOVED);
+    quotas.removeFootprint(handle);
+    resources.tileTable.removeConstraints(handle);
+  }
+
+  /** Drops those entries of a removed plan that are recent. */
+  void removeEntries(int handle, TileFootprint footprint) {
+    for (Area area : footprint.areas()) {
+      resources.reservations.removeEntry(area, handle, footprint);
+    }
   }
 
   void reclaimMemory(int appliedCount) {
@@ -118,16 +143,16 @@ final class Retention {
       int handle = (int) releases.pollLong();
       minReadPosition = Math.max(minReadPosition, position);
       // The row may have been evicted and reused.
-      if (state.plans.getReplacementPosition(handle) == position) {
+      if (plans.getReplacementPosition(handle) == position) {
 
-        releasedEntryCount += state.plans.getEntryCount(handle);
-        state.removePlan(handle);
+        releasedEntryCount += plans.getEntryCount(handle);
+        removePlan(handle);
       }
     }
-    if (!state.reservations.continueCompaction()
-        && releasedEntryCount > state.plans.getTotalEntryCount() / COMPACTION_DIVISOR) {
+    if (!resources.reservations.continueCompaction()
+        && releasedEntryCount > plans.getTotalEntryCount() / COMPACTION_DIVISOR) {
       releasedEntryCount = 0;
-      state.reservations.startCompaction();
+      resources.reservations.startCompaction();
     }
     evictExpiredPlans(batchSize);
   }
@@ -137,14 +162,14 @@ final class Retention {
         Math.max(minDeferredSeconds - 1, getSeconds(positions.appliedPosition) - RETENTION_SECONDS);
     long evictedSeconds =
         Math.min(getSeconds(positions.appendPosition) - RETENTION_SECONDS, neededSeconds);
-    state.reservations.evictBefore(
-        Math.floorDiv(evictedSeconds, state.airspace.getConfig().slotSeconds()));
-    state.plans.evictRows(
+    resources.reservations.evictBefore(
+        Math.floorDiv(evictedSeconds, resources.airspace.getConfig().slotSeconds()));
+    plans.evictRows(
         evictedSeconds,
         batchSize,
         handle -> {
-          state.tileTable.removeConstraints(handle);
-          state.quotas.removeRow(handle);
+          resources.tileTable.removeConstraints(handle);
+          quotas.removeRow(handle);
         });
   }
 

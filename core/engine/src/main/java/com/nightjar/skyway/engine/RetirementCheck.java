@@ -1,5 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.Conflict;
@@ -11,25 +17,25 @@ final class RetirementCheck {
   private RetirementCheck() {}
 
   /** Adds its findings to those of a {@link CorridorRuleCheck} that is not suspended. */
-  static void checkRule(EngineState state, Evaluation evaluation) {
+  static void checkRule(Airspace airspace, ChangeLog changes, Evaluation evaluation) {
     List<TileConstraint> constraints = evaluation.footprint.constraints();
     for (int index = 0; index < constraints.size(); index++) {
       TileConstraint constraint = constraints.get(index);
       if (constraint.clause() != null) {
         for (int corridor : constraint.clause().corridors()) {
-          checkCorridor(state, evaluation, constraint, corridor);
+          checkCorridor(airspace, changes, evaluation, constraint, corridor);
         }
       }
     }
   }
 
   private static void checkCorridor(
-      EngineState state, Evaluation evaluation, TileConstraint constraint, int corridor) {
+      Airspace airspace, ChangeLog changes, Evaluation evaluation, TileConstraint constraint, int corridor) {
     long position = evaluation.view.getEndPosition();
     int networkIndex = Tiles.getNetworkIndex(constraint.tile());
-    String name = state.airspace.getCorridorName(networkIndex, corridor);
+    String name = airspace.getCorridorName(networkIndex, corridor);
     boolean isCertain = true;
-    for (ChangeLog.PendingChange pending : state.changes.listPendingChanges()) {
+    for (ChangeLog.PendingChange pending : changes.listPendingChanges()) {
       RuleChange change = pending.ruleChange();
       if (change != null
           && change.getPosition() < position
@@ -39,7 +45,7 @@ final class RetirementCheck {
         isCertain = false;
       }
     }
-    long slot = state.changes.getRules().findRetiredSlot(name, constraint.startSlot(), position);
+    long slot = changes.getRules().findRetiredSlot(name, constraint.startSlot(), position);
     if (isCertain && slot < constraint.endSlot()) {
       evaluation.reportEarlierFailure(Conflict.createCorridor(slot, networkIndex, List.of()));
     }

@@ -1,5 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
@@ -30,7 +36,12 @@ final class ShardEngine implements Engine {
   /** The indexing cost that each added attempt adds to the next step. It exceeds a usual plan's. */
   private static final int STEP_COST_PER_ATTEMPT = 4 * AttemptIndexer.ATTEMPT_COST;
 
-  private final EngineState state;
+  private final WordArena arena = new WordArena();
+private final ResourceIndex resources;
+private final PlanDirectory directory;
+private final ChangeLog changes;
+private final OperatorQuotas quotas;
+private final FootprintBuilder footprints;
   private final EnginePositions positions = new EnginePositions();
   private final AttemptQueues queues = new AttemptQueues();
   private final StatisticsRecorder statistics = new StatisticsRecorder();
@@ -51,22 +62,27 @@ final class ShardEngine implements Engine {
       PlanHistory history,
       EngineListener listener,
       int sliceCost) {
-    state = new EngineState(config, history);
+    directory = new PlanDirectory(new PlanTable(arena), history);
+    Airspace airspace = config.airspace();
+    resources = new ResourceIndex(airspace, arena, directory.plans);
+    changes = new ChangeLog(airspace, resources.tileTable, history.listChanges());
+    Capacities capacities = new Capacities(resources.tiles, resources.tileTable, changes);
+    quotas = new OperatorQuotas(airspace.getConfig(), directory.plans, resources.tiles);
+    footprints = new FootprintBuilder(airspace, config.shardMap(), config.shard(), resources.tiles, new CorridorTable(airspace.getConfig(), resources.tiles));
     watermarks = new Watermarks(config.streamCount());
-    retention = new Retention(state, positions);
+    retention = new Retention(resources, directory.plans, quotas, positions);
     RuleCertificates certificates = new RuleCertificates(classCertificates);
-    LoadGuard guard = new LoadGuard(state, certificates);
-    Evaluator evaluator = new Evaluator(state, certificates, guard);
+    LoadGuard guard = new LoadGuard(resources, capacities, changes, certificates);
+    Evaluator evaluator = new Evaluator(config, resources, capacities, changes, certificates, guard);
     scheduler =
-        new AttemptScheduler(
-            state, positions, queues, listener, retention, statistics, evaluator, sliceCost);
-    indexer = new AttemptIndexer(state, queues, guard, scheduler);
+        new AttemptScheduler(directory, changes, positions, queues, listener, retention, statistics, evaluator, sliceCost);
+    indexer = new AttemptIndexer(config, resources, directory.plans, quotas, footprints.copyBuilder(), queues, guard, scheduler);
     applier =
-        new AttemptApplier(state.directory, positions, queues, scheduler, retention, listener);
+        new AttemptApplier(directory, positions, queues, scheduler, retention, listener);
     restorer =
         new SnapshotRestorer(
-            state.directory, positions, queues, watermarks, scheduler, indexer, applier);
-    reader = new SnapshotReader(state, positions, retention, evaluator);
+            directory, positions, queues, watermarks, scheduler, indexer, applier);
+    reader = new SnapshotReader(resources, directory, capacities, footprints, positions, retention, evaluator);
   }
 
   @Override
@@ -79,7 +95,7 @@ final class ShardEngine implements Engine {
         ids.add(targets.getFirst());
       }
     }
-    state.plans.prefetchIds(ids);
+    directory.plans.prefetchIds(ids);
   }
 
   @Override
@@ -181,12 +197,12 @@ final class ShardEngine implements Engine {
 
   @Override
   public Configuration getConfiguration() {
-    return state.changes.getConfiguration();
+    return changes.getConfiguration();
   }
 
   @Override
   public long getConfigurationThrough() {
-    TrackedAttempt change = state.changes.findFirstPendingAttempt();
+    TrackedAttempt change = changes.findFirstPendingAttempt();
     return Math.min(
         positions.indexedPosition, change == null ? Long.MAX_VALUE : change.position - 1);
   }
@@ -201,7 +217,7 @@ final class ShardEngine implements Engine {
     if (loader != null || positions.indexedPosition != Positions.ORIGIN) {
       throw new IllegalStateException("startLoad was called twice, or after the first step");
     }
-    loader = new PlanLoader(state, queues, retention);
+    loader = new PlanLoader(resources, directory, quotas, footprints, queues, retention);
     return loader.listLoaders();
   }
 
@@ -233,7 +249,7 @@ final class ShardEngine implements Engine {
   @Override
   public @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
     // The alias comes first, because version 1 may have saved a different plan under each id.
-    PlanId aliasId = PlanCodec.findAliasId(plan, state.airspace);
+    PlanId aliasId = PlanCodec.findAliasId(plan, resources.airspace);
     DecidedPlan alias =
         aliasId == null ? null : reader.findDecidedPlan(new EncodedPlan(aliasId, plan.content()));
     return alias != null
@@ -245,13 +261,13 @@ final class ShardEngine implements Engine {
 
   @Override
   public boolean hasUndecidedAlias(EncodedPlan plan) {
-    PlanId aliasId = PlanCodec.findAliasId(plan, state.airspace);
+    PlanId aliasId = PlanCodec.findAliasId(plan, resources.airspace);
     return aliasId != null && hasUndecidedAttempt(aliasId);
   }
 
   @Override
   public boolean hasUndecidedAttempt(PlanId id) {
-    return !state.directory.listUndecidedAttempts(id).isEmpty();
+    return !directory.listUndecidedAttempts(id).isEmpty();
   }
 
   @Override
@@ -293,13 +309,21 @@ final class ShardEngine implements Engine {
   @Override
   public @Nullable ExceededQuota findExceededQuota(
       EncodedPlan plan, long maxBytes, @Nullable Long maxZoneAmount) {
-    long usedBytes = state.getByteCount() - state.getFreeByteCount();
-    return state.quotas.findExceededQuota(
-        plan, state.footprints, usedBytes, maxBytes, maxZoneAmount);
+    long usedBytes = getByteCount() - getFreeByteCount();
+    return quotas.findExceededQuota(
+        plan, footprints, usedBytes, maxBytes, maxZoneAmount);
   }
 
   @Override
   public EngineStatistics getStatistics() {
-    return statistics.createStatistics(state);
+    return statistics.createStatistics(directory.plans.getRowCount(), getByteCount(), getFreeByteCount());
+  }
+
+  private long getByteCount() {
+    return directory.plans.getByteCount() + arena.getByteCount() + resources.tileTable.getByteCount();
+  }
+
+  private long getFreeByteCount() {
+    return directory.plans.getFreeByteCount() + arena.getFreeByteCount();
   }
 }

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.index.CorridorTable;
+import com.nightjar.skyway.engine.index.WordArena;
+import com.nightjar.skyway.engine.index.ReservationIndex;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.LayerSlots;
@@ -32,7 +36,10 @@ import org.jspecify.annotations.Nullable;
 /** Answers reads at a position from the same index that decides plans. It changes nothing. */
 final class SnapshotReader {
 
-  private final EngineState state;
+  private final ResourceIndex resources;
+private final PlanDirectory directory;
+private final Capacities capacities;
+private final FootprintBuilder footprints;
   private final EnginePositions positions;
   private final Retention retention;
   private final Evaluator evaluator;
@@ -46,8 +53,11 @@ final class SnapshotReader {
   private final long[] occupiedLanes = new long[Long.SIZE];
 
   SnapshotReader(
-      EngineState state, EnginePositions positions, Retention retention, Evaluator evaluator) {
-    this.state = state;
+      ResourceIndex resources, PlanDirectory directory, Capacities capacities, FootprintBuilder footprints, EnginePositions positions, Retention retention, Evaluator evaluator) {
+    this.resources = resources;
+this.directory = directory;
+this.capacities = capacities;
+this.footprints = footprints;
     this.positions = positions;
     this.retention = retention;
     this.evaluator = evaluator;
@@ -56,28 +66,28 @@ final class SnapshotReader {
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
     boolean mayBeEvicted = !retention.isRowRetained(PlanCodec.decodePreamble(plan.content()));
     DecidedPlan decided = findDecidedPlan(plan.id(), mayBeEvicted);
-    PlanId statedId = decided == null ? PlanCodec.findStatedDefaultId(plan, state.airspace) : null;
+    PlanId statedId = decided == null ? PlanCodec.findStatedDefaultId(plan, resources.airspace) : null;
     return statedId == null ? decided : findDecidedPlan(statedId, mayBeEvicted);
   }
 
   private @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {
-    int handle = state.plans.findDecidedHandle(id);
+    int handle = directory.plans.findDecidedHandle(id);
     if (handle != PlanTable.NO_HANDLE) {
-      return state.directory.findDecidedPlan(handle);
+      return directory.findDecidedPlan(handle);
     }
-    return mayBeEvicted ? state.directory.history.findPlanById(id) : null;
+    return mayBeEvicted ? directory.history.findPlanById(id) : null;
   }
 
   @Nullable PlanState readPlan(PlanId id, long position) {
     if (position > positions.indexedPosition
-        || state.directory.replacements.findUndecided(id, position + 1) != null) {
+        || directory.replacements.findUndecided(id, position + 1) != null) {
       return null;
     }
     DecidedPlan plan = findDecidedPlan(id, true);
     if (plan != null) {
       return new PlanState(plan, false, findReplacement(id, position));
     }
-    List<TrackedAttempt> attempts = state.directory.listUndecidedAttempts(id);
+    List<TrackedAttempt> attempts = directory.listUndecidedAttempts(id);
     return attempts.stream().anyMatch(attempt -> attempt.position <= position)
         ? null
         : new PlanState(null, attempts.stream().anyMatch(TrackedAttempt::isSaved), null);
@@ -108,55 +118,53 @@ final class SnapshotReader {
     PlanView view = createView(position);
     IntHashSet handles = new IntHashSet();
     for (Area area : requiresConstraint ? List.<Area>of() : listOccupiedAreas(cells, window)) {
-      EntryCursor entry = state.reservations.openCursor(area);
+      EntryCursor entry = resources.reservations.openCursor(area);
       while (entry.advanceEntry()) {
         handles.add(entry.getHandle());
       }
     }
-    long startSlot = state.airspace.getStartSlot(window);
-    long endSlot = state.airspace.getEndSlot(window);
-    Long2LongHashMap maskByTile = state.tiles.groupCells(cells);
+    long startSlot = resources.airspace.getStartSlot(window);
+    long endSlot = resources.airspace.getEndSlot(window);
+    Long2LongHashMap maskByTile = resources.tiles.groupCells(cells);
     if (requiresConstraint) {
       addCorridorTiles(cells, maskByTile);
     }
     maskByTile.forEachLong((tile, mask) ->
-        state
-            .tileTable
+        resources.tileTable
             .listConstraints(tile, mask, startSlot, endSlot)
             .forEach(constraint -> handles.add(constraint.handle())));
     return handles.stream().anyMatch(handle -> delaysListing(view, handle))
         ? null
         : handles.stream()
             .filter(handle -> view.getPresence(handle) == PlanView.Presence.CERTAIN)
-            .map(state.plans::getPosition)
+            .map(directory.plans::getPosition)
             .sorted()
             .toList();
   }
 
   boolean mayBeClosed(CellSet cells, Window window) {
     List<TileConstraint> constraints = new ArrayList<>();
-    state
-        .tiles
+    resources.tiles
         .groupCells(cells)
         .forEachLong((tile, mask) ->
             constraints.addAll(
-                state.tileTable.listConstraints(
+                resources.tileTable.listConstraints(
                     tile,
                     mask,
-                    state.airspace.getStartSlot(window),
-                    state.airspace.getEndSlot(window))));
+                    resources.airspace.getStartSlot(window),
+                    resources.airspace.getEndSlot(window))));
     return constraints.stream().anyMatch(constraint -> constraint.limit() == 0);
   }
 
   long findReservedEndSlot(long startSlot, long endSlot) {
-    long[] periods = state.reservations.listPeriods(startSlot, endSlot);
+    long[] periods = resources.reservations.listPeriods(startSlot, endSlot);
     return periods.length == 0
         ? startSlot
         : Math.min(endSlot, Tiles.getStartSlot(periods[periods.length - 1] + 1));
   }
 
   DryRun startDryRun(EncodedPlan plan, long position) {
-    TileFootprint footprint = state.footprints.buildFootprint(plan, PlanTable.NO_HANDLE);
+    TileFootprint footprint = footprints.buildFootprint(plan, PlanTable.NO_HANDLE);
     return new DryRun(evaluator, footprint.copyFootprint(), () -> createView(position));
   }
 
@@ -165,14 +173,14 @@ final class SnapshotReader {
     return switch (view.getPresence(handle)) {
       case ABSENT -> false;
       case POSSIBLE -> true;
-      case CERTAIN -> state.directory.attempts.findAttempt(handle) != null;
+      case CERTAIN -> directory.attempts.findAttempt(handle) != null;
     };
   }
 
   /** Adds the corridors that contain one of {@code cells}. */
   private void addCorridorTiles(CellSet cells, Long2LongHashMap maskByTile) {
     for (int index = 0; index < cells.size(); index++) {
-      for (Airspace.CorridorIndex corridor : state.airspace.listCorridors(cells.getCell(index))) {
+      for (Airspace.CorridorIndex corridor : resources.airspace.listCorridors(cells.getCell(index))) {
         long tile = Tiles.getCorridorTile(corridor.networkIndex(), corridor.corridorIndex());
         maskByTile.put(tile, maskByTile.get(tile) | Tiles.getCorridorBit(corridor.corridorIndex()));
       }
@@ -188,39 +196,39 @@ final class SnapshotReader {
                   Positions.formatPosition(position),
                   Positions.formatPosition(retention.getMinReadPosition())));
     }
-    return new PlanView(state.directory, position + 1);
+    return new PlanView(directory, position + 1);
   }
 
   @Nullable PlanId findReplacement(PlanId id, long position) {
-    TrackedAttempt replacer = state.directory.replacements.findAdmitted(id, position + 1);
+    TrackedAttempt replacer = directory.replacements.findAdmitted(id, position + 1);
     if (replacer != null) {
       return replacer.plan.id();
     }
-    int handle = state.plans.findDecidedHandle(id);
-    if (handle != PlanTable.NO_HANDLE && state.plans.getReplacementPosition(handle) > position) {
+    int handle = directory.plans.findDecidedHandle(id);
+    if (handle != PlanTable.NO_HANDLE && directory.plans.getReplacementPosition(handle) > position) {
       return null;
     }
-    Replacement replacement = state.directory.history.findReplacement(id);
+    Replacement replacement = directory.history.findReplacement(id);
     return replacement == null || replacement.position() > position ? null : replacement.id();
   }
 
   /** Returns the query's part of each bucket that exists. */
   private List<Area> listOccupiedAreas(CellSet cells, Window window) {
-    long startSlot = state.airspace.getStartSlot(window);
-    long endSlot = state.airspace.getEndSlot(window);
-    Long2LongHashMap maskByTile = state.tiles.groupCells(cells);
+    long startSlot = resources.airspace.getStartSlot(window);
+    long endSlot = resources.airspace.getEndSlot(window);
+    Long2LongHashMap maskByTile = resources.tiles.groupCells(cells);
     long[] sortedTiles = new long[maskByTile.size()];
     Long2LongHashMap.KeyIterator tiles = maskByTile.keySet().iterator();
     Arrays.setAll(sortedTiles, _ -> tiles.nextValue());
     Arrays.sort(sortedTiles);
     List<Area> areas = new ArrayList<>();
-    for (long period : state.reservations.listPeriods(startSlot, endSlot)) {
-      state.reservations.visitBuckets(
+    for (long period : resources.reservations.listPeriods(startSlot, endSlot)) {
+      resources.reservations.visitBuckets(
           period,
           sortedTiles,
           (tile, band) ->
               areas.add(
-                  state.createArea(
+                  resources.createArea(
                       tile, band, period, maskByTile.get(tile), -1L, startSlot, endSlot)));
     }
     return areas;
@@ -231,19 +239,19 @@ final class SnapshotReader {
     boolean isDecided = sumUnits(area, view);
     long position = view.getEndPosition();
     List<TileConstraint> caps =
-        state.tileTable.listConstraints(
+        resources.tileTable.listConstraints(
             area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
     caps.removeIf(cap -> cap.rule() != Rule.CAPACITY);
     // Entries in the order of the answer leave little to sort.
     for (long rest = area.getUnionMask(); rest != 0; rest &= rest - 1) {
       int cellIndex = Long.numberOfTrailingZeros(rest);
-      long cell = state.tiles.getCell(area.getTile(), rest);
+      long cell = resources.tiles.getCell(area.getTile(), rest);
       for (long bits = occupiedLanes[cellIndex]; bits != 0; bits &= bits - 1) {
         int bit = Long.numberOfTrailingZeros(bits);
         long slot = Tiles.getStartSlot(area.getPeriod()) + bit / LayerSlots.BAND_LAYER_COUNT;
         int layer = LayerSlots.getLayer(area.getBand(), 0) + bit % LayerSlots.BAND_LAYER_COUNT;
-        long capacity = state.capacities.getCapacity(area.getTile(), rest, slot, position);
-        isDecided &= state.capacities.findBlocker(area.getTile(), rest, slot, position) == null;
+        long capacity = capacities.getCapacity(area.getTile(), rest, slot, position);
+        isDecided &= capacities.findBlocker(area.getTile(), rest, slot, position) == null;
         for (TileConstraint cap : caps) {
           if ((cap.getMask(slot, layer) & Long.lowestOneBit(rest)) != 0) {
             PlanView.Presence presence = view.getPresence(cap.handle());
@@ -262,7 +270,7 @@ final class SnapshotReader {
   }
 
   private boolean sumUnits(Area area, PlanView view) {
-    EntryCursor entry = state.reservations.openCursor(area);
+    EntryCursor entry = resources.reservations.openCursor(area);
     while (entry.advanceEntry()) {
       PlanView.Presence presence = view.getPresence(entry.getHandle());
       if (presence == PlanView.Presence.POSSIBLE) {

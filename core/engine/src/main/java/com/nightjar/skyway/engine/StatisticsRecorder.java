@@ -31,15 +31,15 @@ final class StatisticsRecorder {
     }
   }
 
-  EngineStatistics createStatistics(EngineState state) {
+  EngineStatistics createStatistics(int rowCount, long byteCount, long freeByteCount) {
     return new EngineStatistics(
         pathCounts[Evidence.Path.CERTIFIED.ordinal()] + pathCounts[Evidence.Path.GUARDED.ordinal()],
         pathCounts[Evidence.Path.INADMISSIBLE.ordinal()],
         pathCounts[Evidence.Path.RESIDUE.ordinal()],
         undecidedCount,
-        state.plans.getRowCount(),
-        state.getByteCount(),
-        state.getFreeByteCount(),
+        rowCount,
+        byteCount,
+        freeByteCount,
         copyHistogram(hyperedgeSizes),
         copyHistogram(dependencyDepths));
   }

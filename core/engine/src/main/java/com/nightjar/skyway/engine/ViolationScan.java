@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * counts as active.
  */
 public final class ViolationScan {
-  private final EngineState state;
+  private final ResourceIndex resources;
+  private final ChangeLog changes;
 
   private final OverloadFinder finder;
   private final Supplier<PlanView> createView;
@@ -36,12 +37,13 @@ public final class ViolationScan {
   private long endSlot;
   private long remainingCost;
 
-  ViolationScan(EngineState state, RuleEdit edit, Supplier<PlanView> createView) {
-    this.state = state;
+  ViolationScan(ResourceIndex resources, ChangeLog changes, RuleEdit edit, Supplier<PlanView> createView) {
+    this.resources = resources;
+    this.changes = changes;
     this.createView = createView;
-    RuleChange change = new RuleChange(edit, createView.get().getEndPosition(), state.airspace);
-    finder = new OverloadFinder(state, change);
-    long[] rising = state.reservations.listPeriods(change.getStartSlot(), Long.MAX_VALUE);
+    RuleChange change = new RuleChange(edit, createView.get().getEndPosition(), resources.airspace);
+    finder = new OverloadFinder(resources, changes, change);
+    long[] rising = resources.reservations.listPeriods(change.getStartSlot(), Long.MAX_VALUE);
     periods =
         IntStream.rangeClosed(1, rising.length)
             .mapToLong(count -> rising[rising.length - count])
@@ -51,7 +53,7 @@ public final class ViolationScan {
   /** Returns the result, or null if it needs another slice or follows an undecided change. */
   public @Nullable RuleViolations runSlice() {
     PlanView view = createView.get();
-    TrackedAttempt lowerChange = state.changes.findFirstPendingAttempt();
+    TrackedAttempt lowerChange = changes.findFirstPendingAttempt();
     if (lowerChange != null && lowerChange.position < view.getEndPosition()) {
       return null;
     }
@@ -69,7 +71,7 @@ public final class ViolationScan {
       } else {
         for (TileConstraint clause : finder.listRetiredClauses()) {
           if (view.getPresence(clause.handle()) != PlanView.Presence.ABSENT) {
-            addViolation(clause.handle(), clause.endSlot());
+            addViolation(view.getId(clause.handle()), clause.endSlot());
           }
         }
         return new RuleViolations(ids.stream().sorted().toList(), endSlot);
@@ -85,7 +87,7 @@ public final class ViolationScan {
       if (!isFull() || slot >= endSlot) {
         long layerMask = 1L << LayerSlots.getLayer(overload.band(), lane);
         checkTriple(
-            state.createArea(
+            resources.createArea(
                 overload.tile(),
                 overload.band(),
                 period,
@@ -101,7 +103,7 @@ public final class ViolationScan {
   private void checkTriple(Area triple, PlanView view) {
     IntHashSet handles = new IntHashSet();
     long units = 0;
-    for (EntryCursor entry = state.reservations.openCursor(triple); entry.advanceEntry(); ) {
+    for (EntryCursor entry = resources.reservations.openCursor(triple); entry.advanceEntry(); ) {
       if (view.getPresence(entry.getHandle()) != PlanView.Presence.ABSENT
           && handles.add(entry.getHandle())) {
         units += entry.getUnits();
@@ -111,14 +113,14 @@ public final class ViolationScan {
     if (units
         > finder.getLoweredCapacity(
             triple.getTile(), triple.getUnionMask(), triple.getStartSlot())) {
-      handles.forEachInt(handle -> addViolation(handle, triple.getEndSlot()));
+      handles.forEachInt(handle -> addViolation(view.getId(handle), triple.getEndSlot()));
     }
   }
 
-  private void addViolation(int handle, long violationEndSlot) {
+  private void addViolation(PlanId id, long violationEndSlot) {
     endSlot = Math.max(endSlot, violationEndSlot);
     if (!isFull()) {
-      ids.add(state.plans.getId(handle));
+      ids.add(id);
     }
   }
 

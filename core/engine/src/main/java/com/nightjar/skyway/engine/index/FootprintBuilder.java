@@ -106,7 +106,12 @@ public final class FootprintBuilder {
     builder = new AreaBuilder();
   }
 
-  /** Lets the next footprints overwrite the areas of all earlier ones. */
+  /** Returns a builder that shares only immutable state, so that another thread can use it. */
+public FootprintBuilder copyBuilder() {
+return new FootprintBuilder(airspace, shardMap, shard, tiles, corridors);
+}
+
+/** Lets the next footprints overwrite the areas of all earlier ones. */
   public void recycleBuffer() {
     builder.recycleBuffer();
   }

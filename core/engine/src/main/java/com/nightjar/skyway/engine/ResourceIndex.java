@@ -14,59 +14,24 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.PlanHistory;
 import java.util.List;
 
-/** The indexes that evaluation and reads consult. */
-final class EngineState {
+/** The reservations and constraints by cell or corridor, and by time. */
+final class ResourceIndex {
   private static final int MAX_MARKED_CONSTRAINT_COUNT = 32;
 
-  final EngineConfig config;
   final Airspace airspace;
-  final PlanDirectory directory;
   final Tiles tiles;
   final TileTable tileTable;
-  private final CorridorTable corridors;
-  final FootprintBuilder footprints;
-  final AreaBuilder areaBuilder;
-  final WordArena arena = new WordArena();
-  final PlanTable plans = new PlanTable(arena);
+  final AreaBuilder areaBuilder = new AreaBuilder();
   final ReservationIndex reservations;
-  final OperatorQuotas quotas;
-  final ChangeLog changes;
-  final Capacities capacities;
 
-  EngineState(EngineConfig config, PlanHistory history) {
-    this.config = config;
-    directory = new PlanDirectory(plans, history);
-    airspace = config.airspace();
+  ResourceIndex(Airspace airspace, WordArena arena, PlanTable plans) {
+    this.airspace = airspace;
     tiles = new Tiles(airspace.getCellResolution());
-    areaBuilder = new AreaBuilder();
     tileTable = new TileTable(airspace.getConfig(), tiles);
-    changes = new ChangeLog(airspace, tileTable, history.listChanges());
-    capacities = new Capacities(tiles, tileTable, changes);
-    corridors = new CorridorTable(airspace.getConfig(), tiles);
-    footprints = createFootprintBuilder();
-    quotas = new OperatorQuotas(airspace.getConfig(), plans, tiles);
-    reservations =
-        new ReservationIndex(
+    reservations = new ReservationIndex(
             arena,
             airspace.getConfig().layerCount(),
             handle -> plans.hasFlag(handle, PlanTable.Flag.REMOVED));
-  }
-
-  /** Returns a builder that shares only immutable state, so that another thread can use it. */
-  FootprintBuilder createFootprintBuilder() {
-    return new FootprintBuilder(airspace, config.shardMap(), config.shard(), tiles, corridors);
-  }
-
-  long getByteCount() {
-    return plans.getByteCount() + arena.getByteCount() + tileTable.getByteCount();
-  }
-
-  long getFreeByteCount() {
-    return plans.getFreeByteCount() + arena.getFreeByteCount();
-  }
-
-  boolean isOwnZone(int zone) {
-    return config.shardMap().getPartition(zone) == config.shard();
   }
 
   /** Returns the area of {@code mask} in one bucket, within the layers and [startSlot, endSlot). */
@@ -92,10 +57,5 @@ final class EngineState {
     tileTable.addConstraint(constraint, isMarked);
   }
 
-  /** Removes a plan's constraints, and lets the next scans drop its entries. */
-  void removePlan(int handle) {
-    plans.setFlag(handle, PlanTable.Flag.REMOVED);
-    quotas.removeFootprint(handle);
-    tileTable.removeConstraints(handle);
-  }
+  
 }

@@ -1,13 +1,9 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
+import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.Positions;
@@ -35,9 +31,9 @@ final class AttemptIndexer {
   private static final int PREFETCHED_AREA_COUNT = 256;
 
   private final EngineConfig config;
-private final ResourceIndex resources;
-private final PlanTable plans;
-private final OperatorQuotas quotas;
+  private final ResourceIndex resources;
+  private final PlanTable plans;
+  private final OperatorQuotas quotas;
   private final AttemptQueues queues;
   private final LoadGuard guard;
   private final AttemptScheduler scheduler;
@@ -48,16 +44,22 @@ private final OperatorQuotas quotas;
   private long prefetchSum;
 
   AttemptIndexer(
-      EngineConfig config, ResourceIndex resources, PlanTable plans, OperatorQuotas quotas, FootprintBuilder footprints, AttemptQueues queues, LoadGuard guard, AttemptScheduler scheduler) {
+      EngineConfig config,
+      ResourceIndex resources,
+      PlanTable plans,
+      OperatorQuotas quotas,
+      FootprintBuilder footprints,
+      AttemptQueues queues,
+      LoadGuard guard,
+      AttemptScheduler scheduler) {
     this.config = config;
-this.resources = resources;
-this.plans = plans;
-this.quotas = quotas;
-this.footprints = footprints;
+    this.resources = resources;
+    this.plans = plans;
+    this.quotas = quotas;
+    this.footprints = footprints;
     this.queues = queues;
     this.guard = guard;
     this.scheduler = scheduler;
-    
   }
 
   void enqueueAttempt(TrackedAttempt attempt) {
@@ -180,7 +182,8 @@ this.footprints = footprints;
   }
 
   private void prefetchBuckets(List<Area> areas) {
-    resources.reservations.prefetchAreas(areas, resources.airspace.getConfig().defaultCapacity() - 1L);
+    resources.reservations.prefetchAreas(
+        areas, resources.airspace.getConfig().defaultCapacity() - 1L);
   }
 
   /** {@code zones} is sorted, so its network zones are last. */

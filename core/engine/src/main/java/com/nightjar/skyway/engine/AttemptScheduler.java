@@ -1,14 +1,7 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
-import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -32,7 +25,7 @@ final class AttemptScheduler {
   private static final int MAX_BLOCKED_SHARED_COUNT = 24;
 
   private final PlanDirectory directory;
-private final ChangeLog changes;
+  private final ChangeLog changes;
   private final EnginePositions positions;
   private final AttemptQueues queues;
   private final EngineListener listener;
@@ -54,7 +47,8 @@ private final ChangeLog changes;
   private final ArrayDeque<TrackedAttempt> suspendedAttempts = new ArrayDeque<>();
 
   AttemptScheduler(
-      PlanDirectory directory, ChangeLog changes,
+      PlanDirectory directory,
+      ChangeLog changes,
       EnginePositions positions,
       AttemptQueues queues,
       EngineListener listener,
@@ -64,7 +58,7 @@ private final ChangeLog changes;
       int sliceCost) {
     this.sliceCost = sliceCost;
     this.directory = directory;
-this.changes = changes;
+    this.changes = changes;
     this.positions = positions;
     this.queues = queues;
     this.listener = listener;
@@ -255,8 +249,7 @@ this.changes = changes;
 
   private void evaluateAttempt(TrackedAttempt attempt) {
     if (attempt.candidateRuleMask == 0) {
-      attempt.setVote(
-          Verdict.ADMITTED, positions.appendPosition, changes.getLastRulePosition());
+      attempt.setVote(Verdict.ADMITTED, positions.appendPosition, changes.getLastRulePosition());
       finishAttempt(attempt);
     } else {
       handleEvaluation(attempt, evaluateRules(attempt, createView(attempt)));

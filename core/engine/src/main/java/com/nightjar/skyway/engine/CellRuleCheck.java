@@ -1,11 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
@@ -54,7 +48,8 @@ final class CellRuleCheck {
   private final boolean hasKnownCandidates;
 
   CellRuleCheck(
-      ResourceIndex resources, Capacities capacities,
+      ResourceIndex resources,
+      Capacities capacities,
       LoadGuard guard,
       RuleCertificates certificates,
       Evaluation evaluation,
@@ -93,7 +88,8 @@ final class CellRuleCheck {
       if (period == cappedPeriod) {
         cappedIndex++;
         evaluation.addCost(ownCaps.getTileCount());
-        ownCaps.visitAreas(resources, period, (area, caps) -> addCandidates(area, caps, 0, candidateAreas));
+        ownCaps.visitAreas(
+            resources, period, (area, caps) -> addCandidates(area, caps, 0, candidateAreas));
       }
       checkPeriod(candidateAreas);
     }

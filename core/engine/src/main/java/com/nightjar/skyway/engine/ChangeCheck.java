@@ -1,11 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.OverloadFinder.Overload;
 import com.nightjar.skyway.engine.index.LayerSlots;
 import com.nightjar.skyway.engine.index.TileConstraint;
@@ -30,24 +24,32 @@ final class ChangeCheck {
           .thenComparingInt(Overload::band);
 
   private final ResourceIndex resources;
-private final ChangeLog changes;
+  private final ChangeLog changes;
   private final Evaluation evaluation;
   private final RuleChange change;
   private final OverloadFinder finder;
   private final ResourceCheck resourceCheck;
 
   private ChangeCheck(
-      ResourceIndex resources, Capacities capacities, ChangeLog changes, RuleCertificates certificates, Evaluation evaluation, RuleChange change) {
+      ResourceIndex resources,
+      Capacities capacities,
+      ChangeLog changes,
+      RuleCertificates certificates,
+      Evaluation evaluation,
+      RuleChange change) {
     this.resources = resources;
-this.changes = changes;
+    this.changes = changes;
     this.evaluation = evaluation;
     this.change = change;
     finder = new OverloadFinder(resources, changes, change);
-    resourceCheck = new ResourceCheck(resources, capacities, certificates, evaluation, Rule.CAPACITY);
+    resourceCheck =
+        new ResourceCheck(resources, capacities, certificates, evaluation, Rule.CAPACITY);
   }
 
   static void checkChange(
-      ResourceIndex resources, Capacities capacities, ChangeLog changes,
+      ResourceIndex resources,
+      Capacities capacities,
+      ChangeLog changes,
       RuleCertificates certificates,
       Evaluation evaluation,
       ConfigurationChange change) {
@@ -66,7 +68,8 @@ this.changes = changes;
     RuleChange ruleChange =
         RuleChange.findChange(evaluation.footprint.options(), position, resources.airspace);
     if (ruleChange != null) {
-      ChangeCheck check = new ChangeCheck(resources, capacities, changes, certificates, evaluation, ruleChange);
+      ChangeCheck check =
+          new ChangeCheck(resources, capacities, changes, certificates, evaluation, ruleChange);
       check.checkCapacities();
       check.checkRetirements();
     }

@@ -1,11 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.corridor.CoreSearch;
 import com.nightjar.skyway.engine.corridor.FormulaBuilder;
 import com.nightjar.skyway.engine.corridor.Result;
@@ -99,7 +93,8 @@ final class CorridorRuleCheck {
         footprint.findNextSlot(endSlot) > endSlot
             ? endSlot
             : Math.min(
-                footprint.findNextChange(block), resources.reservations.findNextPeriodStart(endSlot));
+                footprint.findNextChange(block),
+                resources.reservations.findNextPeriodStart(endSlot));
     List<NetworkCheck> networks = new ArrayList<>(1);
     for (Map.Entry<Integer, List<CorridorTerm>> entry : termsByNetwork.entrySet()) {
       int networkIndex = entry.getKey();
@@ -107,7 +102,8 @@ final class CorridorRuleCheck {
       changeSlot = walker.addLowerTerms(evaluation, networkIndex, block, terms, changeSlot);
       reservations.addCountedTerms(evaluation, networkIndex, block, terms);
       networks.add(
-          new NetworkCheck(resources.airspace, builder, certificates, evaluation, networkIndex, block, terms));
+          new NetworkCheck(
+              resources.airspace, builder, certificates, evaluation, networkIndex, block, terms));
     }
     checkCandidates(evaluation, networks);
     return changeSlot;

@@ -9,7 +9,7 @@ import com.nightjar.skyway.model.ShardMap;
  * @param streamCount the number of streams whose watermarks close a position
  */
 public record EngineConfig(Airspace airspace, ShardMap shardMap, int shard, int streamCount) {
-boolean isOwnZone(int zone) {
-return shardMap.getPartition(zone) == shard;
-}
+  boolean isOwnZone(int zone) {
+    return shardMap.getPartition(zone) == shard;
+  }
 }

@@ -44,6 +44,12 @@ public interface EngineReader {
   /** Finds a decided plan, even if it is not applied. It reads the history only for an old plan. */
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan);
 
+  /** Returns whether {@link #findDecidedPlan} may read a part of the history that is not cached. */
+  boolean isColdPlan(EncodedPlan plan);
+
+  /** Returns whether {@link #readPlan} may read a part of the history that is not cached. */
+  boolean isColdId(PlanId id);
+
   /** Returns whether the plan has an attempt that is neither decided nor dropped. */
   boolean hasUndecidedAttempt(PlanId id);
 

@@ -1,11 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.PlanId;
@@ -20,18 +14,24 @@ final class Evaluator {
   private static final Rule[] RULES = Rule.values();
 
   private final EngineConfig config;
-private final ResourceIndex resources;
-private final Capacities capacities;
-private final ChangeLog changes;
+  private final ResourceIndex resources;
+  private final Capacities capacities;
+  private final ChangeLog changes;
   private final RuleCertificates certificates;
   private final LoadGuard guard;
   private final CorridorRuleCheck corridorCheck;
 
-  Evaluator(EngineConfig config, ResourceIndex resources, Capacities capacities, ChangeLog changes, RuleCertificates certificates, LoadGuard guard) {
+  Evaluator(
+      EngineConfig config,
+      ResourceIndex resources,
+      Capacities capacities,
+      ChangeLog changes,
+      RuleCertificates certificates,
+      LoadGuard guard) {
     this.config = config;
-this.resources = resources;
-this.capacities = capacities;
-this.changes = changes;
+    this.resources = resources;
+    this.capacities = capacities;
+    this.changes = changes;
     this.certificates = certificates;
     this.guard = guard;
     corridorCheck = new CorridorRuleCheck(resources, certificates);
@@ -50,7 +50,8 @@ this.changes = changes;
         switch (rule) {
           case TARGET_INACTIVE -> checkTargets(evaluation);
           case CAPACITY, NOISE, FREEZE ->
-              new CellRuleCheck(resources, capacities, guard, certificates, evaluation, rule).checkRule();
+              new CellRuleCheck(resources, capacities, guard, certificates, evaluation, rule)
+                  .checkRule();
           case CORRIDOR -> checkCorridors(evaluation);
         }
       }

@@ -1,18 +1,11 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.LayerSlots;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
@@ -77,7 +70,8 @@ final class FreezeExemptions {
     }
     long heldLayers = 0;
     for (int band = 0; band < resources.reservations.getBandCount(); band++) {
-      EntryCursor entry = resources.reservations.openCursor(resource.createArea(resources, band, -1L));
+      EntryCursor entry =
+          resources.reservations.openCursor(resource.createArea(resources, band, -1L));
       while (entry.advanceEntry() && !evaluation.view.isAbove(entry.getHandle())) {
         if (entry.getUnits() >= footprint.units()
             && footprint.targets().contains(evaluation.view.getId(entry.getHandle()))
@@ -105,7 +99,8 @@ final class FreezeExemptions {
             _ -> {
               Plan decoded = evaluation.view.readPlan(handle).decodePlan();
               return new Footprint(
-                  decoded.withEffects(List.of(), decoded.constraints(), List.of()), resources.airspace);
+                  decoded.withEffects(List.of(), decoded.constraints(), List.of()),
+                  resources.airspace);
             });
     long cell = resources.tiles.getCell(resource.tile(), resource.bit());
     return plan.listConstraints(Conflict.createFreeze(resource.slot(), cell, List.of())).stream()

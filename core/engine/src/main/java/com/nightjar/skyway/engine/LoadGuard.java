@@ -1,11 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.CapacityTable;
 import com.nightjar.skyway.engine.index.EntryCursor;
@@ -32,8 +26,8 @@ final class LoadGuard {
 
   private final UnitCounter unitCounter = new UnitCounter();
   private final ResourceIndex resources;
-private final Capacities capacities;
-private final ChangeLog changes;
+  private final Capacities capacities;
+  private final ChangeLog changes;
   private final RuleCertificates certificates;
   private final boolean isCapacityOrdered;
 
@@ -49,10 +43,14 @@ private final ChangeLog changes;
   /** The position of the examined plan, whose capacities apply. */
   private long position;
 
-  LoadGuard(ResourceIndex resources, Capacities capacities, ChangeLog changes, RuleCertificates certificates) {
+  LoadGuard(
+      ResourceIndex resources,
+      Capacities capacities,
+      ChangeLog changes,
+      RuleCertificates certificates) {
     this.resources = resources;
-this.capacities = capacities;
-this.changes = changes;
+    this.capacities = capacities;
+    this.changes = changes;
     this.certificates = certificates;
     isCapacityOrdered = certificates.getPolicy(Rule.CAPACITY) == RuleCertificates.Policy.ORDER;
   }
@@ -158,7 +156,8 @@ this.changes = changes;
         addCandidates(index, area.getMask(index));
       }
     } else if (rule == Rule.CAPACITY) {
-      findCapacityCandidates(resources.reservations.readCounters(area), area, constraints, extraLoad);
+      findCapacityCandidates(
+          resources.reservations.readCounters(area), area, constraints, extraLoad);
     } else {
       // Counters say nothing about a freeze or a corridor clause, so every overlap is a candidate.
       addOverlaps(rule, area, constraints);

@@ -1,15 +1,10 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.engine.corridor.CoreSearch;
 import com.nightjar.skyway.engine.corridor.FormulaBuilder;
 import com.nightjar.skyway.engine.corridor.Result;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.BitSet;

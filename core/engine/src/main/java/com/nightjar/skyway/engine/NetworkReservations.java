@@ -1,10 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.corridor.Clause;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;

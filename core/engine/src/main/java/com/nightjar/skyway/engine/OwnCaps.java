@@ -1,10 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.AreaBuilder;
 import com.nightjar.skyway.engine.index.LayerSlots;
@@ -72,7 +67,8 @@ final class OwnCaps {
   }
 
   /** Visits the capped part of each bucket in {@code period} whose bounds do not meet the caps. */
-  void visitAreas(ResourceIndex resources, long period, BiConsumer<Area, List<TileConstraint>> visitor) {
+  void visitAreas(
+      ResourceIndex resources, long period, BiConsumer<Area, List<TileConstraint>> visitor) {
     resources.reservations.visitBuckets(
         period,
         sortedTiles,

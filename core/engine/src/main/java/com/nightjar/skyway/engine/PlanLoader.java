@@ -1,8 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
@@ -145,9 +142,9 @@ final class PlanLoader {
   }
 
   private final ResourceIndex resources;
-private final PlanDirectory directory;
-private final OperatorQuotas quotas;
-private final FootprintBuilder footprints;
+  private final PlanDirectory directory;
+  private final OperatorQuotas quotas;
+  private final FootprintBuilder footprints;
   private final Retention retention;
   private final List<ReservationIndex> parts;
   private final List<TrackedAttempt> deferredAttempts = new ArrayList<>();
@@ -158,11 +155,17 @@ private final FootprintBuilder footprints;
   private final Map<Integer, List<TileConstraint>> constraintsByHandle = new LinkedHashMap<>();
 
   /** Creates a loader that defers the attempts in {@code queues}. */
-  PlanLoader(ResourceIndex resources, PlanDirectory directory, OperatorQuotas quotas, FootprintBuilder footprints, AttemptQueues queues, Retention retention) {
+  PlanLoader(
+      ResourceIndex resources,
+      PlanDirectory directory,
+      OperatorQuotas quotas,
+      FootprintBuilder footprints,
+      AttemptQueues queues,
+      Retention retention) {
     this.resources = resources;
-this.directory = directory;
-this.quotas = quotas;
-this.footprints = footprints;
+    this.directory = directory;
+    this.quotas = quotas;
+    this.footprints = footprints;
     this.retention = retention;
     firstDeferredPosition = queues.unindexed.getFirstPosition();
     while (!queues.unindexed.isEmpty()) {

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;

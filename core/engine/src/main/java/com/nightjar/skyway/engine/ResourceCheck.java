@@ -1,10 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.PlanTable;
@@ -29,7 +24,8 @@ final class ResourceCheck {
   record Resource(long slot, long tile, long bit, int layer) {
     /** Returns the cell and slot in those of {@code layerMask} that lie in {@code band}. */
     Area createArea(ResourceIndex resources, int band, long layerMask) {
-      return resources.createArea(tile, band, Tiles.getPeriod(slot), bit, layerMask, slot, slot + 1);
+      return resources.createArea(
+          tile, band, Tiles.getPeriod(slot), bit, layerMask, slot, slot + 1);
     }
   }
 
@@ -44,7 +40,7 @@ final class ResourceCheck {
   }
 
   private final ResourceIndex resources;
-private final Capacities capacities;
+  private final Capacities capacities;
   private final RuleCertificates certificates;
   private final Evaluation evaluation;
   private final Rule rule;
@@ -52,9 +48,13 @@ private final Capacities capacities;
   private @Nullable TrackedAttempt blocker;
 
   ResourceCheck(
-      ResourceIndex resources, Capacities capacities, RuleCertificates certificates, Evaluation evaluation, Rule rule) {
+      ResourceIndex resources,
+      Capacities capacities,
+      RuleCertificates certificates,
+      Evaluation evaluation,
+      Rule rule) {
     this.resources = resources;
-this.capacities = capacities;
+    this.capacities = capacities;
     this.certificates = certificates;
     this.evaluation = evaluation;
     this.rule = rule;
@@ -93,8 +93,7 @@ this.capacities = capacities;
       }
       airspace =
           CellDemand.ofCapacity(
-              capacities.getCapacity(
-                  resource.tile(), resource.bit(), resource.slot(), position));
+              capacities.getCapacity(resource.tile(), resource.bit(), resource.slot(), position));
     }
     long ownLoad = demand.load();
     CellDemand own = demand;

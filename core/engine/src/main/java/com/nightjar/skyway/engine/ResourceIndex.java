@@ -2,8 +2,6 @@ package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.AreaBuilder;
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.ReservationIndex;
 import com.nightjar.skyway.engine.index.TileConstraint;
@@ -11,7 +9,6 @@ import com.nightjar.skyway.engine.index.TileTable;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.engine.index.WordArena;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.PlanHistory;
 import java.util.List;
 
 /** The reservations and constraints by cell or corridor, and by time. */
@@ -28,7 +25,8 @@ final class ResourceIndex {
     this.airspace = airspace;
     tiles = new Tiles(airspace.getCellResolution());
     tileTable = new TileTable(airspace.getConfig(), tiles);
-    reservations = new ReservationIndex(
+    reservations =
+        new ReservationIndex(
             arena,
             airspace.getConfig().layerCount(),
             handle -> plans.hasFlag(handle, PlanTable.Flag.REMOVED));
@@ -56,6 +54,4 @@ final class ResourceIndex {
         constraintCount <= MAX_MARKED_CONSTRAINT_COUNT && reservations.markConstraint(constraint);
     tileTable.addConstraint(constraint, isMarked);
   }
-
-  
 }

@@ -1,13 +1,8 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Area;
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -35,8 +30,8 @@ final class Retention {
   private static final int COMPACTION_DIVISOR = 8;
 
   private final ResourceIndex resources;
-private final PlanTable plans;
-private final OperatorQuotas quotas;
+  private final PlanTable plans;
+  private final OperatorQuotas quotas;
   private final EnginePositions positions;
 
   /** The entries of the plans that were released since the last compaction started. */
@@ -54,11 +49,12 @@ private final OperatorQuotas quotas;
   /** A lower bound on the windows and positions of the deferred attempts, in Unix seconds. */
   private long minDeferredSeconds = Long.MAX_VALUE;
 
-  Retention(ResourceIndex resources, PlanTable plans, OperatorQuotas quotas, EnginePositions positions) {
+  Retention(
+      ResourceIndex resources, PlanTable plans, OperatorQuotas quotas, EnginePositions positions) {
     this.positions = positions;
     this.resources = resources;
-this.plans = plans;
-this.quotas = quotas;
+    this.plans = plans;
+    this.quotas = quotas;
   }
 
   /** Ends a load, which has omitted the plans replaced at or below {@code appliedPosition}. */

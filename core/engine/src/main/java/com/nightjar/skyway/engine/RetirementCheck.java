@@ -1,13 +1,8 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
-import com.nightjar.skyway.engine.index.PlanTable;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.RuleChange;
 import java.util.List;
@@ -30,7 +25,11 @@ final class RetirementCheck {
   }
 
   private static void checkCorridor(
-      Airspace airspace, ChangeLog changes, Evaluation evaluation, TileConstraint constraint, int corridor) {
+      Airspace airspace,
+      ChangeLog changes,
+      Evaluation evaluation,
+      TileConstraint constraint,
+      int corridor) {
     long position = evaluation.view.getEndPosition();
     int networkIndex = Tiles.getNetworkIndex(constraint.tile());
     String name = airspace.getCorridorName(networkIndex, corridor);

@@ -1,12 +1,11 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.engine.index.WordArena;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -37,11 +36,11 @@ final class ShardEngine implements Engine {
   private static final int STEP_COST_PER_ATTEMPT = 4 * AttemptIndexer.ATTEMPT_COST;
 
   private final WordArena arena = new WordArena();
-private final ResourceIndex resources;
-private final PlanDirectory directory;
-private final ChangeLog changes;
-private final OperatorQuotas quotas;
-private final FootprintBuilder footprints;
+  private final ResourceIndex resources;
+  private final PlanDirectory directory;
+  private final ChangeLog changes;
+  private final OperatorQuotas quotas;
+  private final FootprintBuilder footprints;
   private final EnginePositions positions = new EnginePositions();
   private final AttemptQueues queues = new AttemptQueues();
   private final StatisticsRecorder statistics = new StatisticsRecorder();
@@ -68,21 +67,46 @@ private final FootprintBuilder footprints;
     changes = new ChangeLog(airspace, resources.tileTable, history.listChanges());
     Capacities capacities = new Capacities(resources.tiles, resources.tileTable, changes);
     quotas = new OperatorQuotas(airspace.getConfig(), directory.plans, resources.tiles);
-    footprints = new FootprintBuilder(airspace, config.shardMap(), config.shard(), resources.tiles, new CorridorTable(airspace.getConfig(), resources.tiles));
+    footprints =
+        new FootprintBuilder(
+            airspace,
+            config.shardMap(),
+            config.shard(),
+            resources.tiles,
+            new CorridorTable(airspace.getConfig(), resources.tiles));
     watermarks = new Watermarks(config.streamCount());
     retention = new Retention(resources, directory.plans, quotas, positions);
     RuleCertificates certificates = new RuleCertificates(classCertificates);
     LoadGuard guard = new LoadGuard(resources, capacities, changes, certificates);
-    Evaluator evaluator = new Evaluator(config, resources, capacities, changes, certificates, guard);
+    Evaluator evaluator =
+        new Evaluator(config, resources, capacities, changes, certificates, guard);
     scheduler =
-        new AttemptScheduler(directory, changes, positions, queues, listener, retention, statistics, evaluator, sliceCost);
-    indexer = new AttemptIndexer(config, resources, directory.plans, quotas, footprints.copyBuilder(), queues, guard, scheduler);
-    applier =
-        new AttemptApplier(directory, positions, queues, scheduler, retention, listener);
+        new AttemptScheduler(
+            directory,
+            changes,
+            positions,
+            queues,
+            listener,
+            retention,
+            statistics,
+            evaluator,
+            sliceCost);
+    indexer =
+        new AttemptIndexer(
+            config,
+            resources,
+            directory.plans,
+            quotas,
+            footprints.copyBuilder(),
+            queues,
+            guard,
+            scheduler);
+    applier = new AttemptApplier(directory, positions, queues, scheduler, retention, listener);
     restorer =
-        new SnapshotRestorer(
-            directory, positions, queues, watermarks, scheduler, indexer, applier);
-    reader = new SnapshotReader(resources, directory, capacities, footprints, positions, retention, evaluator);
+        new SnapshotRestorer(directory, positions, queues, watermarks, scheduler, indexer, applier);
+    reader =
+        new SnapshotReader(
+            resources, directory, capacities, footprints, positions, retention, evaluator);
   }
 
   @Override
@@ -260,6 +284,17 @@ private final FootprintBuilder footprints;
   }
 
   @Override
+  public boolean isColdPlan(EncodedPlan plan) {
+    return reader.isCold(
+        plan.id(), !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
+  }
+
+  @Override
+  public boolean isColdId(PlanId id) {
+    return reader.isCold(id, true);
+  }
+
+  @Override
   public boolean hasUndecidedAlias(EncodedPlan plan) {
     PlanId aliasId = PlanCodec.findAliasId(plan, resources.airspace);
     return aliasId != null && hasUndecidedAttempt(aliasId);
@@ -310,17 +345,19 @@ private final FootprintBuilder footprints;
   public @Nullable ExceededQuota findExceededQuota(
       EncodedPlan plan, long maxBytes, @Nullable Long maxZoneAmount) {
     long usedBytes = getByteCount() - getFreeByteCount();
-    return quotas.findExceededQuota(
-        plan, footprints, usedBytes, maxBytes, maxZoneAmount);
+    return quotas.findExceededQuota(plan, footprints, usedBytes, maxBytes, maxZoneAmount);
   }
 
   @Override
   public EngineStatistics getStatistics() {
-    return statistics.createStatistics(directory.plans.getRowCount(), getByteCount(), getFreeByteCount());
+    return statistics.createStatistics(
+        directory.plans.getRowCount(), getByteCount(), getFreeByteCount());
   }
 
   private long getByteCount() {
-    return directory.plans.getByteCount() + arena.getByteCount() + resources.tileTable.getByteCount();
+    return directory.plans.getByteCount()
+        + arena.getByteCount()
+        + resources.tileTable.getByteCount();
   }
 
   private long getFreeByteCount() {

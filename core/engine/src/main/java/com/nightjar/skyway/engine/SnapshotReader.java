@@ -1,11 +1,8 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.engine.index.CorridorTable;
-import com.nightjar.skyway.engine.index.WordArena;
-import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.EntryCursor;
+import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.LayerSlots;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.TileConstraint;
@@ -35,11 +32,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers reads at a position from the same index that decides plans. It changes nothing. */
 final class SnapshotReader {
+  /** A plan that was stored within this time is assumed to be in the page cache. */
+  private static final long CACHED_MICROS = 600_000_000;
 
   private final ResourceIndex resources;
-private final PlanDirectory directory;
-private final Capacities capacities;
-private final FootprintBuilder footprints;
+  private final PlanDirectory directory;
+  private final Capacities capacities;
+  private final FootprintBuilder footprints;
   private final EnginePositions positions;
   private final Retention retention;
   private final Evaluator evaluator;
@@ -53,11 +52,17 @@ private final FootprintBuilder footprints;
   private final long[] occupiedLanes = new long[Long.SIZE];
 
   SnapshotReader(
-      ResourceIndex resources, PlanDirectory directory, Capacities capacities, FootprintBuilder footprints, EnginePositions positions, Retention retention, Evaluator evaluator) {
+      ResourceIndex resources,
+      PlanDirectory directory,
+      Capacities capacities,
+      FootprintBuilder footprints,
+      EnginePositions positions,
+      Retention retention,
+      Evaluator evaluator) {
     this.resources = resources;
-this.directory = directory;
-this.capacities = capacities;
-this.footprints = footprints;
+    this.directory = directory;
+    this.capacities = capacities;
+    this.footprints = footprints;
     this.positions = positions;
     this.retention = retention;
     this.evaluator = evaluator;
@@ -66,7 +71,8 @@ this.footprints = footprints;
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
     boolean mayBeEvicted = !retention.isRowRetained(PlanCodec.decodePreamble(plan.content()));
     DecidedPlan decided = findDecidedPlan(plan.id(), mayBeEvicted);
-    PlanId statedId = decided == null ? PlanCodec.findStatedDefaultId(plan, resources.airspace) : null;
+    PlanId statedId =
+        decided == null ? PlanCodec.findStatedDefaultId(plan, resources.airspace) : null;
     return statedId == null ? decided : findDecidedPlan(statedId, mayBeEvicted);
   }
 
@@ -76,6 +82,14 @@ this.footprints = footprints;
       return directory.findDecidedPlan(handle);
     }
     return mayBeEvicted ? directory.history.findPlanById(id) : null;
+  }
+
+  boolean isCold(PlanId id, boolean mayBeEvicted) {
+    int[] handles = directory.plans.listHandles(id);
+    return handles.length == 0
+        ? mayBeEvicted
+        : Positions.getMicros(directory.plans.getPosition(handles[0]))
+            < Positions.getMicros(positions.appendPosition) - CACHED_MICROS;
   }
 
   @Nullable PlanState readPlan(PlanId id, long position) {
@@ -130,7 +144,8 @@ this.footprints = footprints;
       addCorridorTiles(cells, maskByTile);
     }
     maskByTile.forEachLong((tile, mask) ->
-        resources.tileTable
+        resources
+            .tileTable
             .listConstraints(tile, mask, startSlot, endSlot)
             .forEach(constraint -> handles.add(constraint.handle())));
     return handles.stream().anyMatch(handle -> delaysListing(view, handle))
@@ -144,7 +159,8 @@ this.footprints = footprints;
 
   boolean mayBeClosed(CellSet cells, Window window) {
     List<TileConstraint> constraints = new ArrayList<>();
-    resources.tiles
+    resources
+        .tiles
         .groupCells(cells)
         .forEachLong((tile, mask) ->
             constraints.addAll(
@@ -180,7 +196,8 @@ this.footprints = footprints;
   /** Adds the corridors that contain one of {@code cells}. */
   private void addCorridorTiles(CellSet cells, Long2LongHashMap maskByTile) {
     for (int index = 0; index < cells.size(); index++) {
-      for (Airspace.CorridorIndex corridor : resources.airspace.listCorridors(cells.getCell(index))) {
+      for (Airspace.CorridorIndex corridor :
+          resources.airspace.listCorridors(cells.getCell(index))) {
         long tile = Tiles.getCorridorTile(corridor.networkIndex(), corridor.corridorIndex());
         maskByTile.put(tile, maskByTile.get(tile) | Tiles.getCorridorBit(corridor.corridorIndex()));
       }
@@ -205,7 +222,8 @@ this.footprints = footprints;
       return replacer.plan.id();
     }
     int handle = directory.plans.findDecidedHandle(id);
-    if (handle != PlanTable.NO_HANDLE && directory.plans.getReplacementPosition(handle) > position) {
+    if (handle != PlanTable.NO_HANDLE
+        && directory.plans.getReplacementPosition(handle) > position) {
       return null;
     }
     Replacement replacement = directory.history.findReplacement(id);

@@ -37,7 +37,8 @@ public final class ViolationScan {
   private long endSlot;
   private long remainingCost;
 
-  ViolationScan(ResourceIndex resources, ChangeLog changes, RuleEdit edit, Supplier<PlanView> createView) {
+  ViolationScan(
+      ResourceIndex resources, ChangeLog changes, RuleEdit edit, Supplier<PlanView> createView) {
     this.resources = resources;
     this.changes = changes;
     this.createView = createView;

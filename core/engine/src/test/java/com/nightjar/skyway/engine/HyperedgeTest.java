@@ -69,7 +69,8 @@ class HyperedgeTest {
     Attempt first = shard.submitPlan(1, createFlight("first", 1, CORRIDOR_CELL));
     Attempt last = shard.addPlan(2, createFlight("last", 1, CORRIDOR_CELL));
     Attempt access = shard.addPlan(3, createConstraints("access", createClause(false, 1, 1, 2)));
-    Attempt closure = shard.submitPlan(4, createConstraints("closure", createClause(true, 1, 0, 2)));
+    Attempt closure =
+        shard.submitPlan(4, createConstraints("closure", createClause(true, 1, 0, 2)));
     shard.commitAttempt(access);
     assertThat(shard.findStatus(closure)).isNull();
 
@@ -79,7 +80,8 @@ class HyperedgeTest {
       shard.voidAttempt(last);
     }
 
-    assertThat(shard.getConflict(closure).core()).isEqualTo(ScriptedShard.listIds(isCommitted ? last : first, access));
+    assertThat(shard.getConflict(closure).core())
+        .isEqualTo(ScriptedShard.listIds(isCommitted ? last : first, access));
   }
 
   @Test

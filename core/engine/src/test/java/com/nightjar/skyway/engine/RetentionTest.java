@@ -11,6 +11,7 @@ import static com.nightjar.skyway.engine.ScriptedShard.listIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
@@ -47,6 +48,22 @@ class RetentionTest {
 
     assertThat(shard.findStatus(competitor)).isEqualTo(Status.EXCLUDED);
     assertThat(shard.getConflict(competitor).core()).isEqualTo(listIds(holder));
+  }
+
+  @Test
+  void reportsOnlyOldOrEvictedPlansAsCold() {
+    Attempt flight = shard.submitPlan(1, createFlight("flight", 1, CELL));
+    EncodedPlan newPlan = new ScriptedShard(4).addPlan(1, createFlight("new", 1, CELL)).getPlan();
+    assertThat(shard.engine.isColdId(flight.getPlan().id())).isFalse();
+
+    shard.closeThrough(700 * SECOND_MICROS);
+    assertThat(shard.engine.isColdId(flight.getPlan().id())).isTrue();
+    assertThat(shard.engine.isColdPlan(flight.getPlan())).isTrue();
+    assertThat(shard.engine.isColdPlan(newPlan)).isFalse();
+
+    shard.closeThrough(ROW_EVICTION_MICROS);
+    assertThat(shard.engine.isColdId(flight.getPlan().id())).isTrue();
+    assertThat(shard.engine.isColdPlan(newPlan)).isTrue();
   }
 
   @Test

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.model;
 
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * How one replica reached a verdict. Replicas may differ in this, so the digest omits it.
@@ -43,7 +43,10 @@ public record Evidence(Path path, long frontier, long worstCaseUnits, long decis
       return PATHS.stream()
           .filter(path -> path.getApiName().equalsIgnoreCase(name))
           .findFirst()
-          .orElseThrow(() -> RequestException.createInvalid("path is \"%.128s\", expected one of %s", name, PATHS.stream().map(Path::getApiName).toList()));
+          .orElseThrow(() ->
+              RequestException.createInvalid(
+                  "path is \"%.128s\", expected one of %s",
+                  name, PATHS.stream().map(Path::getApiName).toList()));
     }
 
     /** The API's name of {@link #INADMISSIBLE} differs, and clients depend on it. */

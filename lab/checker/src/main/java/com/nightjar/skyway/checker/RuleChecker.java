@@ -74,7 +74,8 @@ final class RuleChecker {
       reportDefect(Violation.INVALID_CERTIFICATE, listed, certificateDefect);
     } else if (expected.status() == Status.ADMITTED
         && listed.evidence().path() == Evidence.Path.INADMISSIBLE) {
-      reportDefect(Violation.INVALID_CERTIFICATE, listed, "it is admitted, but its path is INADMISSIBLE");
+      reportDefect(
+          Violation.INVALID_CERTIFICATE, listed, "it is admitted, but its path is INADMISSIBLE");
     }
   }
 

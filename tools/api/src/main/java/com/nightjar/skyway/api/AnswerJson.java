@@ -1,6 +1,5 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.model.Evidence;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -19,6 +18,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.ShardMap;

@@ -29,7 +29,8 @@ class AnswerJsonTest {
   void keepsApiNameOfInadmissiblePath() throws IOException {
     byte[] json = AnswerJson.formatAnswer(Evidence.Path.INADMISSIBLE);
     assertThat(json).asString().isEqualTo("\"doomed\"");
-    assertThat(AnswerJson.parseAnswer(json, Evidence.Path.class)).isEqualTo(Evidence.Path.INADMISSIBLE);
+    assertThat(AnswerJson.parseAnswer(json, Evidence.Path.class))
+        .isEqualTo(Evidence.Path.INADMISSIBLE);
   }
 
   @Test

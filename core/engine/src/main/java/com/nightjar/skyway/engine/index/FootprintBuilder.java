@@ -107,11 +107,11 @@ public final class FootprintBuilder {
   }
 
   /** Returns a builder that shares only immutable state, so that another thread can use it. */
-public FootprintBuilder copyBuilder() {
-return new FootprintBuilder(airspace, shardMap, shard, tiles, corridors);
-}
+  public FootprintBuilder copyBuilder() {
+    return new FootprintBuilder(airspace, shardMap, shard, tiles, corridors);
+  }
 
-/** Lets the next footprints overwrite the areas of all earlier ones. */
+  /** Lets the next footprints overwrite the areas of all earlier ones. */
   public void recycleBuffer() {
     builder.recycleBuffer();
   }

@@ -7,6 +7,7 @@ import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
@@ -33,6 +34,7 @@ import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of one partition: its engine, its store and its votes. One thread makes all
@@ -154,6 +156,18 @@ public final class Partition {
           reader.startRead(
               (PartitionRequest.Read<Object>) read, (ResponseHandler<ReadResult<Object>>) handler);
     }
+  }
+
+  /** Returns the plan whose lookup for {@code request} may wait for the disk, if there is one. */
+  public @Nullable PlanId findColdPlan(PartitionRequest<?> request) {
+    if (request instanceof PartitionRequest.Submit submit) {
+      return engine.isColdPlan(submit.plan()) ? submit.plan().id() : null;
+    }
+    return request instanceof PartitionRequest.Read<?> read
+            && read.query() instanceof Query.PlanById query
+            && engine.isColdId(query.id())
+        ? query.id()
+        : null;
   }
 
   public void receiveMessage(int senderNode, PartitionMessage message) {

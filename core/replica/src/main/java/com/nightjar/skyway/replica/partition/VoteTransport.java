@@ -265,13 +265,14 @@ final class VoteTransport {
   }
 
   /**
-   * Other plans wait for a vote in the residue, but rarely for one on an inadmissible attempt. A client
-   * may wait at the node that stamped or asked.
+   * Other plans wait for a vote in the residue, but rarely for one on an inadmissible attempt. A
+   * client may wait at the node that stamped or asked.
    */
   private static Urgency selectUrgency(
       SharedAttempt.Address target, SharedAttempt shared, boolean isRequest) {
     Evidence.Path path = shared.combinedEvidence.path();
-    if (path == Evidence.Path.RESIDUE || (shared.isInadmissible && path != Evidence.Path.INADMISSIBLE)) {
+    if (path == Evidence.Path.RESIDUE
+        || (shared.isInadmissible && path != Evidence.Path.INADMISSIBLE)) {
       return Urgency.IMMEDIATE;
     }
     boolean isAwaited =

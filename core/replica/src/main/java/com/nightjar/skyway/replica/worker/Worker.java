@@ -1,11 +1,15 @@
 package com.nightjar.skyway.replica.worker;
 
 import com.nightjar.skyway.model.MalformedDataException;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MemoryLevel;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.admission.DelayExchange;
 import com.nightjar.skyway.replica.admission.DiskLimit;
@@ -258,11 +262,28 @@ public final class Worker {
       int partition, PartitionRequest<T> request, ResponseHandler<T> handler) {
     HistoryReader history = historyByPartition.get(partition);
     if (history == null) {
-      getPartition(partition).startRequest(request, handler);
+      startEngineRequest(partition, request, handler);
     } else {
       history.startRead(
           (PartitionRequest.Read<Object>) request, (ResponseHandler<ReadResult<Object>>) handler);
     }
+  }
+
+  /** Lets the read worker load a cold plan into the caches first, so that this thread need not. */
+  private <T> void startEngineRequest(
+      int id, PartitionRequest<T> request, ResponseHandler<T> handler) {
+    Partition partition = getPartition(id);
+    PlanId coldId = partition.findColdPlan(request);
+    if (coldId == null) {
+      partition.startRequest(request, handler);
+      return;
+    }
+    coordinator.callPartition(
+        id,
+        new PartitionRequest.Read<>(new Query.StoredPlan(coldId), ReadBound.NONE),
+        ResponseHandlers.createHandler(
+            _ -> partition.startRequest(request, handler),
+            _ -> partition.startRequest(request, handler)));
   }
 
   private static <T> void completeCall(WorkerMessage.CallSucceeded<T> success) {

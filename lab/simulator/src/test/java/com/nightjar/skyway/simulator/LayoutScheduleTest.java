@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
@@ -85,9 +86,11 @@ final class LayoutScheduleTest {
   void successorCountsPlansOfPredecessor() {
     ScriptedCluster script = new ScriptedCluster(3, 1);
     long cell = script.getCell(0);
-    long distantCell = script.cluster.getAirspace().getCell(3, 2);
+    long[] distantCells = {
+      script.cluster.getAirspace().getCell(0, 2), script.cluster.getAirspace().getCell(3, 2)
+    };
     Acknowledgement cancelled =
-        script.submitPlan(script.getNode(0, 0), script.createFlight(3, cell, distantCell));
+        script.submitPlan(script.getNode(0, 0), script.createFlight(3, distantCells));
     script.submitPlan(script.getNode(0, 0), script.createCancellation(cancelled.id()));
     Plan flight = script.createFlight(3, cell);
     Acknowledgement admitted = script.submitPlan(script.getNode(0, 0), flight);
@@ -98,37 +101,67 @@ final class LayoutScheduleTest {
     assertThat(script.submitPlan(node, flight)).isEqualTo(admitted);
     assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, cell))))
         .isEqualTo(Status.EXCLUDED);
-    assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(3, distantCell))))
+    assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(3, distantCells))))
         .isEqualTo(Status.ADMITTED);
     script.checkPromises();
   }
 
   @Test
-  void newNetworkContainsEarlierFlights() {
+  void newNetworkContainsFlightsThatWereEncodedWithoutIt() {
     ScriptedCluster script = new ScriptedCluster(3, 2);
     int network = SmallAirspace.NETWORK_COUNT;
-    Acknowledgement flight =
-        script.submitPlan(
-            script.getNode(0, 0),
-            script.createFlight(1, script.cluster.getAirspace().getCell(network, 1)));
+    SmallAirspace airspace = script.cluster.getAirspace();
+    SimulatedNode node = script.getNode(0, 0);
+    PlanId earlierId =
+        script.submitPlan(node, script.createFlight(1, airspace.getCell(network, 1))).id();
+    LayoutChange change = prepareChange(script, 3, 2);
+    change.setDecision(LayoutChange.Decision.HAND_OVER);
+    awaitPhase(script, node, Phase.ENDED);
+    PlanId laterId =
+        script.submitPlan(node, script.createFlight(1, airspace.getCell(network, 2))).id();
 
-    finishChange(script, prepareChange(script, 3, 2));
+    finishChange(script, change);
 
-    Constraint closure =
-        new Constraint.CorridorConstraint(
-            ScriptedCluster.WINDOW, true, List.of(SmallAirspace.getCorridorName(network, 0)), 1);
-    Verdict verdict =
-        script
-            .submitPlan(
-                script.getNode(0, 0),
-                script
-                    .createCancellation(flight.id())
-                    .withEffects(List.of(), List.of(closure), List.of()))
-            .verdict();
-    assertThat(verdict)
-        .extracting(Verdict::conflict)
-        .extracting(Conflict::core)
-        .isEqualTo(List.of(flight.id()));
+    for (int corridor = 0; corridor < 2; corridor++) {
+      Constraint closure =
+          new Constraint.CorridorConstraint(
+              ScriptedCluster.WINDOW,
+              true,
+              List.of(SmallAirspace.getCorridorName(network, corridor)),
+              1);
+      Plan plan =
+          script
+              .createPlan(1, List.of(), List.of())
+              .withEffects(List.of(), List.of(closure), List.of());
+      assertThat(script.submitPlan(script.getNode(0, 0), plan).verdict())
+          .extracting(Verdict::conflict)
+          .extracting(Conflict::core)
+          .isEqualTo(List.of(corridor == 0 ? earlierId : laterId));
+    }
+    script.checkPromises();
+  }
+
+  @Test
+  void predecessorAnswersNothingAboveUndecidedHandover() {
+    ScriptedCluster script = new ScriptedCluster(3, 2);
+    LayoutChange change = prepareChange(script, 3, 1);
+    script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
+    LayoutEdit edit =
+        new LayoutEdit(
+            script.cluster.getGeneration().getId(), change.getSuccessor().getId(), false);
+    Plan handover = new ConfigurationChange(0, edit).toPlan("authority", "layout");
+    // Only the node of the plan's home shard can take it.
+    script.sendPlan(script.getNode(0, 0), handover);
+    script.sendPlan(script.getNode(1, 0), handover);
+    script.loop.runFor(3 * SECOND_MICROS / 2);
+
+    History.Exchange<Submission, Acknowledgement> exchange =
+        script.sendPlan(script.getNode(0, 0), script.createFlight(1, script.getCell(0)));
+
+    assertThat(script.loop.runUntil(exchange::isAnswered, SECOND_MICROS)).isFalse();
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+    assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
+    finishChange(script, change);
     script.checkPromises();
   }
 

@@ -110,10 +110,15 @@ final class GenerationGate {
         : minEndPosition + 1;
   }
 
-  /** Runs {@code request} once the start position is known, or fails it after a timeout. */
+  /** Returns whether requests wait for the start position, or for the end of a late copy. */
+  boolean isStartPending() {
+    return !range.hasKnownStart() || (isCopying() && health.isServing() && !health.isHealthy());
+  }
+
+  /** Runs {@code request} once no start is pending, or fails it after a timeout. */
   void waitForStart(Runnable request, ResponseHandler<?> handler) {
     waitingRequests.startRead(
-        () -> range.hasKnownStart() ? request : null,
+        () -> isStartPending() ? null : request,
         ResponseHandlers.<Runnable>createHandler(
             Runnable::run,
             _ -> handler.onError(NodeStatus.createNotServingError("its layout is not in effect"))),

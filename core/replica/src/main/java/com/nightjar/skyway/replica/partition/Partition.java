@@ -142,7 +142,7 @@ public final class Partition {
 
   @SuppressWarnings("unchecked") // Each case has the type argument of its request.
   public <T> void startRequest(PartitionRequest<T> request, ResponseHandler<T> handler) {
-    if (!gate.getRange().hasKnownStart()) {
+    if (gate.isStartPending()) {
       gate.waitForStart(() -> startRequest(request, handler), handler);
       return;
     }

@@ -1,0 +1,60 @@
+# Changing shards, regions and corridors under load
+
+## Problem
+
+A new shard, region or corridor stopped the whole service and gathered its data on one machine. The goal: no refusal, no wrong verdict and no verdict
+above 500 ms during such a change, also with nodes killed midway. The rules are in [protocol.md](../docs/protocol.md#layout-changes).
+
+## Options
+
+| option | assessment |
+|---|---|
+| joint consensus inside a group | not built: every stream would change its quorums in elections, fences and recovery, and a split would still need new groups |
+| a successor only for the shards that change | not built: it copies least, but `Topology` and `ShardMap` are constants of every replica class. Entries, votes and deferred attempts hold node and partition indexes, so all would need a version. A store only appends, so a node that gains zones needs a second store anyway |
+| **a successor generation of the whole cluster** | chosen: each generation is an unchanged cluster, and one mechanism covers shards, partitions, regions and corridors |
+
+The price: every change copies the whole history, and a machine in both generations needs twice the disk and index memory meanwhile.
+
+| how the predecessor stops at S | assessment |
+|---|---|
+| the sequencer refuses to stamp above S | the first design. The sequencer sees entries but no verdicts, and forgets both when the log is released, so it would need the partitions' state on its path |
+| **partitions withhold watermarks and commits** | chosen: both may always be late, so the engine and the votes are unchanged. One comparison for each commit covers the 202, `pending` in a read, and the commit flag of a vote |
+
+The delay from P to S is 1 s instead of the planned 10 s. A latest read between P and S waits for S, because the successor may already have acknowledged
+a plan. The delay cannot be 0, because a commit at p waits until the streams are closed through p minus the delay. That is the one effect on a cluster without
+a change: a 202 now waits while a watermark is more than 1 s behind the plan. No verdict does, as it needs that watermark anyway.
+
+| how the successor gets the history | assessment |
+|---|---|
+| each old partition filters for each new one | not built: it needs messages between generations, a merge at the receiver, and one decoding for each new partition |
+| **each new node reads the predecessor's listing, and filters it** | chosen: merging and failover exist already, and no message crosses generations. Every node decodes the whole cluster's plans on one thread, so the write rate must stay below that thread's |
+
+## Measurements
+
+Simulated time with the reference delays, 200 plans/s for 3 s across the handover, one run each. The simulator charges no CPU time. No plan was refused.
+
+| regions × shards | machine killed, after the handover's submission | mean, ms | highest, ms |
+|---|---|---|---|
+| 5 × 1 to 5 × 4 | no | 54 | 66 |
+| 5 × 3 to 5 × 1 | no | 54 | 66 |
+| 11 × 1 to 12 × 1 | no | 72 | 241 |
+| 5 × 1 to 5 × 2 | after 0.1, 0.9, 1.1, 1.2 s | 60 to 62 | 270, 300, 293, 286 |
+| 5 × 2 to 6 × 2 | after 1.1 s | 64 | 394 |
+
+A new region has no gateway, and polls the other regions. Its first verdicts thus wait for one or two more round trips.
+
+## Checks
+
+- An exhaustive model of two rival changes, two plans and three streams has no violation in 37.9 million states. Four weakened rules fail: no base version,
+  a commit before the streams are closed, a commit past an undecided handover, and a verdict before the copy. Judging a handover by one shard's part alone,
+  which broke the first design, passes here, because it can only withhold more.
+- Nine rules were removed from the code in turn, and each makes `LayoutScheduleTest` fail. Three passed its first version: the hold by an undecided handover, the
+  zones of a cancellation's targets, and the zones of a plan that was encoded with the old corridors.
+
+## What failed
+
+| first version | how it showed | change |
+|---|---|---|
+| the successor's first start took the wall clocks, as a new cluster does | 1 of 500 seeds: one node's position clock stayed seven months ahead, and it never served | the clock starts from the predecessor's decided position. A clock lag is inherited too |
+| a successor that trailed the clock by 1.5 s refused plans | a handover that stayed undecided for 2.5 s ended in a 503 for a rerouted plan | such requests wait for the end of the copy |
+| only attempts and the configuration held the watermarks | by reading: a stored handover is missing from the configuration while a lower change is deferred | stored handovers count until they are applied |

@@ -45,7 +45,5 @@ public interface ReplicaService {
   NodeStatus getStatus();
 
   /** Returns the node's current knowledge of its generation. */
-  default GenerationStatus getGenerationStatus() {
-    return GenerationStatus.FIRST;
-  }
+  GenerationStatus getGenerationStatus();
 }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli;
 
 import com.nightjar.skyway.cli.dev.DevCommand;
+import com.nightjar.skyway.cli.layout.LayoutCommand;
 import com.nightjar.skyway.cli.maintenance.ArchiveCommand;
 import com.nightjar.skyway.cli.maintenance.BackupCommand;
 import com.nightjar.skyway.cli.maintenance.ReconfigureCommand;
@@ -107,6 +108,7 @@ public final class SkywayCommand {
     commandLine.addSubcommand(ArchiveCommand.class);
     commandLine.addSubcommand(ConfigCommand.class);
     commandLine.addSubcommand(OperatorCommand.class);
+    commandLine.addSubcommand(LayoutCommand.class);
     commandLine.addSubcommand(BackupCommand.class);
     commandLine.addSubcommand(RestoreCommand.class);
     commandLine.addSubcommand(ReshardCommand.class);

@@ -77,7 +77,7 @@ final class LayoutCache {
   private void refreshView() {
     try {
       HttpResponse<byte[]> response =
-          requestDocument(view.router().listDefaultEndpoints(), "/v1/cluster");
+          requestDocument(view.router().listAllEndpoints(), "/v1/cluster");
       if (parseCluster(response).generation() != view.cluster().generation()) {
         view = readView(response);
       }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Lists the addresses that can serve a shard, in order of preference. */
 final class Router {
@@ -35,12 +36,21 @@ final class Router {
       // Any node takes any request, so the configured addresses serve every shard.
       endpoints.add(origin);
       endpoints.addAll(config.endpoints());
+
       endpointsByShard.add(List.copyOf(endpoints));
     }
   }
 
   List<URI> listEndpoints(int shard) {
     return endpointsByShard.get(shard);
+  }
+
+  /** Returns every known address, the default ones first. */
+  List<URI> listAllEndpoints() {
+    return Stream.concat(
+            listDefaultEndpoints().stream(), endpointsByShard.stream().flatMap(List::stream))
+        .distinct()
+        .toList();
   }
 
   /** Returns the addresses for a request that concerns no particular shard. */

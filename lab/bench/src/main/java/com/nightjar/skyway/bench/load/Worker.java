@@ -67,7 +67,10 @@ final class Worker {
     }
   }
 
-  /** Returns the first node of {@code shard}, from {@code firstRank} on, that is not suspected. */
+  /**
+   * Returns the first node of {@code shard}, from {@code firstRank} on, that is not suspected. If
+   * all are, as after a merge of shards, it returns one of shard 0.
+   */
   int selectNode(int region, int shard, int firstRank) {
     Topology topology = context.getCluster().topology();
     List<Integer> regions = context.listRegionsByDistance(region);
@@ -78,7 +81,9 @@ final class Worker {
         return node;
       }
     }
-    return topology.getNodeIndex(shard, regions.get(firstRank % regions.size()));
+    return shard > 0
+        ? selectNode(region, 0, firstRank)
+        : topology.getNodeIndex(shard, regions.get(firstRank % regions.size()));
   }
 
   void suspectNode(int node) {

@@ -3,8 +3,8 @@ package com.nightjar.skyway.server.runtime;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress.Stage;
+import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.storage.DataDirectory;
@@ -209,11 +209,10 @@ final class LayoutManager {
         .findReplica(successor.id())
         .ifPresent(replica -> gossip.reportOwnStage(successor.id(), replica.getStage()));
     Set<String> activeNodes = gossip.listNodes(successor.id(), Stage.ACTIVE);
-    if (generations
-        .findReplica(successor.id())
-        .filter(replica ->
-            replica.getService().getGenerationStatus().phase() == GenerationStatus.Phase.ABANDONED)
-        .isPresent()) {
+    if (LayoutEdit.isAbandoned(
+        generations.getService().getConfiguration(),
+        layouts.current().id().toString(),
+        successor.id().toString())) {
       adoptLayouts(layouts.abandonSuccessors(Set.of(successor.id())));
     } else if (!successor.hasMajorities(activeNodes)) {
       lastIncompleteNanos = System.nanoTime();

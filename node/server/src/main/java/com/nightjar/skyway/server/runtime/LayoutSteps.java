@@ -8,6 +8,7 @@ import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.GenerationStatus;
@@ -73,6 +74,25 @@ final class LayoutSteps implements LayoutService {
         manager.requestDrain(Objects.requireNonNull(step.drain()));
       }
     });
+  }
+
+  @Override
+  public void checkEdit(LayoutEdit edit) {
+    if (edit.isAbandonment()) {
+      return;
+    }
+    Layout successor = getLayouts().successor();
+    if (successor == null
+        || !successor.id().toString().equals(edit.successorId())
+        || !String.valueOf(successor.predecessorId()).equals(edit.predecessorId())) {
+      throw RequestException.createInvalid(
+          "layout %s is not a prepared successor of %s; use 'skyway layout change'",
+          edit.successorId(), edit.predecessorId());
+    }
+    if (!manager.hasMajorities(successor, LayoutProgress.Stage.FOLLOWING)) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "a shard of the successor has no majority that has caught up");
+    }
   }
 
   private void prepareSuccessor(LayoutChange change) throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.NodeLoad;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.Query;
@@ -93,6 +94,11 @@ final class QueuedReplicaService implements ReplicaService {
   @Override
   public boolean hasStableMajority() {
     return workers.hasStableMajority();
+  }
+
+  @Override
+  public GenerationStatus getGenerationStatus() {
+    return workers.getGenerationStatus();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.NodeLoad;
@@ -98,6 +99,10 @@ final class WorkerThreads implements WorkerLoop.StepListener {
   /** See {@link PartitionProgress#isCatchingUp}. */
   boolean isCatchingUp() {
     return registry.hasPartition(PartitionProgress::isCatchingUp);
+  }
+
+  GenerationStatus getGenerationStatus() {
+    return registry.getGenerationStatus();
   }
 
   boolean hasStableMajority() {

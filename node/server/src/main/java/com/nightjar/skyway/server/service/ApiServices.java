@@ -68,7 +68,7 @@ public record ApiServices(
             QUOTA_POLL_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);
     ConfigurationService configurations =
-        new ConfigurationService(airspace, security, replica, calls, workers);
+        new ConfigurationService(config.layouts(), security, replica, calls, workers);
     PlanService plans =
         new PlanService(airspace, calls, admission, configurations, config.layouts(), registry);
     ListingService listings = new ListingService(airspace, calls);
@@ -83,7 +83,7 @@ public record ApiServices(
         new AnalysisService(airspace, calls, configurations, workers),
         configurations,
         listings,
-        new FeedService(airspace.get(), calls, scheduler, workers),
+        new FeedService(airspace, calls, scheduler, workers),
         new FlightService(airspace, calls, scheduler, plans, workers),
         new QuarantineService(airspace, calls, listings, plans),
         new RecoveryService(replica),

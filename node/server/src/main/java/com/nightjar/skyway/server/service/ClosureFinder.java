@@ -35,10 +35,6 @@ final class ClosureFinder {
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
 
-  ClosureFinder(Airspace airspace, ReplicaCalls replica) {
-    this(() -> airspace, replica);
-  }
-
   ClosureFinder(Supplier<Airspace> airspace, ReplicaCalls replica) {
     this.airspace = airspace;
     this.replica = replica;

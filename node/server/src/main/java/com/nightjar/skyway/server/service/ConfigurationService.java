@@ -4,12 +4,12 @@ import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.ViolationsAnswer;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the replicated configuration, and the airspace that follows from it. It is thread-safe. */
@@ -43,7 +42,7 @@ public final class ConfigurationService {
   /** The airspace file of the slots that precede {@code endSlot} with equal rules. */
   private record AirspaceFile(AirspaceRules rules, long endSlot, ByteBuffer json) {}
 
-  private final Supplier<Airspace> airspace;
+  private final LayoutService layouts;
   private final ReplicaService replica;
   private final ReplicaCalls calls;
   private final Executor workers;
@@ -52,17 +51,17 @@ public final class ConfigurationService {
   private volatile @Nullable AirspaceFile currentFile;
 
   ConfigurationService(
-      Supplier<Airspace> airspace,
+      LayoutService layouts,
       @Nullable ApiSecurity security,
       ReplicaService replica,
       ReplicaCalls calls,
       Executor workers) {
-    this.airspace = airspace;
+    this.layouts = layouts;
     this.security = security;
     this.replica = replica;
     this.calls = calls;
     this.workers = workers;
-    indexedRules = new IndexedRules(0, new AirspaceRules(airspace.get(), List.of()));
+    indexedRules = new IndexedRules(0, new AirspaceRules(layouts.getAirspace(), List.of()));
   }
 
   /** A caller without further rights sees the rule changes and its own settings. */
@@ -117,14 +116,15 @@ public final class ConfigurationService {
 
   /** Lists the active plans that the rule change in {@code plan} conflicts with. */
   public CompletableFuture<ViolationsAnswer> listViolations(RequestContext context, Plan plan) {
-    PlanValidator.validatePlan(plan, airspace.get());
+    PlanValidator.validatePlan(plan, layouts.getAirspace());
     context.caller().authorizeFiling(plan);
     if (plan.options().change() == null || !(plan.options().change().edit() instanceof RuleEdit)) {
       throw RequestException.createInvalid("the plan has no change.airspace, expected one");
     }
     return calls
-        .runQuery(context, new Query.Violations(PlanCodec.encodePlan(plan, airspace.get())))
-        .thenApply(result -> ViolationsAnswer.of(result.value(), airspace.get(), result.through()));
+        .runQuery(context, new Query.Violations(PlanCodec.encodePlan(plan, layouts.getAirspace())))
+        .thenApply(
+            result -> ViolationsAnswer.of(result.value(), layouts.getAirspace(), result.through()));
   }
 
   /** Refuses a suspended operator's plan, also in an insecure cluster, and an unusable change. */
@@ -139,6 +139,9 @@ public final class ConfigurationService {
 
   private void authorizeChange(Caller caller, ConfigurationChange change) {
     ConfigurationEdit edit = change.edit();
+    if (edit instanceof LayoutEdit layoutEdit) {
+      layouts.checkEdit(layoutEdit);
+    }
     if (edit instanceof OperatorSettings settings
         && settings.suspended()
         && settings.operator().equals(caller.operator())) {
@@ -165,11 +168,11 @@ public final class ConfigurationService {
     Configuration configuration = replica.getConfiguration();
     IndexedRules indexed = indexedRules;
     if (indexed.version() < configuration.getVersion()
-        || !indexed.rules().getAirspace().equals(airspace.get())) {
+        || !indexed.rules().getAirspace().equals(layouts.getAirspace())) {
       indexed =
           new IndexedRules(
               configuration.getVersion(),
-              new AirspaceRules(airspace.get(), configuration.listVersions()));
+              new AirspaceRules(layouts.getAirspace(), configuration.listVersions()));
       indexedRules = indexed;
     }
     return indexed.rules();
@@ -197,7 +200,7 @@ public final class ConfigurationService {
     long micros =
         Math.max(
             replica.getServiceMicros(), Positions.getMicros(replica.getConfigurationThrough()));
-    return airspace.get().getStartSlot(TimeUnit.MICROSECONDS.toSeconds(micros));
+    return layouts.getAirspace().getStartSlot(TimeUnit.MICROSECONDS.toSeconds(micros));
   }
 
   /** Only {@code consistency=latest} needs other nodes, so a recovering node still answers. */

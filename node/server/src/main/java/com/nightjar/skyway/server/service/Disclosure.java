@@ -32,10 +32,6 @@ final class Disclosure {
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
 
-  Disclosure(Airspace airspace, ReplicaCalls replica) {
-    this(() -> airspace, replica);
-  }
-
   Disclosure(Supplier<Airspace> airspace, ReplicaCalls replica) {
     this.airspace = airspace;
     this.replica = replica;

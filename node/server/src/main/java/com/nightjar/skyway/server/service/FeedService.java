@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +43,7 @@ public final class FeedService {
    */
   private static final String LIVE_ACCOUNT_PREFIX = "\0feed ";
 
-  private final Airspace airspace;
+  private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final ReadScheduler scheduler;
   private final Executor workers;
@@ -54,7 +55,11 @@ public final class FeedService {
   /** An account reads one replay page at a time. This is the read that a new one follows. */
   private final Map<String, CompletableFuture<?>> lastReplayByAccount = new ConcurrentHashMap<>();
 
-  FeedService(Airspace airspace, ReplicaCalls replica, ReadScheduler scheduler, Executor workers) {
+  FeedService(
+      Supplier<Airspace> airspace,
+      ReplicaCalls replica,
+      ReadScheduler scheduler,
+      Executor workers) {
     this.airspace = airspace;
     this.replica = replica;
     this.scheduler = scheduler;
@@ -308,7 +313,7 @@ public final class FeedService {
                             Math.min(resumePosition, notice.record().getPosition())),
                         ListedPlan.of(
                             records.get(index),
-                            airspace,
+                            airspace.get(),
                             !notice.covered().isEmpty()
                                 || notice.record().decided().plan().decodePlan().isContingency()),
                         List.copyOf(notice.replaced()),

@@ -5,6 +5,8 @@ import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.RequestException;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's layouts, and its part in changing them. The runtime implements it, thread-safely. */
@@ -21,4 +23,7 @@ public interface LayoutService {
   LayoutProgress readProgress();
 
   CompletableFuture<Void> runStep(LayoutStep step);
+
+  /** Raises {@link RequestException} for a handover to a successor that is not ready. */
+  void checkEdit(LayoutEdit edit);
 }

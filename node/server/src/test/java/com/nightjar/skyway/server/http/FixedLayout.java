@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
@@ -51,6 +52,11 @@ record FixedLayout(Layout layout) implements LayoutService {
 
   @Override
   public CompletableFuture<Void> runStep(LayoutStep step) {
+    throw createRefusal();
+  }
+
+  @Override
+  public void checkEdit(LayoutEdit edit) {
     throw createRefusal();
   }
 

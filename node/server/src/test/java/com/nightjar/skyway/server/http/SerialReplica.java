@@ -21,6 +21,7 @@ import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.AreaLoad;
+import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.MemoryStatus;
 import com.nightjar.skyway.replica.NodeStatus;
@@ -96,6 +97,11 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
 
   public void resumeListings() {
     thread.execute(() -> stalledPosition = null);
+  }
+
+  @Override
+  public GenerationStatus getGenerationStatus() {
+    return GenerationStatus.FIRST;
   }
 
   @Override

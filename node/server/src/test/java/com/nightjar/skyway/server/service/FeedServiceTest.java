@@ -26,7 +26,7 @@ class FeedServiceTest {
   private final ReadScheduler scheduler = new ReadScheduler(thread, System::nanoTime, () -> 0);
   private final FeedService service =
       new FeedService(
-          TestServer.AIRSPACE,
+          () -> TestServer.AIRSPACE,
           new ReplicaCalls(new ListingReplica(this::answerListing), TestServer.AIRSPACE, scheduler),
           scheduler,
           thread);

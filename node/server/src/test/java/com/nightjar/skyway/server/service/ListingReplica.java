@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
@@ -17,6 +18,11 @@ import java.util.function.BiConsumer;
 record ListingReplica(
     BiConsumer<Query.Listing, ResponseHandler<ReadResult<PlanPage>>> answerListing)
     implements ReplicaService {
+  @Override
+  public GenerationStatus getGenerationStatus() {
+    return GenerationStatus.FIRST;
+  }
+
   @Override
   @SuppressWarnings("unchecked") // It is the type argument of Query.Listing.
   public <T> void runQuery(

@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
@@ -105,6 +106,11 @@ class ListingServiceTest {
   }
 
   private final class PagedReplica implements ReplicaService {
+    @Override
+    public GenerationStatus getGenerationStatus() {
+      return GenerationStatus.FIRST;
+    }
+
     @Override
     @SuppressWarnings("unchecked") // It is the type argument of Query.Listing.
     public <T> void runQuery(

@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
     name = "reshard",
     description = {
       "Changes the shard count of a stopped cluster, or rebalances it by its last 7 days of plans.",
-      "It writes a new cluster directory and new data directories, and keeps the old ones."
+      "It writes a new cluster directory and new data directories, and keeps the old ones. 'skyway layout change' does the same without downtime."
     })
 public final class ReshardCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

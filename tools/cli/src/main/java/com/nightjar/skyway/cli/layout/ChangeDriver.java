@@ -1,0 +1,254 @@
+package com.nightjar.skyway.cli.layout;
+
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutChange;
+import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.api.LayoutProgress.Stage;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.RecoveryAnswer;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Takes a cluster through a layout change. Each round derives the next step from the nodes'
+ * reports, so the command can start again at any stage.
+ */
+final class ChangeDriver {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(300);
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+
+  /** What the change waits for. A new {@code stage} is printed at once, a new detail not. */
+  private record Wait(String stage, String detail) {}
+
+  private final LayoutCalls calls;
+  private final ClusterLayouts layouts;
+  private final Layout successor;
+  private final PrintWriter output;
+
+  /** The reports of the nodes that have answered in this round. */
+  private Map<String, LayoutProgress> progressByNode = Map.of();
+
+  ChangeDriver(LayoutCalls calls, ClusterLayouts layouts, PrintWriter output) {
+    this.calls = calls;
+    this.layouts = layouts;
+    this.successor = Objects.requireNonNull(layouts.successor());
+    this.output = output;
+  }
+
+  /** Returns once every answering node has deleted the predecessor. */
+  void driveChange() throws InterruptedException {
+    repeatStep(this::advanceChange);
+  }
+
+  /** Returns once every answering node has deleted the successor. */
+  void driveAbort() throws InterruptedException {
+    if (!calls.decideChange(layouts, /* isAbandonment= */ true)) {
+      throw RequestException.createInvalid(
+          "the handover is decided, so the change cannot be aborted; repeat its command");
+    }
+    repeatStep(() -> waitForNodes("deleting the copies", listAnswering(this::isPrepared)));
+  }
+
+  private void repeatStep(Supplier<Optional<Wait>> step) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long reportNanos = startNanos;
+    Wait reported = new Wait("", "");
+    while (true) {
+      progressByNode = calls.readProgress(layouts.listNodes());
+      Wait wait = step.get().orElse(null);
+      if (wait == null) {
+        return;
+      }
+      long nowNanos = System.nanoTime();
+      if (!wait.stage().equals(reported.stage())
+          || (!wait.equals(reported) && nowNanos - reportNanos > REPORT_INTERVAL.toNanos())) {
+        output.printf(
+            "%6.1f s  %s: %s%n", (nowNanos - startNanos) / 1e9, wait.stage(), wait.detail());
+        reported = wait;
+        reportNanos = nowNanos;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private Optional<Wait> advanceChange() {
+    if (hasAnswer(progress -> progress.layouts().abandonedIds().contains(successor.id()))) {
+      throw createAbortedError();
+    }
+    if (hasAnswer(
+        progress ->
+            isComplete(progress) || (isPrepared(progress) && progress.handoverAdmitted()))) {
+      return waitForDeletion();
+    }
+    return waitForNewNodes()
+        .or(this::prepareNodes)
+        .or(this::startGroups)
+        .or(this::waitForCopies)
+        .or(this::drainLeavingNodes)
+        .or(this::submitHandover);
+  }
+
+  /** A wrong address must not go unnoticed. Once the groups have started, a new node may fail. */
+  private Optional<Wait> waitForNewNodes() {
+    if (hasAnswer(progress -> testReplica(progress, replica -> replica.recovery().hasRun()))) {
+      return Optional.empty();
+    }
+    return waitForNodes(
+        "copy the cluster directory to these new nodes, and start them",
+        LayoutReport.listOtherNodes(successor, layouts.current()).stream()
+            .filter(name -> !progressByNode.containsKey(name))
+            .toList());
+  }
+
+  private Optional<Wait> prepareNodes() {
+    List<String> names = listAnswering(progress -> !isPrepared(progress));
+    // A node of an older generation first learns the current one from its peers.
+    calls.sendSteps(
+        findNodes(
+            listAnswering(progress ->
+                !isPrepared(progress)
+                    && progress.layouts().generation() == layouts.current().generation())),
+        _ ->
+            LayoutStep.createPreparation(
+                LayoutChange.compareLayouts(layouts.current(), successor)));
+    return waitForNodes("preparing", names);
+  }
+
+  /** Attests each group of which no member has run, as {@code cluster bootstrap} does. */
+  private Optional<Wait> startGroups() {
+    List<Topology.Node> recipients = new ArrayList<>();
+    for (int shard = 0; shard < successor.topology().getShardCount(); shard++) {
+      List<Topology.Node> members = listRunningMembers(shard);
+      if (members.size() > successor.topology().regions().size() / 2
+          && members.stream().noneMatch(node -> getRecovery(node).hasRun())) {
+        recipients.addAll(members);
+      }
+    }
+    calls.sendStatements(
+        recipients,
+        node -> LayoutStep.createStart(successor.id(), getRecovery(node).incarnation()));
+    return waitForNodes(
+        "starting the new groups", recipients.stream().map(Topology.Node::name).toList());
+  }
+
+  private Optional<Wait> waitForCopies() {
+    Set<String> readyNames =
+        Set.copyOf(
+            listAnswering(
+                progress -> testReplica(progress, replica -> replica.stage() != Stage.COPYING)));
+    List<String> otherNames =
+        successor.topology().nodes().stream()
+            .map(Topology.Node::name)
+            .filter(name -> !readyNames.contains(name))
+            .toList();
+    Optional<String> copyingName =
+        otherNames.stream().filter(progressByNode::containsKey).findFirst();
+    if (copyingName.isEmpty()) {
+      return waitForNodes(
+          "a new shard needs more of these nodes for a majority",
+          successor.hasMajorities(readyNames) ? List.of() : otherNames);
+    }
+    return copyingName.map(name ->
+        new Wait(
+            "copying",
+            "%d of %d nodes are ready; %s %s"
+                .formatted(
+                    readyNames.size(),
+                    successor.topology().nodes().size(),
+                    name,
+                    LayoutReport.describeProgress(layouts, progressByNode.get(name)))));
+  }
+
+  private Optional<Wait> drainLeavingNodes() {
+    List<String> names =
+        progressByNode.keySet().stream().filter(name -> !successor.hasNode(name)).toList();
+    calls.sendSteps(findNodes(names), _ -> LayoutStep.createDrain(successor.id()));
+    return waitForNodes("moving the clients away from", names);
+  }
+
+  private Optional<Wait> submitHandover() {
+    try {
+      if (!calls.decideChange(layouts, /* isAbandonment= */ false)) {
+        throw createAbortedError();
+      }
+      return Optional.of(new Wait("switching", "the handover is decided"));
+    } catch (RequestException error) {
+      if (!LayoutCalls.isTransient(error)) {
+        throw error;
+      }
+      return Optional.of(new Wait("repeating the handover", String.valueOf(error.getMessage())));
+    }
+  }
+
+  private Optional<Wait> waitForDeletion() {
+    List<String> names = listAnswering(progress -> !isComplete(progress));
+    if (names.isEmpty() && !calls.decideChange(layouts, /* isAbandonment= */ false)) {
+      throw createAbortedError();
+    }
+    return waitForNodes("syncing the new stores, and deleting the old ones", names);
+  }
+
+  private List<Topology.Node> listRunningMembers(int shard) {
+    List<String> names = listAnswering(progress -> testReplica(progress, _ -> true));
+    return successor.topology().nodes().stream()
+        .filter(node -> node.shard() == shard && names.contains(node.name()))
+        .toList();
+  }
+
+  private RecoveryAnswer getRecovery(Topology.Node node) {
+    LayoutProgress progress = Objects.requireNonNull(progressByNode.get(node.name()));
+    return Objects.requireNonNull(progress.successor()).recovery();
+  }
+
+  private boolean isPrepared(LayoutProgress progress) {
+    return successor.id().equals(progress.layouts().successorId());
+  }
+
+  private boolean isComplete(LayoutProgress progress) {
+    return progress.layouts().generation() >= successor.generation();
+  }
+
+  private boolean testReplica(
+      LayoutProgress progress, Predicate<LayoutProgress.Replica> condition) {
+    return isPrepared(progress)
+        && progress.successor() != null
+        && condition.test(progress.successor());
+  }
+
+  private boolean hasAnswer(Predicate<LayoutProgress> condition) {
+    return progressByNode.values().stream().anyMatch(condition);
+  }
+
+  private List<String> listAnswering(Predicate<LayoutProgress> condition) {
+    return progressByNode.entrySet().stream()
+        .filter(entry -> condition.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private List<Topology.Node> findNodes(List<String> names) {
+    return layouts.listNodes().stream().filter(node -> names.contains(node.name())).toList();
+  }
+
+  private static Optional<Wait> waitForNodes(String stage, List<String> names) {
+    return names.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Wait(stage, String.join(", ", names)));
+  }
+
+  private static RequestException createAbortedError() {
+    return RequestException.createInvalid(
+        "the change was aborted, or another change was made instead");
+  }
+}

@@ -1,0 +1,127 @@
+package com.nightjar.skyway.cli.layout;
+
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.CorridorAdditions;
+import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.api.JsonRecords;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutChange;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.TopologyJson;
+import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.PartitionsOption;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that describe a layout change. */
+final class ChangeRequest {
+  @Option(
+      names = "--topology",
+      paramLabel = "FILE",
+      description = "All regions and nodes after the change. A node that stays keeps its name.")
+  private @Nullable Path topologyFile;
+
+  @Option(
+      names = "--add-corridors",
+      paramLabel = "FILE",
+      description =
+          "A file with only corridor_networks, as in airspace.json: new corridors of existing or new networks.")
+  private @Nullable Path corridorsFile;
+
+  @Option(
+      names = "--rebalance",
+      description = "Balance the shards by the last 7 days of plans, as a new shard count does.")
+  private boolean isRebalanceRequested;
+
+  @Mixin private PartitionsOption partitions;
+
+  private record CorridorFile(List<AirspaceConfig.CorridorNetwork> corridorNetworks) {}
+
+  /** Returns the successor that the options describe, or null if they change nothing. */
+  @Nullable Layout planSuccessor(Layout current, SkywayClient client, ConnectionOptions connection)
+      throws IOException {
+    if (topologyFile == null && corridorsFile == null && !requestsNewMap()) {
+      throw RequestException.createInvalid(
+          "expected --topology, --add-corridors, --rebalance or --partitions");
+    }
+    Topology topology = readTopology(current);
+    ClusterDirectory.requireUsableNodes(topology);
+    List<AirspaceConfig.CorridorNetwork> additions = readAdditions(current);
+    if (topology.equals(current.topology()) && additions.isEmpty() && !requestsNewMap()) {
+      return null;
+    }
+    Airspace airspace = CorridorAdditions.addCorridors(current.airspace(), additions);
+    ShardMap shardMap = addNetworks(current.shardMap(), airspace);
+    if (requestsNewMap() || topology.getShardCount() != current.topology().getShardCount()) {
+      connection.requireReadingAll();
+      shardMap =
+          TrafficSampler.sampleTraffic(client, airspace)
+              .createShardMap(topology, partitions.getPartitionsPerShard());
+    }
+    LayoutChange change =
+        new LayoutChange(UUID.randomUUID(), current.id(), topology, shardMap, additions);
+    int byteCount = AnswerJson.formatAnswer(LayoutStep.createPreparation(change)).length;
+    if (byteCount > PlanValidator.MAX_REQUEST_BYTES) {
+      throw RequestException.createLimitExceeded(
+          "the change has %d bytes, more than the limit of 1 MiB; add the corridors in several changes",
+          byteCount);
+    }
+    return current.createSuccessor(change);
+  }
+
+  /** Returns whether the options describe the successor in {@code layouts}, but for its balance. */
+  boolean matchesSuccessor(ClusterLayouts layouts) throws IOException {
+    Layout current = layouts.current();
+    LayoutChange change =
+        LayoutChange.compareLayouts(current, Objects.requireNonNull(layouts.successor()));
+    return readTopology(current).equals(change.topology())
+        && Set.copyOf(readAdditions(current)).equals(Set.copyOf(change.addedCorridors()));
+  }
+
+  private boolean requestsNewMap() {
+    return isRebalanceRequested || partitions.getPartitionsPerShard() != null;
+  }
+
+  private Topology readTopology(Layout current) throws IOException {
+    return topologyFile == null ? current.topology() : TopologyJson.readFile(topologyFile);
+  }
+
+  private List<AirspaceConfig.CorridorNetwork> readAdditions(Layout current) throws IOException {
+    if (corridorsFile == null) {
+      return List.of();
+    }
+    CorridorFile file =
+        JsonInput.parseFile(
+            corridorsFile, input -> JsonRecords.readRecord(input, CorridorFile.class));
+    return CorridorAdditions.listNewCorridors(current.airspace(), file.corridorNetworks());
+  }
+
+  /** Returns {@code map} with a zone for each network that {@code airspace} adds. */
+  private static ShardMap addNetworks(ShardMap map, Airspace airspace) {
+    Stream<Integer> addedZones =
+        ShardMap.createHashed(1, airspace).networkZones().stream().skip(map.networkZones().size());
+    return new ShardMap(
+        map.version(),
+        map.partitionShards(),
+        map.firstZones(),
+        map.rangePartitions(),
+        Stream.concat(map.networkZones().stream(), addedZones).toList());
+  }
+}

@@ -1,0 +1,133 @@
+package com.nightjar.skyway.cli.layout;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of a layout change. Those for single nodes run in parallel, with one attempt. */
+final class LayoutCalls {
+  private final SkywayClient client;
+  private final String operator;
+
+  /** {@code operator} is the subject of the token, if there is one. */
+  LayoutCalls(SkywayClient client, @Nullable String operator) {
+    this.operator = Objects.requireNonNullElse(operator, "administrator");
+    this.client = client;
+  }
+
+  static boolean isTransient(RequestException error) {
+    return switch (error.getCode()) {
+      case UNAVAILABLE, OVERLOADED, OUTCOME_UNKNOWN -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns what {@code directory} and the answering nodes together know. */
+  ClusterLayouts readLayouts(ClusterDirectory directory) {
+    ClusterLayouts layouts = client.readJson(LayoutStep.PATH, ClusterLayouts.class);
+    if (!layouts.clusterId().equals(directory.getClusterId())) {
+      throw RequestException.createInvalid(
+          "the nodes belong to cluster %s, but %s to cluster %s",
+          layouts.clusterId(), directory.getPath(), directory.getClusterId());
+    }
+    List<Topology.Node> nodes = layouts.listNodes();
+    Map<String, LayoutProgress> progressByNode = readProgress(nodes);
+    for (Topology.Node node : nodes) {
+      LayoutProgress progress = progressByNode.get(node.name());
+      if (progress != null && layouts.createSummary().isBehind(progress.layouts())) {
+        layouts =
+            layouts.mergeLayouts(
+                client.callNode(node, LayoutStep.PATH, null, ClusterLayouts.class));
+      }
+    }
+    return directory.applyAddresses(layouts.mergeLayouts(directory.getLayouts()));
+  }
+
+  /** Returns the reports of those {@code nodes} that answer, by name. */
+  Map<String, LayoutProgress> readProgress(List<Topology.Node> nodes) {
+    return callNodes(
+        nodes,
+        node -> client.callNode(node, LayoutStep.PATH + "/progress", null, LayoutProgress.class),
+        LayoutCalls::isTransient);
+  }
+
+  void sendSteps(List<Topology.Node> nodes, Function<Topology.Node, LayoutStep> createStep) {
+    callNodes(nodes, node -> sendStep(node, createStep.apply(node)), LayoutCalls::isTransient);
+  }
+
+  /** Ignores refusals, because a node may have restarted or its group started meanwhile. */
+  void sendStatements(List<Topology.Node> nodes, Function<Topology.Node, LayoutStep> createStep) {
+    callNodes(
+        nodes,
+        node -> sendStep(node, createStep.apply(node)),
+        error -> isTransient(error) || error.getCode() == ErrorCode.INVALID_REQUEST);
+  }
+
+  /**
+   * Makes the cluster hand over to the successor or abandon it. It returns false if the opposite
+   * was decided first.
+   */
+  boolean decideChange(ClusterLayouts layouts, boolean isAbandonment) {
+    String predecessorId = layouts.current().id().toString();
+    String successorId = String.valueOf(layouts.findSuccessorId());
+    while (true) {
+      Configuration configuration = client.readConfiguration().toConfiguration();
+      if (LayoutEdit.isAbandoned(configuration, predecessorId, successorId)) {
+        return isAbandonment;
+      }
+      if (LayoutEdit.findHandover(configuration, predecessorId) != null) {
+        return !isAbandonment;
+      }
+      LayoutEdit edit = new LayoutEdit(predecessorId, successorId, isAbandonment);
+      client.submitPlan(
+          new ConfigurationChange(configuration.getVersion(), edit).toPlan(operator, "layout"));
+    }
+  }
+
+  private JsonNode sendStep(Topology.Node node, LayoutStep step) {
+    return client.callNode(node, LayoutStep.PATH, AnswerJson.formatAnswer(step), JsonNode.class);
+  }
+
+  private <T> Map<String, T> callNodes(
+      List<Topology.Node> nodes,
+      Function<Topology.Node, T> call,
+      Predicate<RequestException> isIgnored) {
+    Map<String, T> answers = new ConcurrentSkipListMap<>();
+    CompletableFuture.allOf(
+            nodes.stream()
+                .map(node ->
+                    CompletableFuture.runAsync(
+                        () -> {
+                          try {
+                            answers.put(node.name(), call.apply(node));
+                          } catch (RequestException error) {
+                            if (!isIgnored.test(error)) {
+                              throw new RequestException(
+                                  error.getCode(), node.name() + ": " + error.getMessage());
+                            }
+                          }
+                        },
+                        Thread::startVirtualThread))
+                .toArray(CompletableFuture[]::new))
+        .join();
+    return answers;
+  }
+}

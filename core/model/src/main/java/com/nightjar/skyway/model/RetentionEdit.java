@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Extends the {@link Archive} to the position {@code through}, at which the cluster has the stated
@@ -59,10 +60,8 @@ public record RetentionEdit(
 
   @Override
   public void validateEdit(Airspace airspace) {
-    long _ = parseThrough();
+    ArchivedRange _ = applyTo(ArchivedRange.NONE);
     StateSummary _ = parseSummary();
-    keptPositions.forEach(position -> Positions.parsePosition("kept_positions", position));
-    releasedPositions.forEach(position -> Positions.parsePosition("released_positions", position));
   }
 
   private static List<String> subtractKeptPositions(ArchivedRange range, ArchivedRange other) {
@@ -71,6 +70,31 @@ public record RetentionEdit(
         .filter(position -> !otherPositions.contains(position))
         .map(Positions::formatPosition)
         .toList();
+  }
+
+  /** An edit that does not extend the range has no effect. */
+  public boolean extendsRange(ArchivedRange previous) {
+    return parseThrough() > previous.through();
+  }
+
+  /** Returns the range after this edit, which extends {@code previous}. */
+  public ArchivedRange applyTo(ArchivedRange previous) {
+    long lastPosition = parseThrough();
+    Set<Long> released = Set.copyOf(parsePositions("released_positions", releasedPositions));
+    return new ArchivedRange(
+        lastPosition,
+        Math.max(previous.cutoffSeconds(), cutoff.getEpochSecond()),
+        Stream.concat(
+                previous.keptPositions().stream(),
+                parsePositions("kept_positions", keptPositions).stream())
+            .filter(position -> position <= lastPosition && !released.contains(position))
+            .sorted()
+            .distinct()
+            .toList());
+  }
+
+  private static List<Long> parsePositions(String fieldName, List<String> positions) {
+    return positions.stream().map(text -> Positions.parsePosition(fieldName, text)).toList();
   }
 
   public long parseThrough() {

@@ -24,7 +24,10 @@ public sealed interface PlanFilter {
   default int @Nullable [] findZones(Airspace airspace) {
     return switch (this) {
       case InArea area -> PlanParts.listAreaZones(area.cells(), airspace);
-      case AtPositions positions -> PlanParts.listAreaZones(positions.cells(), airspace);
+      case AtPositions positions ->
+          positions.cells().size() == 0
+              ? null
+              : PlanParts.listAreaZones(positions.cells(), airspace);
       case OnCorridors filter ->
           filter.corridors().stream()
               .mapToInt(name -> Zones.getNetworkZone(airspace.getCorridor(name).networkIndex()))
@@ -33,7 +36,7 @@ public sealed interface PlanFilter {
               .toArray();
       case ByIds(List<PlanId> ids) -> listHomeZones(ids);
       case ByInactiveTarget(List<PlanId> targets) -> listHomeZones(targets);
-      case ByFields _, ByLabel _, Notices _ -> null;
+      case ByFields _, ByLabel _, Notices _, EndingAfter _ -> null;
     };
   }
 
@@ -110,6 +113,9 @@ public sealed interface PlanFilter {
    */
   record Notices(String operator) implements PlanFilter {}
 
+  /** The plans with a window that ends after {@code unixSeconds}, whatever their verdicts. */
+  record EndingAfter(long unixSeconds) implements PlanFilter {}
+
   /** The plans with one of {@code ids}, which is not empty. */
   record ByIds(List<PlanId> ids) implements PlanFilter {}
 
@@ -121,7 +127,7 @@ public sealed interface PlanFilter {
 
   /**
    * The plans at rising {@code positions} that {@link Query.ActivePlans} returned for {@code
-   * cells}.
+   * cells}. Without cells, every partition is asked.
    */
   record AtPositions(List<Long> positions, CellSet cells) implements PlanFilter {}
 }

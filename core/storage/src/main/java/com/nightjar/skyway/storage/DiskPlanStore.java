@@ -45,6 +45,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   private static final int CANDIDATES_PER_LOOKUP = 1024;
 
+  /** A scan reads one of this many blocks in any case, so that its visitor can end it. */
+  private static final int MAX_BLOCKS_PER_VISIT = 256;
+
   /** About a million plans. */
   private static final int BLOCKS_PER_MIGRATION_TABLE = 100_000;
 
@@ -265,12 +268,18 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   @Override
   public void scanPlans(long after, long through, Predicate<DecidedPlan> visitor) {
+    scanLastingPlans(Long.MIN_VALUE, after, through, visitor);
+  }
+
+  @Override
+  public void scanLastingPlans(
+      long endSeconds, long after, long through, Predicate<DecidedPlan> visitor) {
     ArchivedRange range = base.range();
     long start = Math.max(after, range.through());
     if (range.listKeptPositions(after, through).stream()
         .allMatch(position -> visitPosition(position, visitor))) {
       latePlans.scanPlans(
-          start, through, merger -> scanOrderedPlans(start, through, merger), visitor);
+          start, through, merger -> scanOrderedPlans(endSeconds, start, through, merger), visitor);
     }
   }
 
@@ -284,7 +293,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
         || visitor.test(Objects.requireNonNull(plan));
   }
 
-  private void scanOrderedPlans(long after, long through, Predicate<DecidedPlan> visitor) {
+  private void scanOrderedPlans(
+      long endSeconds, long after, long through, Predicate<DecidedPlan> visitor) {
     long cursor = after;
     while (cursor < through) {
       long storedThrough;
@@ -300,7 +310,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       long start = cursor;
       boolean continues =
           start < storedThrough
-              ? readChecked(() -> scanBlocks(start, storedThrough, visitor))
+              ? readChecked(() -> scanBlocks(endSeconds, start, storedThrough, visitor))
               : !recentPlans.isEmpty()
                   && recentPlans.stream()
                       .allMatch(plan -> plan.position() <= through && visitor.test(plan));
@@ -614,12 +624,15 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     return blocks.readBlock(blockIndex).findPlan(position);
   }
 
-  private boolean scanBlocks(long after, long through, Predicate<DecidedPlan> visitor) {
+  private boolean scanBlocks(
+      long endSeconds, long after, long through, Predicate<DecidedPlan> visitor) {
     for (long blockIndex = blocks.findBlockIndex(after + 1);
         blockIndex < blocks.getBlockCount();
         blockIndex++) {
       BlockDescriptor descriptor = blocks.readDescriptor(blockIndex);
-      if (!blocks.readBlock(descriptor).scanPlans(after, through, visitor)) {
+      boolean isRead =
+          descriptor.latestEndSeconds() > endSeconds || blockIndex % MAX_BLOCKS_PER_VISIT == 0;
+      if (isRead && !blocks.readBlock(descriptor).scanPlans(after, through, visitor)) {
         return false;
       }
       if (descriptor.lastPosition() >= through) {

@@ -57,6 +57,15 @@ public interface PlanStore extends PlanHistory, PrunableStore {
   void scanPlans(long after, long through, Predicate<DecidedPlan> visitor);
 
   /**
+   * Visits, as {@link #scanPlans} does, at least the plans with a window that ends after {@code
+   * endSeconds}. The work between two visits is bounded.
+   */
+  default void scanLastingPlans(
+      long endSeconds, long after, long through, Predicate<DecidedPlan> visitor) {
+    scanPlans(after, through, visitor);
+  }
+
+  /**
    * Visits in position order at least the plans whose latest window ends at or after {@code
    * minEndSeconds}, each with its replacement. The time taken follows their number.
    *

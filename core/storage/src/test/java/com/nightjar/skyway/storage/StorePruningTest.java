@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
@@ -85,6 +86,23 @@ class StorePruningTest {
             return visited.add(plan);
           });
       assertThat(visited).hasSizeLessThan(1000).containsAll(plans.subList(9500, 10_000));
+    }
+  }
+
+  @Test
+  void findsLastingPlansWithoutReadingAllBlocks() throws Exception {
+    long endSeconds = 11_000;
+    try (DiskPlanStore store = openStore("store")) {
+      TestPlans.appendPlans(store, plans);
+    }
+    try (DiskPlanStore store = openStore("store")) {
+      List<DecidedPlan> visited = new ArrayList<>();
+      store.scanLastingPlans(endSeconds, Positions.ORIGIN, Long.MAX_VALUE, visited::add);
+      assertThat(plans)
+          .filteredOn(plan -> PlanCodec.decodeLatestEndSeconds(plan.plan().content()) > endSeconds)
+          .isNotEmpty()
+          .isSubsetOf(visited);
+      assertThat(visited).hasSizeLessThan(plans.size() / 2);
     }
   }
 

@@ -45,6 +45,8 @@ public final class FilterRules {
       case PlanFilter.Notices notices ->
           hasOperator(plan, notices.operator())
               || (verdict.status() == Status.ADMITTED && mayAffectOthers(plan.plan().decodePlan()));
+      case PlanFilter.EndingAfter end ->
+          PlanCodec.decodeLatestEndSeconds(plan.plan().content()) > end.unixSeconds();
       case PlanFilter.ByIds plans -> plans.ids().contains(plan.getId());
       case PlanFilter.ByInactiveTarget plans ->
           verdict.conflict() != null
@@ -79,6 +81,7 @@ public final class FilterRules {
           isEarly.test(fields.flightWindow()) && isEarly.test(fields.filingWindow());
       case PlanFilter.InArea area -> isEarly.test(area.window());
       case PlanFilter.OnCorridors corridors -> isEarly.test(corridors.window());
+      case PlanFilter.EndingAfter end -> end.unixSeconds() < archived.cutoffSeconds();
       case PlanFilter.ByLabel _, PlanFilter.Notices _ -> true;
       case PlanFilter.ByIds _, PlanFilter.ByInactiveTarget _, PlanFilter.AtPositions _ -> false;
     };
@@ -98,7 +101,7 @@ public final class FilterRules {
               IndexTerm.ofOperator(operator), IndexTerm.ofWithdrawal(operator), IndexTerm.CLOSURES);
       case PlanFilter.ByInactiveTarget plans ->
           plans.targets().stream().map(IndexTerm::ofInactiveTarget).toList();
-      case PlanFilter.ByIds _, PlanFilter.AtPositions _ -> List.of();
+      case PlanFilter.ByIds _, PlanFilter.AtPositions _, PlanFilter.EndingAfter _ -> List.of();
     };
   }
 

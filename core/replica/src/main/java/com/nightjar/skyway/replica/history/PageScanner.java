@@ -95,6 +95,8 @@ final class PageScanner {
               after,
               through,
               visitor);
+      case PlanFilter.EndingAfter end ->
+          store.scanLastingPlans(end.unixSeconds(), after, through, visitor);
       default -> {
         List<IndexTerm> terms = FilterRules.listTerms(filter, airspace);
         if (terms.isEmpty()) {

@@ -20,6 +20,7 @@ final class FilterCodec {
   private static final int BY_INACTIVE_TARGET = 5;
   private static final int AT_POSITIONS = 6;
   private static final int ON_CORRIDORS = 7;
+  private static final int ENDING_AFTER = 8;
   private static final List<Status> STATUSES = List.of(Status.values());
 
   private FilterCodec() {}
@@ -44,6 +45,8 @@ final class FilterCodec {
               writer
                   .writeVarint(ON_CORRIDORS)
                   .writeList(names.corridors(), (name, _) -> writer.writeString(name)));
+      case PlanFilter.EndingAfter end ->
+          writer.writeVarint(ENDING_AFTER).writeLong(end.unixSeconds());
       case PlanFilter.Notices notices ->
           writer.writeVarint(NOTICES).writeString(notices.operator());
       case PlanFilter.ByIds plans ->
@@ -54,13 +57,13 @@ final class FilterCodec {
         QueryCodec.POSITIONS
             .writeValue()
             .accept(plans.positions(), writer.writeVarint(AT_POSITIONS));
-        writeCells(plans.cells(), writer);
+        plans.cells().writeTo(writer);
       }
     }
   }
 
   static PlanFilter readFilter(BinaryReader reader) {
-    return switch (reader.readInt(ON_CORRIDORS)) {
+    return switch (reader.readInt(ENDING_AFTER)) {
       case BY_FIELDS ->
           new PlanFilter.ByFields(
               reader.readOptional(BinaryReader::readString),
@@ -71,6 +74,7 @@ final class FilterCodec {
       case IN_AREA -> new PlanFilter.InArea(readCells(reader), readWindow(reader));
       case ON_CORRIDORS ->
           new PlanFilter.OnCorridors(reader.readList(BinaryReader::readString), readWindow(reader));
+      case ENDING_AFTER -> new PlanFilter.EndingAfter(reader.readLong());
       case NOTICES -> new PlanFilter.Notices(reader.readString());
       case BY_IDS -> new PlanFilter.ByIds(reader.readList(PlanId::readFrom));
       case BY_INACTIVE_TARGET -> new PlanFilter.ByInactiveTarget(reader.readList(PlanId::readFrom));
@@ -81,7 +85,7 @@ final class FilterCodec {
   }
 
   static void writeArea(CellSet cells, Window window, BinaryWriter writer) {
-    writeCells(cells, writer);
+    cells.writeTo(writer);
     writeWindow(window, writer);
   }
 
@@ -91,11 +95,6 @@ final class FilterCodec {
 
   static Window readWindow(BinaryReader reader) {
     return new Window(reader.readLong(), reader.readLong());
-  }
-
-  private static void writeCells(CellSet cells, BinaryWriter writer) {
-    int resolution = Cells.getResolution(cells.getCell(0));
-    cells.writeTo(writer.writeVarint(resolution), resolution, 0);
   }
 
   private static void writeWindow(Window window, BinaryWriter writer) {

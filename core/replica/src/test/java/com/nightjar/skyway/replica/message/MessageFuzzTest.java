@@ -85,6 +85,8 @@ final class MessageFuzzTest {
             new PlanFilter.ByLabel("operator", "reference"),
             new PlanFilter.InArea(CELLS, WINDOW),
             new PlanFilter.Notices("operator"),
+            new PlanFilter.EndingAfter(7),
+            new PlanFilter.AtPositions(List.of(5L), CellSet.of()),
             new PlanFilter.ByIds(List.of(ID)),
             new PlanFilter.ByInactiveTarget(List.of(ID)),
             new PlanFilter.AtPositions(List.of(5L), CELLS))) {

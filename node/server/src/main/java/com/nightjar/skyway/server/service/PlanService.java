@@ -73,7 +73,7 @@ public final class PlanService {
     this.configurations = configurations;
 
     this.replica = replica;
-    retention = new RetentionGuard(replica, layouts);
+    retention = new RetentionGuard(replica, configurations, layouts);
     disclosure = new Disclosure(airspace, replica);
     verdictLatency =
         Timer.builder("skyway.api.verdict.latency")
@@ -175,8 +175,9 @@ public final class PlanService {
 
   /** Starts the checks that need a read, or returns null if the plan needs none. */
   private @Nullable CompletableFuture<?> startCheck(RequestContext context, Plan plan, PlanId id) {
-    if (plan.options().change() instanceof ConfigurationChange(long _, RetentionEdit edit)) {
-      return retention.checkEdit(context, edit);
+    if (plan.options().change()
+        instanceof ConfigurationChange(long baseVersion, RetentionEdit edit)) {
+      return retention.checkEdit(context, baseVersion, edit);
     }
     if (context.caller().mayManageFlights() || context.caller().isAuthority()) {
       return null;

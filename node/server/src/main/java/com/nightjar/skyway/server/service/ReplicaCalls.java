@@ -75,6 +75,10 @@ final class ReplicaCalls {
     return replica.getConfiguration().getArchive().range();
   }
 
+  long getConfigurationThrough() {
+    return replica.getConfigurationThrough();
+  }
+
   long getTimeNanos() {
     return TimeUnit.MICROSECONDS.toNanos(replica.getServiceMicros());
   }

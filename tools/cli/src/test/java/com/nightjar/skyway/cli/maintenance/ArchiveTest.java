@@ -153,10 +153,52 @@ class ArchiveTest {
         .hasMessageContaining("cutoff");
   }
 
+  @Test
+  void refusesEditThatRemovesNeededPlan() throws Exception {
+    DecidedPlan lifting = history.addPlan(66, createCancellation(closure.getId()));
+    DecidedPlan repetition =
+        history.addPlan(65, createCancellation(closure.getId()).withReference("repetition"));
+    BackupFile.writeFile(directory.resolve("lifted"), history);
+    StateSummary summary = history.scanPlans(_ -> {});
+    try (TestCluster source = restoreCluster("source", "lifted", 1, 2)) {
+      SkywayClient client = source.client;
+      List<DecidedPlan> neededPlans = List.of(closure, boundary, lifting, repetition);
+      for (DecidedPlan omitted : neededPlans) {
+        ArchivedRange range =
+            createRange(64, neededPlans.stream().filter(plan -> !plan.equals(omitted)));
+        assertThatThrownBy(() -> submitEdit(client, 0, range, summary))
+            .hasMessageContaining("removes plan " + omitted.getId());
+      }
+      ArchivedRange valid = createRange(64, neededPlans.stream());
+      assertThat(submitEdit(client, 0, valid, summary)).isEqualTo(PlanStatus.ADMITTED);
+      assertThat(submitEdit(client, 0, valid, summary)).isEqualTo(PlanStatus.ADMITTED);
+
+      ArchivedRange reviving = createRange(63, Stream.of(flown));
+      assertThatThrownBy(() -> submitEdit(client, 1, reviving, summary))
+          .hasMessageContaining("already removed");
+      assertThatThrownBy(() -> submitEdit(client, 2, reviving, summary))
+          .hasMessageContaining("base_version is 2");
+      assertThat(submitEdit(client, 0, reviving, summary)).isEqualTo(PlanStatus.EXCLUDED);
+    }
+  }
+
+  private ArchivedRange createRange(int throughAgeDays, Stream<DecidedPlan> keptPlans) {
+    return new ArchivedRange(
+        Positions.createPosition(createWindow(throughAgeDays).startNanos() / 1000, 0),
+        createWindow(50).getStartSeconds(),
+        keptPlans.map(DecidedPlan::position).toList());
+  }
+
   private static void submitEdit(SkywayClient client, ArchivedRange range) {
-    client.submitPlan(
-        new ConfigurationChange(0, RetentionEdit.of(ArchivedRange.NONE, range, StateSummary.EMPTY))
-            .toPlan("acme", "edit"));
+    submitEdit(client, 0, range, StateSummary.EMPTY);
+  }
+
+  private static PlanStatus submitEdit(
+      SkywayClient client, long baseVersion, ArchivedRange range, StateSummary summary) {
+    RetentionEdit edit = RetentionEdit.of(ArchivedRange.NONE, range, summary);
+    return client
+        .submitPlan(new ConfigurationChange(baseVersion, edit).toPlan("acme", "edit"))
+        .status();
   }
 
   private void assertAnswersAfterFirstArchive(TestCluster cluster) throws IOException {

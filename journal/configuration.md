@@ -67,6 +67,12 @@ A revocation is a time for each operator, compared with `iat`, because outside i
   would have stalled every plan. The bound is now the minimum over the values that any subset can give.
 - The fallback that answers occupancy from the stores read the capacities of version 0. The simulator showed it once it made changes.
 
+## Checks
+
+Half of the simulator's seeds file changes among their faults, with copies and rivals of one base version. On 3 regions of 2 shards on one shared machine,
+the rush ran at 1,000 operations/s while three rule changes applied and four were refused; `verify` passed. `--after-conflicts` needed two
+postponements there, because flights were still being booked. Changes at 20,000 operations/s were not measured.
+
 ## Limits
 
 - A suspension needs a majority of every shard, although no verdict depends on it.

@@ -120,7 +120,7 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
         Instant earliestStart = report.violations().earliestStart();
         if (earliestStart != null) {
           start = earliestStart.plusSeconds(airspace.getSlotStartSeconds((1L << count) - 1));
-          change.getOutput().printWarning("active plans conflict; starting at " + start);
+          change.printProgress("active plans conflict; starting at " + start);
         }
         report = change.submitChange(client, change.getOperator(), factory);
       }

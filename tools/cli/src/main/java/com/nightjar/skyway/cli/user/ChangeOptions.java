@@ -125,7 +125,7 @@ public final class ChangeOptions {
       // An equal reference would repeat the verdict of an earlier, refused change.
       String reference =
           PlanSplitter.appendSuffix(
-              Objects.requireNonNullElse(reason, command.name()),
+              Objects.requireNonNullElse(reason, command.commandLine().getCommandName()),
               " (" + Instant.now().truncatedTo(ChronoUnit.MILLIS) + ")");
       Report report =
           sendChange(
@@ -182,7 +182,7 @@ public final class ChangeOptions {
       adoptionByNode.put(node.name(), adoption);
     }
     adoptionByNode.values().removeIf(CompletableFuture::join);
-    output.printWarning(
+    printProgress(
         adoptionByNode.isEmpty()
             ? "all nodes have version " + version
             : "these nodes have not confirmed version %d yet: %s"
@@ -202,6 +202,10 @@ public final class ChangeOptions {
     }
   }
 
+  void printProgress(String message) {
+    Output.printWarning(command.commandLine().getCommandSpec(), message);
+  }
+
   private Report sendChange(SkywayClient client, Plan plan, long version) {
     if (isDryRun) {
       ConflictAnswer conflict = client.checkPlan(plan).conflict();
@@ -210,7 +214,7 @@ public final class ChangeOptions {
           : createRefusal(client, plan, version, conflict);
     }
     PlanId id = client.computePlanId(plan);
-    output.printWarning(
+    printProgress(
         "changing version %d, which needs a vote from every partition".formatted(version));
     SubmitAnswer answer;
     try {

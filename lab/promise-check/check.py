@@ -133,6 +133,11 @@ class Checker:
         return self
 
     def check_saved_plans(self):
+        for event in self.events["final_listing"]:
+            for entry in event["answer"]["plans"]:
+                if "decided_at" in entry:
+                    filed, decided = (datetime.fromisoformat(entry[name]) for name in ("filed_at", "decided_at"))
+                    self.expect("a decision follows its filing", filed <= decided, entry)
         for node, listing in self.listings.items():
             self.expect("replicas end identical", listing == self.saved, node)
         for lower, higher in itertools.pairwise(self.positions):
@@ -429,10 +434,11 @@ class Checker:
             )
             self.expect("a node exits only on a corrupt disk", is_corrupted, event)
 
-    def is_near_stall(self, event):
+    def is_near_stall(self, event, interval_end):
         """A stall of the recorder shows an overloaded machine, on which the nodes may also have paused."""
         stalls = self.events["recorder_stall"]
-        return any(e["sent"] < event["time"] and e["time"] > event["sent"] - STALL_RECOVERY_SECONDS for e in stalls)
+        end = min(event["time"], interval_end)
+        return any(e["sent"] < end and e["time"] > event["sent"] - STALL_RECOVERY_SECONDS for e in stalls)
 
     def check_intervals(self):
         """Judges the requests that begin and end within a fault, except those near a stall of the recorder."""
@@ -447,7 +453,7 @@ class Checker:
                         self.expect(
                             "a minority acknowledges nothing", not is_acknowledged or is_saved_elsewhere, reference
                         )
-                    if self.is_near_stall(event):
+                    if self.is_near_stall(event, end):
                         continue
                     is_judged = start + FAILOVER_SECONDS < event["sent"] < end - FAILOVER_SECONDS
                     if is_judged and event["node"] in interval.get("available", []) and event["status"] != 400:
@@ -456,14 +462,15 @@ class Checker:
                     if is_judged and event["node"] in interval.get("recovered", []):
                         self.expect("every node acknowledges after a fault", is_acknowledged, event)
             for event in itertools.chain(*(self.events[kind] for kind in READ_KINDS)):
-                is_judged = not self.is_near_stall(event) and start < event["sent"] < end - FAILOVER_SECONDS
+                is_judged = not self.is_near_stall(event, end) and start < event["sent"] < end - FAILOVER_SECONDS
                 is_fresh = event["sent"] < start + STALE_SECONDS - 1
                 is_local = event.get("consistency") == "local" or (is_fresh and "consistency" not in event)
                 if is_judged and is_local and event["node"] in interval.get("readable", []) and not event["session"]:
                     is_answered = event["status"] in (200, 202, 400, 404) and event["time"] < end
                     self.expect("a minority answers reads without a session", is_answered, event)
             for event in self.events["health"]:
-                if not self.is_near_stall(event) and start + FAILOVER_SECONDS < event["sent"] and event["time"] < end:
+                is_judged = start + FAILOVER_SECONDS < event["sent"] and event["time"] < end
+                if is_judged and not self.is_near_stall(event, end):
                     for role, status in (("available", 200), ("isolated", 503)):
                         if event["node"] in interval.get(role, []) and event["status"] != NOT_CONNECTED:
                             self.expect("health is 200 exactly on the majority side", event["status"] == status, event)

@@ -106,6 +106,20 @@ def refuse_after_recovery(events):
         events.append({"kind": "recorder_stall", "sent": interval["sent"] - 2, "time": interval["sent"] - 1})
 
 
+def answer_only_after_fault(events):
+    """A stall of the recorder after the interval must not hide the error."""
+    event = next(select_events(events, "submit", status=200))
+    start = events[-1]["time"] + 10
+    events.append({"kind": "interval", "sent": start, "time": start + 10, "available": [event["node"]]})
+    events.append({"kind": "recorder_stall", "sent": start + 11, "time": start + 12})
+    events.append(event | {"sent": start + 3, "time": start + 13})
+
+
+def decide_before_filing(events):
+    entries = (entry for event in select_events(events, "final_listing") for entry in event["answer"]["plans"])
+    next(entry for entry in entries if "decided_at" in entry)["decided_at"] = "2000-01-01T00:00:00Z"
+
+
 def report_replaced_plan_as_active(events):
     answer = next(select_events(events, "plan", lambda e: "replaced_by" in e["answer"]))["answer"]
     answer["active"] = True
@@ -178,6 +192,8 @@ PLANTED_ERRORS = {
     acknowledge_on_minority: "a minority acknowledges nothing",
     open_api_early: "a rejoining node opens its API only when it serves",
     refuse_after_recovery: "every node acknowledges after a fault",
+    answer_only_after_fault: "the majority side acknowledges",
+    decide_before_filing: "a decision follows its filing",
     report_replaced_plan_as_active: "active and replaced_by match the applied set",
     leak_core_member: "a core hides other operators' flights",
     omit_dependencies: "an applied set implies the verdict",

@@ -14,6 +14,7 @@ import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.ReplicationListener;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,12 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   /** How often a partition gets watermarks that no entry waits for. */
   static final long IDLE_INTERVAL_MICROS = 10_000;
 
+  /** An entry counts as one more event for each this many bytes. */
+  private static final int BYTES_PER_EVENT = 512;
+
+  /** {@code eventIndex} is the number of events before the entry's in its queue. */
+  private record LargeEntry(long eventIndex, int extraEventCount) {}
+
   /** An entry, and the queues of the partitions that it touches. */
   record EntryHandle(long entryId, int stream, long position, List<EventQueue> queues) {}
 
@@ -36,6 +43,9 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
     private final List<EventQueue> singleton = List.of(this);
     private List<StreamEvent> events = new ArrayList<>();
     private long postedCount;
+
+    /** The unprocessed large entries, oldest first. */
+    private final ArrayDeque<LargeEntry> largeEntries = new ArrayDeque<>();
 
     private final long[] postedWatermarks;
     private long postedLowestWatermark;
@@ -95,10 +105,16 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
     }
   }
 
+  /** Counts a large entry as several events, so that the result bounds the queues' memory. */
   long countUnprocessedEvents() {
     long eventCount = 0;
     for (EventQueue queue : queues) {
-      eventCount += queue.postedCount - registry.getProgress(queue.partition).processedEventCount();
+      long processedCount = registry.getProgress(queue.partition).processedEventCount();
+      queue.largeEntries.removeIf(entry -> entry.eventIndex() < processedCount);
+      eventCount += queue.postedCount - processedCount;
+      for (LargeEntry entry : queue.largeEntries) {
+        eventCount += entry.extraEventCount();
+      }
     }
     return eventCount;
   }
@@ -115,7 +131,13 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
         new EntryHandle(++lastEntryId, stream, position, selectQueues(payload.zones()));
     StreamEvent event = new StreamEvent.EntrySeen(handle.entryId(), position, payload);
     for (int index = 0; index < handle.queues().size(); index++) {
-      handle.queues().get(index).events.add(event);
+      EventQueue queue = handle.queues().get(index);
+      if (payloadBytes.length >= BYTES_PER_EVENT) {
+        queue.largeEntries.add(
+            new LargeEntry(
+                queue.postedCount + queue.events.size(), payloadBytes.length / BYTES_PER_EVENT));
+      }
+      queue.events.add(event);
     }
     return handle;
   }

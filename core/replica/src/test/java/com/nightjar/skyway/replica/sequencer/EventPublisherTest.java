@@ -16,6 +16,7 @@ import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.WorkerMessage;
+import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.RecoveryConfig;
 import java.nio.ByteBuffer;
@@ -30,8 +31,21 @@ final class EventPublisherTest implements NodeEnvironment {
   private final ReplicaConfig config = createConfig();
   private final List<StreamEvent> postedEvents = new ArrayList<>();
   private long nowMicros;
-  private final EventPublisher publisher =
-      new EventPublisher(config, this, new StatusRegistry(config, this::getMonotonicMicros, 0));
+  private final StatusRegistry registry = new StatusRegistry(config, this::getMonotonicMicros, 0);
+  private final EventPublisher publisher = new EventPublisher(config, this, registry);
+
+  @Test
+  void countsLargeEntryByItsBytesUntilItIsProcessed() {
+    commitEntry(0, 1 << 20);
+    publishEvents(true);
+    assertThat(publisher.countUnprocessedEvents()).isGreaterThan(2000);
+
+    registry.publishProgress(
+        0,
+        new PartitionProgress(
+            0, 0, 0, 0, 0, 0, /* processedEventCount= */ 1, "", false, true, true, false, false));
+    assertThat(publisher.countUnprocessedEvents()).isOne();
+  }
 
   @Test
   void postsCommitOfAnotherStreamOnlyAtFlushAndThenItsLatestWatermark() {
@@ -90,8 +104,13 @@ final class EventPublisherTest implements NodeEnvironment {
   }
 
   private void commitEntry(int stream) {
+    commitEntry(stream, 40);
+  }
+
+  private void commitEntry(int stream, int contentBytes) {
     BinaryWriter writer = new BinaryWriter(64);
-    new EntryPayload(new EncodedPlan(new PlanId(1, 2, 3), new byte[40]), new int[] {7}, new int[0])
+    new EntryPayload(
+            new EncodedPlan(new PlanId(1, 2, 3), new byte[contentBytes]), new int[] {7}, new int[0])
         .writeTo(writer);
     publisher.onEntryCommitted(publisher.onEntrySeen(stream, POSITION, writer.toByteArray()));
   }

@@ -13,7 +13,7 @@ import java.util.List;
  * later.
  */
 final class HeapPretouch {
-  /** Holds a day's plans and the garbage between two marking cycles. */
+  /** Holds a day's plans, the young generation and the garbage between two marking cycles. */
   private static final long SINGLE_SHARD_HEAP_BYTES = 2600L << 20;
 
   private static final long MIN_HEAP_BYTES = 400L << 20;

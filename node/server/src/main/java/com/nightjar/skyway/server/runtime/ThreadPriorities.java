@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class ThreadPriorities {
   /** Linux keeps the first 15 characters of a thread's name. */
   private static final Pattern BACKGROUND_NAMES =
-      Pattern.compile("C2 CompilerThre|G1 Conc#\\d+|rocksdb:low|store");
+      Pattern.compile("C[12] CompilerThre|G1 Conc#\\d+|rocksdb:low|store");
 
   /** Longer than the slice of the protocol and API threads, which therefore preempt deciding. */
   private static final long DECIDING_SLICE_NANOS = 1_000_000;
@@ -52,10 +52,13 @@ public final class ThreadPriorities {
   private static void setPriorities() {
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path task : tasks) {
-        setPriority(task);
+        try {
+          setPriority(task);
+        } catch (IOException _) {
+          // The thread has ended during the scan.
+        }
       }
     } catch (IOException exception) {
-      // A thread has ended during the scan. The next scan covers the remaining ones.
       LoggerFactory.getLogger(ThreadPriorities.class).debug("a thread scan failed", exception);
     }
   }

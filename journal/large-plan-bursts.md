@@ -65,3 +65,19 @@ store's thread, but the extraction as a whole did not get cheaper. The gain is t
 
 Indexing a plan in the engine is still not sliced. A route or a recurring booking of 10,000 triples takes 0.25 to 0.65 ms, and a freeze of 10,000 adjacent cells with 256 cancellations 0.6 to 1.1 ms.
 Only scattered cells take longer: 5 to 6 ms for a flight and 8 to 10 ms for a freeze, divided among the partitions. Slicing would let a higher plan into a bucket before a lower one.
+
+## The index's growth
+
+With twelve nodes, the others' p99 was 92 to 97 ms between bursts and up to 150 while one drained. We first suspected long steps of the engine. But with one engine for all partitions,
+only 27 to 47 of 30,000 steps took over 2 ms, and none over 8. In `incident` 2 to 5 did, and none took over 3.2 ms.
+
+The profile's index is over twice the rush's, because a recurring booking is alone in most of its buckets. So a node outgrows the heap that it touched at its start within about 15 s.
+In one run, the pause that expanded the heap took 40 ms instead of 7 to 14. That is a suspect, not a shown cause, and the changes below were measured only in the engine.
+
+| index bytes for each plan, among 1.2 million | `bookings` | `rush` |
+|---|---|---|
+| before | 914 | 393 |
+| bucket tables double at a load of 58 to 73%, not 40 to 71% | 819 | |
+| and a first run of four words, not eight | 767 | 376 |
+
+Appends and their prefetches stayed at 28% of the engine's time in `bookings`, and went from 23% to 21% in the rush. Keeping a single entry in its bucket's row would save the run altogether; it was not built.

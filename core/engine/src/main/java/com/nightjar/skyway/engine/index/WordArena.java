@@ -52,8 +52,11 @@ public final class WordArena {
   private static final long[] NO_CHUNK = {};
   private static final int MIN_CHUNK_SIZE = 1024;
 
-  /** Every run's size is a multiple of it. */
+  /** Every run's size is a multiple of it, or is {@link #MIN_RUN_SIZE}. */
   static final int SIZE_STEP = 8;
+
+  /** Two such runs are cut together, which keeps longer ones aligned to cache lines. */
+  static final int MIN_RUN_SIZE = SIZE_STEP / 2;
 
   static final int MAX_RUN_SIZE = 4096;
 
@@ -61,7 +64,7 @@ public final class WordArena {
   private static final int PREFETCH_BATCH_SIZE = 512;
 
   /** By size, the addresses of the free runs. A list through the runs would miss the cache. */
-  private final @Nullable IntArrayList[] freeRuns = new IntArrayList[MAX_RUN_SIZE / SIZE_STEP + 1];
+  private final @Nullable IntArrayList[] freeRuns = new IntArrayList[MAX_RUN_SIZE / MIN_RUN_SIZE + 1];
 
   private final int[] prefetchAddresses = new int[PREFETCH_BATCH_SIZE];
   private int prefetchCount;
@@ -131,7 +134,7 @@ public final class WordArena {
       }
     }
     for (int sizeClass = 0; sizeClass < freeRuns.length; sizeClass++) {
-      int size = sizeClass * SIZE_STEP;
+      int size = sizeClass * MIN_RUN_SIZE;
       for (int address = part.reuseRun(size); address != NULL; address = part.reuseRun(size)) {
         freeRun(Runs.createRun(address, 0, size));
       }
@@ -157,7 +160,7 @@ public final class WordArena {
 
   /** Returns the address of a free run of {@code size} words, or {@link #NULL}. */
   int reuseRun(int size) {
-    IntArrayList addresses = freeRuns[size / SIZE_STEP];
+    IntArrayList addresses = freeRuns[size / MIN_RUN_SIZE];
     if (addresses == null || addresses.isEmpty()) {
       return NULL;
     }
@@ -169,6 +172,11 @@ public final class WordArena {
   int allocateRun(int size) {
     int address = reuseRun(size);
     if (address != NULL) {
+      return address;
+    }
+    if (size == MIN_RUN_SIZE) {
+      address = allocateRun(SIZE_STEP);
+      freeRun(Runs.createRun(address + size, 0, size));
       return address;
     }
     if (size > recycledCount && size <= maxFreeBlockSize) {
@@ -209,7 +217,7 @@ public final class WordArena {
 
   /** Makes a run available again. Its words keep their values until then. */
   void freeRun(long run) {
-    int sizeClass = Runs.getCapacity(run) / SIZE_STEP;
+    int sizeClass = Runs.getCapacity(run) / MIN_RUN_SIZE;
     if (sizeClass > 0) {
       IntArrayList addresses = freeRuns[sizeClass];
       if (addresses == null) {

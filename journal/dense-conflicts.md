@@ -35,6 +35,7 @@ That is 2.5 µs, or 0.8 µs over all plans. We measured about 5 before and 3.3 a
 | The arena remembers its largest free block; a filter before the corridors of a tile; a cache for all periods | each under 1% of a profile, so no shown gain |
 
 Together, corridor work in a node fell from 28% to 20% of the deciding threads. Other parts of the node changed between those two runs.
+With 2.2 million plans, the engine alone took 7.9 and 10.6 µs a plan, and the earlier build, run at the same time, 11.5 and 12.9.
 
 | slots in the shortest bucket | 16 | **64** | 256 |
 |---|---|---|---|

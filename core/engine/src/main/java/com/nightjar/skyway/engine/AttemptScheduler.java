@@ -111,7 +111,7 @@ final class AttemptScheduler {
   }
 
   void commitAttempt(TrackedAttempt attempt) {
-    requireTimely(attempt);
+    requireNotLate(attempt);
     attempt.isCommitted = true;
     if (attempt.getPhase() == Phase.EVALUATED) {
       readyAttempts.add(attempt);
@@ -189,7 +189,7 @@ final class AttemptScheduler {
 
   /** Records a decision, and tells the listener if {@code isReported}. */
   void decideAttempt(TrackedAttempt attempt, DecidedPlan plan, boolean isReported) {
-    requireTimely(attempt);
+    requireNotLate(attempt);
     if (plan.verdict().status() != Status.ADMITTED) {
       removeFromWorstCase(attempt);
     } else if (attempt.isInadmissible) {
@@ -375,7 +375,7 @@ final class AttemptScheduler {
     }
   }
 
-  private static void requireTimely(TrackedAttempt attempt) {
+  private static void requireNotLate(TrackedAttempt attempt) {
     if (attempt.isLate && !attempt.isDuplicate) {
       throw new IllegalStateException(
           "the attempt at position %s is not void, but was added after its position was closed"

@@ -64,7 +64,8 @@ public final class WordArena {
   private static final int PREFETCH_BATCH_SIZE = 512;
 
   /** By size, the addresses of the free runs. A list through the runs would miss the cache. */
-  private final @Nullable IntArrayList[] freeRuns = new IntArrayList[MAX_RUN_SIZE / MIN_RUN_SIZE + 1];
+  private final @Nullable IntArrayList[] freeRuns =
+      new IntArrayList[MAX_RUN_SIZE / MIN_RUN_SIZE + 1];
 
   private final int[] prefetchAddresses = new int[PREFETCH_BATCH_SIZE];
   private int prefetchCount;

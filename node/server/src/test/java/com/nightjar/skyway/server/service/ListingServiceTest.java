@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
-import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -14,17 +13,10 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Verdict;
-import com.nightjar.skyway.replica.Acknowledgement;
-import com.nightjar.skyway.replica.GenerationStatus;
-import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
-import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
-import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
-import com.nightjar.skyway.replica.Submission;
-import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.server.http.TestServer;
 import com.nightjar.skyway.server.security.Caller;
 import java.util.ArrayList;
@@ -83,7 +75,7 @@ class ListingServiceTest {
     try {
       ReplicaCalls calls =
           new ReplicaCalls(
-              new PagedReplica(),
+              new ListingReplica(this::answerListing),
               TestServer.AIRSPACE,
               new ReadScheduler(thread, System::nanoTime, () -> 0));
       return new ListingService(() -> TestServer.AIRSPACE, calls)
@@ -105,53 +97,12 @@ class ListingServiceTest {
     }
   }
 
-  private final class PagedReplica implements ReplicaService {
-    @Override
-    public GenerationStatus getGenerationStatus() {
-      return GenerationStatus.FIRST;
-    }
-
-    @Override
-    @SuppressWarnings("unchecked") // It is the type argument of Query.Listing.
-    public <T> void runQuery(
-        Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
-      Query.Listing listing = (Query.Listing) query;
-      int end =
-          Math.min(
-              records.size(), (int) listing.after() + Math.min(listing.limit(), STEP_PLAN_COUNT));
-      handler.onResult(
-          new ReadResult<>(
-              records.size(), (T) new PlanPage(records.subList((int) listing.after(), end), end)));
-    }
-
-    @Override
-    public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Configuration getConfiguration() {
-      return Configuration.INITIAL;
-    }
-
-    @Override
-    public long getConfigurationThrough() {
-      return Long.MAX_VALUE;
-    }
-
-    @Override
-    public long getServiceMicros() {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void submitStatement(OperatorStatement statement) {
-      throw new UnsupportedOperationException("submitStatement");
-    }
-
-    @Override
-    public NodeStatus getStatus() {
-      throw new UnsupportedOperationException();
-    }
+  private void answerListing(Query.Listing listing, ResponseHandler<ReadResult<PlanPage>> handler) {
+    int end =
+        Math.min(
+            records.size(), (int) listing.after() + Math.min(listing.limit(), STEP_PLAN_COUNT));
+    handler.onResult(
+        new ReadResult<>(
+            records.size(), new PlanPage(records.subList((int) listing.after(), end), end)));
   }
 }

@@ -211,10 +211,14 @@ paths:
   /v1/flights:
     post:
       operationId: submitFlight
-      summary: Files a flight that is given by coordinates.
+      summary: Files a flight that is given by coordinates or by reservations.
       parameters:
         - $ref: "#/components/parameters/Session"
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, default: 10000}}
+        - name: max_delay_seconds
+          in: query
+          description: Files the flight at the shortest delay that fits. Excludes wait_ms.
+          schema: {type: integer, minimum: 0}
       requestBody: {$ref: "#/components/requestBodies/Flight"}
       responses:
         "200":
@@ -792,7 +796,7 @@ components:
     Current: {type: string, description: "The active amendment of this plan, or of the inactive target that excluded it."}
     FlightRequest:
       type: object
-      required: [plan, coordinates]
+      required: [plan]
       properties:
         plan: {$ref: "#/components/schemas/Plan"}
         coordinates: {description: "GeoJSON, ASTM F3548 volumes or a QGroundControl plan."}

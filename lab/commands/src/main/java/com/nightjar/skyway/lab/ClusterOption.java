@@ -25,6 +25,10 @@ final class ClusterOption {
           "The output of 'skyway init'. A secure cluster's must include the token signing key.")
   private Path clusterDirectory;
 
+  Path getPath() {
+    return clusterDirectory;
+  }
+
   ClusterDirectory openDirectory() throws IOException {
     return ClusterDirectory.open(clusterDirectory);
   }

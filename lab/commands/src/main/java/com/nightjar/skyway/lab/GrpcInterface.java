@@ -1,14 +1,17 @@
 package com.nightjar.skyway.lab;
 
+import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.bench.features.ServiceInterface;
 import com.nightjar.skyway.client.ClientConfig;
+import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.client.Session;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.grpc.PlanEncoder;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
@@ -23,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a node through gRPC. It is in this module because the server's has the generated stubs. */
@@ -57,21 +61,14 @@ final class GrpcInterface implements ServiceInterface {
   }
 
   @Override
-  public String getName() {
-    return "grpc";
-  }
-
-  @Override
   public PlanStatus submitPlan(Plan plan) {
-    SkywayProto.Verdict verdict =
+    return observeVerdict(
         createStub()
             .submitPlan(
                 SkywayProto.SubmitRequest.newBuilder()
                     .setPlan(PlanEncoder.encodePlan(plan))
                     .setSession(session.getToken())
-                    .build());
-    session.advanceToken(verdict.getSession());
-    return getStatus(verdict);
+                    .build()));
   }
 
   @Override
@@ -169,6 +166,103 @@ final class GrpcInterface implements ServiceInterface {
   }
 
   @Override
+  public PlanStatus submitRoute(FlightCoordinates route) {
+    return observeVerdict(
+        createStub()
+            .submitFlight(
+                SkywayProto.FlightRequest.newBuilder()
+                    .setPlan(PlanEncoder.encodePlan(route.plan()))
+                    .setCoordinates(route.coordinates().toString())
+                    .setStart(
+                        Timestamp.newBuilder()
+                            .setSeconds(Objects.requireNonNull(route.start()).getEpochSecond()))
+                    .setAltitudeM(Objects.requireNonNull(route.altitudeM()))
+                    .setSpeedMps(Objects.requireNonNull(route.speedMps()))
+                    .setSession(session.getToken())
+                    .build())
+            .getVerdict());
+  }
+
+  @Override
+  public long findDelaySeconds(Plan flight, Duration maxDelay) {
+    return createStub()
+        .findAlternatives(
+            SkywayProto.AlternativesRequest.newBuilder()
+                .setPlan(PlanEncoder.encodePlan(flight))
+                .setMaxDelaySeconds(maxDelay.toSeconds())
+                .setSession(session.getToken())
+                .build())
+        .getDelay()
+        .getDelaySeconds();
+  }
+
+  @Override
+  public int listActiveFlights(String operator, Window window) {
+    return createStub()
+        .listPlans(
+            SkywayProto.ListPlansRequest.newBuilder()
+                .setOperator(operator)
+                .setActiveOnly(true)
+                .setIncludePlan(true)
+                .setFlightWindow(PlanEncoder.encodeWindow(window))
+                .setLimit(10_000)
+                .setSession(session.getToken())
+                .build())
+        .getPlansCount();
+  }
+
+  @Override
+  public boolean confirmClearance(PlanId id) {
+    return createStub()
+        .getClearance(
+            SkywayProto.ClearanceRequest.newBuilder()
+                .setId(id.toString())
+                .setSession(session.getToken())
+                .build())
+        .getCleared();
+  }
+
+  @Override
+  public int listAreaHistory(AreaRequest area) {
+    return createStub()
+        .listAreaHistory(
+            SkywayProto.InquiryRequest.newBuilder()
+                .setArea(encodeArea(area))
+                .setLimit(10_000)
+                .setSession(session.getToken())
+                .build())
+        .getPlansCount();
+  }
+
+  @Override
+  public List<PlanId> listQuarantineQueue() {
+    return createStub()
+        .listQuarantine(
+            SkywayProto.QuarantineRequest.newBuilder()
+                .setLimit(10_000)
+                .setSession(session.getToken())
+                .build())
+        .getPlansList()
+        .stream()
+        .map(plan -> PlanId.parseId(plan.getVerdict().getId()))
+        .toList();
+  }
+
+  @Override
+  public PlanStatus revisePlan(PlanId id, Plan revision) {
+    return observeVerdict(
+        createStub()
+            .reviewPlan(
+                SkywayProto.ReviewRequest.newBuilder()
+                    .setId(id.toString())
+                    .setAction("revise")
+                    .setPlan(PlanEncoder.encodePlan(revision))
+                    .setSession(session.getToken())
+                    .build())
+            .getRevision());
+  }
+
+  @Override
   public long readAdmittedCount() {
     return createStub()
         .getState(SkywayProto.StateRequest.newBuilder().setSession(session.getToken()).build())
@@ -187,6 +281,11 @@ final class GrpcInterface implements ServiceInterface {
 
   private SkywayGrpc.SkywayBlockingStub createStub() {
     return SkywayGrpc.newBlockingStub(channel).withDeadlineAfter(timeout);
+  }
+
+  private PlanStatus observeVerdict(SkywayProto.Verdict verdict) {
+    session.advanceToken(verdict.getSession());
+    return getStatus(verdict);
   }
 
   private static PlanStatus getStatus(SkywayProto.Verdict verdict) {

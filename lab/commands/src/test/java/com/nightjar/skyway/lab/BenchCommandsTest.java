@@ -147,8 +147,20 @@ final class BenchCommandsTest {
   @Test
   @Order(Integer.MAX_VALUE)
   void everyInterfaceGivesTheExpectedAnswerToEveryFeature() {
-    assertThat(expectSuccess("bench", "features", "--cluster", clusterDirectory, "--repetitions=1"))
-        .contains("grpc", "entries: 100000", "cells: 10000, hours: 168");
+    assertThat(
+            expectSuccess(
+                "bench",
+                "features",
+                "--cluster",
+                clusterDirectory,
+                "--repetitions=1",
+                "--in-process"))
+        .contains(
+            "grpc",
+            "entries: 100000",
+            "cells: 10000, hours: 168",
+            "quarantine queue",
+            "config airspace");
   }
 
   @ParameterizedTest

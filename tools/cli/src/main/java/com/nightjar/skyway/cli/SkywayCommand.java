@@ -33,9 +33,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -52,6 +54,42 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     versionProvider = SkywayCommand.VersionProvider.class)
 public final class SkywayCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          ImportCommand.class,
+          SubmitCommand.class,
+          StatusCommand.class,
+          CancelCommand.class,
+          AmendCommand.class,
+          DeclareCommand.class,
+          ClearanceCommand.class,
+          AlternativesCommand.class,
+          FlightsCommand.class,
+          OccupancyCommand.class,
+          WatchCommand.class,
+          ExplainCommand.class,
+          OrderCommand.class,
+          CertificatesCommand.class,
+          CheckCertificateCommand.class,
+          CloseAreaCommand.class,
+          InquiryCommand.class,
+          QuarantineCommand.class,
+          ClusterCommand.class,
+          ArchiveCommand.class,
+          ConfigCommand.class,
+          OperatorCommand.class,
+          LayoutCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          ReshardCommand.class,
+          ReconfigureCommand.class,
+          TokenCommand.class,
+          HelpCommand.class,
+          DevCommand.class,
+          InitCommand.class,
+          NodeCommand.class,
+          TrainCommand.class);
+
   private SkywayCommand() {}
 
   public static void main(String[] arguments) {
@@ -72,7 +110,7 @@ public final class SkywayCommand {
       }
     }
     try {
-      return createCommandLine()
+      return createParser(selectSubcommands(arguments))
           .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
           .execute(arguments);
     } catch (UnsatisfiedLinkError error) {
@@ -85,43 +123,25 @@ public final class SkywayCommand {
 
   /** Returns the parser with every subcommand and the error handlers. */
   public static CommandLine createCommandLine(Class<?>... additionalSubcommands) {
+    return createParser(
+        Stream.concat(SUBCOMMANDS.stream(), Stream.of(additionalSubcommands)).toList());
+  }
+
+  /** Returns the subcommand that {@code arguments} name, or else all. Each takes time to load. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type ->
+                arguments.length > 0
+                    && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .limit(1)
+            .toList();
+    return named.isEmpty() || named.contains(HelpCommand.class) ? SUBCOMMANDS : named;
+  }
+
+  private static CommandLine createParser(List<Class<?>> subcommands) {
     CommandLine commandLine = new CommandLine(new SkywayCommand());
-    commandLine.addSubcommand(ImportCommand.class);
-    commandLine.addSubcommand(SubmitCommand.class);
-    commandLine.addSubcommand(StatusCommand.class);
-    commandLine.addSubcommand(CancelCommand.class);
-    commandLine.addSubcommand(AmendCommand.class);
-    commandLine.addSubcommand(DeclareCommand.class);
-    commandLine.addSubcommand(ClearanceCommand.class);
-    commandLine.addSubcommand(AlternativesCommand.class);
-    commandLine.addSubcommand(FlightsCommand.class);
-    commandLine.addSubcommand(OccupancyCommand.class);
-    commandLine.addSubcommand(WatchCommand.class);
-    commandLine.addSubcommand(ExplainCommand.class);
-    commandLine.addSubcommand(OrderCommand.class);
-    commandLine.addSubcommand(CertificatesCommand.class);
-    commandLine.addSubcommand(CheckCertificateCommand.class);
-    commandLine.addSubcommand(CloseAreaCommand.class);
-    commandLine.addSubcommand(InquiryCommand.class);
-    commandLine.addSubcommand(QuarantineCommand.class);
-    commandLine.addSubcommand(ClusterCommand.class);
-    commandLine.addSubcommand(ArchiveCommand.class);
-    commandLine.addSubcommand(ConfigCommand.class);
-    commandLine.addSubcommand(OperatorCommand.class);
-    commandLine.addSubcommand(LayoutCommand.class);
-    commandLine.addSubcommand(BackupCommand.class);
-    commandLine.addSubcommand(RestoreCommand.class);
-    commandLine.addSubcommand(ReshardCommand.class);
-    commandLine.addSubcommand(ReconfigureCommand.class);
-    commandLine.addSubcommand(TokenCommand.class);
-    commandLine.addSubcommand(HelpCommand.class);
-    commandLine.addSubcommand(DevCommand.class);
-    commandLine.addSubcommand(InitCommand.class);
-    commandLine.addSubcommand(NodeCommand.class);
-    commandLine.addSubcommand(TrainCommand.class);
-    for (Class<?> subcommand : additionalSubcommands) {
-      commandLine.addSubcommand(subcommand);
-    }
+    subcommands.forEach(commandLine::addSubcommand);
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(SkywayCommand::reportUsageError)

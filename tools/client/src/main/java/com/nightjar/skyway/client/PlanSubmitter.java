@@ -1,6 +1,8 @@
 package com.nightjar.skyway.client;
 
+import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
@@ -9,6 +11,8 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,6 +50,24 @@ final class PlanSubmitter implements AutoCloseable {
     } catch (RequestException error) {
       inFlightPermits.release();
       throw error;
+    }
+  }
+
+  FlightAnswer submitFlight(Plan flight, Duration maxDelay) {
+    acquirePermit();
+    try {
+      FlightAnswer answer =
+          caller.sendWrite(
+              caller.computePlanId(flight),
+              ApiRequest.createTarget("/v1/flights", "max_delay_seconds", maxDelay.toSeconds()),
+              AnswerJson.formatAnswer(Map.of("plan", flight)),
+              FlightAnswer.class);
+      SubmitAnswer verdict = Objects.requireNonNull(answer.verdict());
+      session.advanceToken(verdict.session());
+      requireUnreplaced(flight, verdict);
+      return answer;
+    } finally {
+      inFlightPermits.release();
     }
   }
 
@@ -93,13 +115,17 @@ final class PlanSubmitter implements AutoCloseable {
       if (answer.status() == PlanStatus.PENDING) {
         answer = pollVerdict(answer, deadlineNanos);
       }
-      // A bare cancellation keeps its effect when it is replaced.
-      if (answer.replacedBy() != null && plan.findEnclosingWindow() != null) {
-        throw new InactivePlanException(answer.id(), answer.replacedBy(), answer.current(), answer);
-      }
+      requireUnreplaced(plan, answer);
       return answer;
     } finally {
       inFlightPermits.release();
+    }
+  }
+
+  private static void requireUnreplaced(Plan plan, SubmitAnswer answer) {
+    // A bare cancellation keeps its effect when it is replaced.
+    if (answer.replacedBy() != null && plan.findEnclosingWindow() != null) {
+      throw new InactivePlanException(answer.id(), answer.replacedBy(), answer.current(), answer);
     }
   }
 

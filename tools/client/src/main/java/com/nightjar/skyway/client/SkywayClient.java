@@ -122,6 +122,14 @@ public final class SkywayClient implements AutoCloseable {
     return submitter.submitPlanAsync(plan);
   }
 
+  /**
+   * Like {@link #submitPlan}, but files a new flight at the shortest delay that fits. The answer
+   * has the plan with its final times.
+   */
+  public FlightAnswer submitFlight(Plan flight, Duration maxDelay) {
+    return submitter.submitFlight(flight, maxDelay);
+  }
+
   /** Runs any other call, such as {@code () -> client.readPlan(id)}, on a virtual thread. */
   public <T> CompletableFuture<T> callAsync(Supplier<T> call) {
     return submitter.callAsync(call);

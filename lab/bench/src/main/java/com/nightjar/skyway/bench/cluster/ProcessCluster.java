@@ -43,6 +43,10 @@ public final class ProcessCluster implements AutoCloseable {
     }
   }
 
+  public Path getClusterDirectory() {
+    return clusterDirectory;
+  }
+
   public TargetCluster getTarget() {
     return target;
   }

@@ -6,18 +6,17 @@ import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.Feed;
+import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Window;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 
 /** Calls a node through the Java client, which the caller closes. */
 public record ClientInterface(SkywayClient client) implements ServiceInterface {
-  @Override
-  public String getName() {
-    return "java";
-  }
 
   @Override
   public PlanStatus submitPlan(Plan plan) {
@@ -67,6 +66,41 @@ public record ClientInterface(SkywayClient client) implements ServiceInterface {
         }
       }
     }
+  }
+
+  @Override
+  public PlanStatus submitRoute(FlightCoordinates route) {
+    return submitPlan(client.convertFlight(route).plan());
+  }
+
+  @Override
+  public long findDelaySeconds(Plan flight, Duration maxDelay) {
+    return Objects.requireNonNull(client.findAlternatives(flight, maxDelay).delay()).delaySeconds();
+  }
+
+  @Override
+  public int listActiveFlights(String operator, Window window) {
+    return client.listActiveFlights(operator, window).size();
+  }
+
+  @Override
+  public boolean confirmClearance(PlanId id) {
+    return client.confirmClearance(id).cleared();
+  }
+
+  @Override
+  public int listAreaHistory(AreaRequest area) {
+    return client.listAreaHistory(area.cells(), area.window(), /* isHeldOnly= */ false).size();
+  }
+
+  @Override
+  public List<PlanId> listQuarantineQueue() {
+    return client.listQuarantineQueue().stream().map(ListedPlan::id).toList();
+  }
+
+  @Override
+  public PlanStatus revisePlan(PlanId id, Plan revision) {
+    return Objects.requireNonNull(client.reviewPlan(id, revision).revision()).status();
   }
 
   @Override

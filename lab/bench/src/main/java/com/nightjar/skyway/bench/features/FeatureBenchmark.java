@@ -10,63 +10,20 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Times one call at a time, alternating between the interfaces, and checks every answer. */
-public final class FeatureBenchmark {
-  public static final String OPERATOR = "feature-benchmark";
-
-  private static final int WARM_UP_COUNT = 3;
+/** The cases for the calls of docs/api.md. */
+public record FeatureBenchmark(
+    SkywayClient client, FeatureFixture fixture, CallTimer<ServiceInterface> timer) {
   private static final int LARGE_COUNT = PlanValidator.MAX_TRIPLE_COUNT;
   private static final int PAGE_SIZE = 1000;
   private static final int READ_SLOT_COUNT = 10;
-
-  /** The durations of one feature on one input, by the name of the interface. */
-  public record Result(String feature, String input, Map<String, Timing> timings) {}
-
-  /** Milliseconds. */
-  public record Timing(double min, double median, double max) {}
-
-  /** The timed part. It returns null if the interface lacks the feature. */
-  @FunctionalInterface
-  private interface Call {
-    @Nullable Object callService(ServiceInterface service) throws IOException, InterruptedException;
-  }
-
-  /** The untimed part, which precedes each call. */
-  @FunctionalInterface
-  private interface Preparation {
-    Call prepareCall() throws IOException;
-  }
-
-  private final SkywayClient client;
-  private final FeatureFixture fixture;
-  private final List<ServiceInterface> services;
-  private final int repetitionCount;
-  private final Consumer<Result> listener;
-
-  /**
-   * {@code client} saves the preparatory plans, and its session is that of all {@code services}.
-   */
-  public FeatureBenchmark(
-      SkywayClient client,
-      List<ServiceInterface> services,
-      int repetitionCount,
-      Consumer<Result> listener) {
-    this.client = client;
-    this.fixture = new FeatureFixture(client);
-    this.services = services;
-    this.repetitionCount = repetitionCount;
-    this.listener = listener;
-  }
 
   public void measureFeatures() throws IOException, InterruptedException {
     measureListing();
@@ -74,7 +31,7 @@ public final class FeatureBenchmark {
       measureFlight(size);
     }
     for (int size : List.of(1, PlanValidator.MAX_REPLACES_COUNT)) {
-      measureCall(
+      timer.measureCall(
           "cancel",
           "plans: " + size,
           PlanStatus.ADMITTED,
@@ -84,11 +41,25 @@ public final class FeatureBenchmark {
             return service -> service.submitPlan(plan);
           });
     }
+    for (int size : List.of(1, LARGE_COUNT)) {
+      timer.measureCall(
+          "reopen area",
+          "cells: " + size,
+          PlanStatus.ADMITTED,
+          () -> {
+            Plan plan =
+                fixture.createCancellation(
+                    List.of(fixture.saveFreeze(size, fixture.takeWindow(1))));
+            return service -> service.submitPlan(plan);
+          });
+    }
     measureOccupancy(1, 1);
     measureOccupancy(LARGE_COUNT, READ_SLOT_COUNT);
     // Constraints come last, because they cover the slots of the other cases.
     measureConstraints(1, 1);
     measureConstraints(LARGE_COUNT, 7 * 24);
+    // An inquiry would list them, so later cases take later slots.
+    fixture.takeWindow((int) Duration.ofDays(8).dividedBy(fixture.getDuration(1)));
   }
 
   private void measureListing() throws IOException, InterruptedException {
@@ -97,23 +68,23 @@ public final class FeatureBenchmark {
     fixture.saveFlights(LARGE_COUNT, window);
     List<String> positions = new ClientInterface(client).listPlans(start, LARGE_COUNT, false);
     for (int size : List.of(10, LARGE_COUNT)) {
-      measureCall(
+      timer.measureCall(
           "list",
           "plans: " + size,
           positions.subList(0, size),
           () -> service -> service.listPlans(start, size, false));
-      measureCall(
+      timer.measureCall(
           "list with content",
           "plans: " + size,
           positions.subList(0, size),
           () -> service -> service.listPlans(start, size, true));
-      measureCall(
+      timer.measureCall(
           "replay feed",
           "plans: " + size,
           positions.get(size - 1),
           () -> service -> service.readFeed(start, size));
     }
-    measureCall(
+    timer.measureCall(
         "page listing",
         "10 pages of " + PAGE_SIZE,
         positions.getLast(),
@@ -127,16 +98,17 @@ public final class FeatureBenchmark {
             });
     for (int size : List.of(1, PAGE_SIZE)) {
       AreaRequest area = new AreaRequest(fixture.getCells(size), window);
-      measureCall(
+      timer.measureCall(
           "active plans", "plans: " + size, size, () -> service -> service.listActivePlans(area));
     }
-    measureCall("state", "-", true, () -> service -> service.readAdmittedCount() >= LARGE_COUNT);
+    timer.measureCall(
+        "state", "-", true, () -> service -> service.readAdmittedCount() >= LARGE_COUNT);
   }
 
   private void measureFlight(int tripleCount) throws IOException, InterruptedException {
     String input = "triples: " + tripleCount;
     CellSet cells = fixture.getCells(tripleCount);
-    measureCall(
+    timer.measureCall(
         "submit",
         input,
         PlanStatus.ADMITTED,
@@ -145,13 +117,19 @@ public final class FeatureBenchmark {
           return service -> service.submitPlan(plan);
         });
     Plan plan = fixture.createFlight(cells, fixture.takeWindow(1));
-    measureCall("check", input, PlanStatus.ADMITTED, () -> service -> service.checkPlan(plan));
-    PlanId id = fixture.savePlans(List.of(plan)).getFirst().id();
-    measureCall("resubmit", input, PlanStatus.ADMITTED, () -> service -> service.submitPlan(plan));
-    measureCall("read plan", input, PlanStatus.ADMITTED, () -> service -> service.readPlan(id));
-    measureCall(
-        "find plan", input, 1, () -> service -> service.findPlans(OPERATOR, plan.reference()));
-    measureCall("explain", input, id.toString(), () -> service -> service.explainPlan(id));
+    timer.measureCall(
+        "check", input, PlanStatus.ADMITTED, () -> service -> service.checkPlan(plan));
+    PlanId id = fixture.savePlan(plan).id();
+    timer.measureCall(
+        "resubmit", input, PlanStatus.ADMITTED, () -> service -> service.submitPlan(plan));
+    timer.measureCall(
+        "read plan", input, PlanStatus.ADMITTED, () -> service -> service.readPlan(id));
+    timer.measureCall(
+        "find plan",
+        input,
+        1,
+        () -> service -> service.findPlans(fixture.getOperator(), plan.reference()));
+    timer.measureCall("explain", input, id.toString(), () -> service -> service.explainPlan(id));
   }
 
   private void measureOccupancy(int cellCount, int slotCount)
@@ -162,7 +140,7 @@ public final class FeatureBenchmark {
     AreaRequest area =
         new AreaRequest(
             cells, new Window(slots.getFirst().startNanos(), slots.getLast().endNanos()));
-    measureCall(
+    timer.measureCall(
         "occupancy",
         "entries: " + cellCount * slotCount,
         cellCount * slotCount,
@@ -182,7 +160,7 @@ public final class FeatureBenchmark {
     constraints.put("freeze", new Constraint.Freeze(window, cells));
     for (Map.Entry<String, Constraint> entry : constraints.entrySet()) {
       List<Plan> plans = new ArrayList<>();
-      measureCall(
+      timer.measureCall(
           entry.getKey(),
           "cells: %d, hours: %d".formatted(cellCount, hourCount),
           PlanStatus.ADMITTED,
@@ -194,33 +172,5 @@ public final class FeatureBenchmark {
       // Cancelling them leaves the area free for another run.
       fixture.savePlans(List.of(fixture.createCancellation(fixture.savePlans(plans))));
     }
-  }
-
-  private void measureCall(String feature, String input, Object expected, Preparation preparation)
-      throws IOException, InterruptedException {
-    Map<String, List<Double>> millisByService = new LinkedHashMap<>();
-    for (int repetition = -WARM_UP_COUNT; repetition < repetitionCount; repetition++) {
-      for (ServiceInterface service : services) {
-        Call call = preparation.prepareCall();
-        long startNanos = System.nanoTime();
-        Object actual = call.callService(service);
-        double millis = (System.nanoTime() - startNanos) / 1e6;
-        if (actual != null && !actual.equals(expected)) {
-          throw new IOException(
-              "%s (%s) through %s gave %.200s, expected %.200s"
-                  .formatted(feature, input, service.getName(), actual, expected));
-        }
-        if (actual != null && repetition >= 0) {
-          millisByService.computeIfAbsent(service.getName(), _ -> new ArrayList<>()).add(millis);
-        }
-      }
-    }
-    Map<String, Timing> timings = new LinkedHashMap<>();
-    millisByService.forEach((name, values) -> {
-      Collections.sort(values);
-      timings.put(
-          name, new Timing(values.getFirst(), values.get(values.size() / 2), values.getLast()));
-    });
-    listener.accept(new Result(feature, input, timings));
   }
 }

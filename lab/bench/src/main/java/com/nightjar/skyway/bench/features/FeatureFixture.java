@@ -1,9 +1,12 @@
 package com.nightjar.skyway.bench.features;
 
+import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
@@ -11,31 +14,37 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
+import com.uber.h3core.util.LatLng;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Creates the plans that the feature benchmarks need. They lie in a random area of Nevada, and each
  * takes new slots, so that none conflicts with another or with a generated workload.
  */
-final class FeatureFixture {
+public final class FeatureFixture {
   /** The hexagon with this radius has just over 10,000 cells. */
   private static final int AREA_RADIUS_CELLS = 58;
 
   private final SkywayClient client;
   private final Airspace airspace;
-  private final String referencePrefix = UUID.randomUUID() + "-";
+  private final String operator;
+
   private final long[] cells;
   private long nextSlot;
   private int planCount;
 
-  FeatureFixture(SkywayClient client) {
+  /** {@code operator} has no other plans, and is the subject of the token of {@code client}. */
+  public FeatureFixture(SkywayClient client, String operator) {
+    this.operator = operator;
     this.client = client;
     airspace = client.getAirspace();
     SplittableRandom random = new SplittableRandom();
@@ -48,6 +57,31 @@ final class FeatureFixture {
         Cells.H3.gridDisk(center, AREA_RADIUS_CELLS).stream().mapToLong(Long::longValue).toArray();
     long startSeconds = Instant.now().plus(Duration.ofHours(1)).getEpochSecond();
     nextSlot = startSeconds / airspace.getConfig().slotSeconds();
+  }
+
+  /** Returns the default airspace with one network that is large enough for a quarantine. */
+  public static AirspaceConfig createAirspace() {
+    List<AirspaceConfig.Corridor> corridors =
+        IntStream.rangeClosed(0, 24)
+            .mapToObj(index -> new AirspaceConfig.Corridor("corridor-" + index, CellSet.of()))
+            .toList();
+    return new AirspaceConfig(
+        9,
+        4,
+        30,
+        60,
+        4,
+        24,
+        List.of(),
+        List.of(new AirspaceConfig.CorridorNetwork("network", corridors)));
+  }
+
+  String getOperator() {
+    return operator;
+  }
+
+  Duration getDuration(int slotCount) {
+    return Duration.ofSeconds(airspace.getSlotStartSeconds(slotCount));
   }
 
   CellSet getCells(int cellCount) {
@@ -65,6 +99,35 @@ final class FeatureFixture {
     return createPlan(List.of(new Reservation(flightCells, 1, window)), List.of(), List.of());
   }
 
+  /**
+   * Returns a flight whose cells are frozen for its slot and the {@code slotCount - 1} after it.
+   */
+  Plan createBlockedFlight(int cellCount, int slotCount) throws IOException {
+    Window first = takeWindow(1);
+    Window rest = takeWindow(slotCount);
+    saveFreeze(cellCount, rest.shiftWindow(-getDuration(1).toNanos()));
+    return createFlight(getCells(cellCount), first);
+  }
+
+  /** Returns a route to the north, with one leg of 2 km and the others of 55 m. */
+  FlightCoordinates createRoute(int pointCount) {
+    LatLng start = Cells.H3.cellToLatLng(cells[0]);
+    List<List<Double>> points =
+        IntStream.range(0, pointCount)
+            .mapToObj(
+                index -> List.of(start.lng, start.lat + (index == 0 ? -0.018 : index / 2000.0)))
+            .toList();
+    Window window = takeWindow(3 + (300 + 2 * pointCount) / airspace.getConfig().slotSeconds());
+    return new FlightCoordinates(
+        createPlan(List.of(), List.of(), List.of()),
+        AnswerJson.MAPPER.valueToTree(Map.of("type", "LineString", "coordinates", points)),
+        Instant.ofEpochSecond(window.getStartSeconds()).plus(getDuration(1)),
+        /* end= */ null,
+        /* altitudeM= */ 15.0,
+        /* speedMps= */ 30.0,
+        /* groundElevationM= */ null);
+  }
+
   Plan createOrder(Constraint constraint) {
     return createPlan(List.of(), List.of(constraint), List.of());
   }
@@ -73,38 +136,66 @@ final class FeatureFixture {
     return createPlan(List.of(), List.of(), targets.stream().map(SubmitAnswer::id).toList());
   }
 
-  /** Saves {@code count} flights of one cell each. */
+  /** Returns {@code count} flights of one cell each. */
+  List<Plan> createFlights(int count, Window window) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> createFlight(CellSet.of(cells[index]), window))
+        .toList();
+  }
+
   List<SubmitAnswer> saveFlights(int count, Window window) throws IOException {
+    return savePlans(createFlights(count, window));
+  }
+
+  SubmitAnswer saveFreeze(int cellCount, Window window) throws IOException {
+    return savePlan(createOrder(new Constraint.Freeze(window, getCells(cellCount))));
+  }
+
+  /** Returns whether a network has more corridors than one component may link. */
+  boolean canQuarantine() {
+    return listLargestNetwork().size() > airspace.getConfig().maxLinkedCorridors();
+  }
+
+  List<SubmitAnswer> saveQuarantinedPlans(int count) throws IOException {
+    Constraint clause =
+        new Constraint.CorridorConstraint(
+            takeWindow(1), /* isClosure= */ false, listLargestNetwork(), 1);
     return savePlans(
-        IntStream.range(0, count)
-            .mapToObj(index -> createFlight(CellSet.of(cells[index]), window))
-            .toList());
+        Stream.generate(() -> createOrder(clause)).limit(count).toList(), PlanStatus.QUARANTINED);
+  }
+
+  SubmitAnswer savePlan(Plan plan) throws IOException {
+    return savePlans(List.of(plan)).getFirst();
   }
 
   List<SubmitAnswer> savePlans(List<Plan> plans) throws IOException {
+    return savePlans(plans, PlanStatus.ADMITTED);
+  }
+
+  private List<SubmitAnswer> savePlans(List<Plan> plans, PlanStatus expected) throws IOException {
     List<CompletableFuture<SubmitAnswer>> futures =
         plans.stream().map(client::submitPlanAsync).toList();
     List<SubmitAnswer> answers = futures.stream().map(CompletableFuture::join).toList();
     for (SubmitAnswer answer : answers) {
-      if (answer.status() != PlanStatus.ADMITTED) {
+      if (answer.status() != expected) {
         throw new IOException(
-            "a preparatory plan was not admitted; use a test cluster with free airspace: "
-                + answer);
+            "a preparatory plan got %s, expected %s; use a test cluster with free airspace"
+                .formatted(answer, expected));
       }
     }
     return answers;
   }
 
+  private List<String> listLargestNetwork() {
+    return airspace.getConfig().corridorNetworks().stream()
+        .map(network -> network.corridors().stream().map(AirspaceConfig.Corridor::name).toList())
+        .max(Comparator.comparingInt(List::size))
+        .orElse(List.of());
+  }
+
   private Plan createPlan(
       List<Reservation> reservations, List<Constraint> constraints, List<PlanId> targets) {
     return new Plan(
-        FeatureBenchmark.OPERATOR,
-        referencePrefix + planCount++,
-        1,
-        57,
-        false,
-        reservations,
-        constraints,
-        targets);
+        operator, "plan-" + planCount++, 1, 57, false, reservations, constraints, targets);
   }
 }

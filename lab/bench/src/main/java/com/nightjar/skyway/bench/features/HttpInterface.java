@@ -1,22 +1,29 @@
 package com.nightjar.skyway.bench.features;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.CheckAnswer;
+import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.FeedEvent;
+import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.PlanWriter;
+import com.nightjar.skyway.api.ReviewAnswer;
+import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.ClientConfig;
+import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.client.Session;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Window;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -26,8 +33,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,16 +67,9 @@ public final class HttpInterface implements ServiceInterface {
   }
 
   @Override
-  public String getName() {
-    return "http";
-  }
-
-  @Override
   public PlanStatus submitPlan(Plan plan) throws IOException, InterruptedException {
-    SubmitAnswer answer =
-        callNode("/v1/plans", PlanWriter.DEFAULT.formatPlan(plan), SubmitAnswer.class);
-    session.advanceToken(answer.session());
-    return answer.status();
+    return observeVerdict(
+        callNode("/v1/plans", PlanWriter.DEFAULT.formatPlan(plan), SubmitAnswer.class));
   }
 
   @Override
@@ -134,6 +137,61 @@ public final class HttpInterface implements ServiceInterface {
   }
 
   @Override
+  public PlanStatus submitRoute(FlightCoordinates route) throws IOException, InterruptedException {
+    return observeVerdict(
+        callNode("/v1/flights", AnswerJson.formatAnswer(route), FlightAnswer.class).verdict());
+  }
+
+  @Override
+  public long findDelaySeconds(Plan flight, Duration maxDelay)
+      throws IOException, InterruptedException {
+    AlternativesAnswer answer =
+        callNode(
+            "/v1/plans/alternatives?max_delay_seconds=" + maxDelay.toSeconds(),
+            PlanWriter.DEFAULT.formatPlan(flight),
+            AlternativesAnswer.class);
+    return Objects.requireNonNull(answer.delay()).delaySeconds();
+  }
+
+  @Override
+  public int listActiveFlights(String operator, Window window)
+      throws IOException, InterruptedException {
+    String target =
+        "/v1/plans?active=true&include=plan&limit=10000&operator=%s&start=%s&end=%s"
+            .formatted(
+                URLEncoder.encode(operator, StandardCharsets.UTF_8),
+                Rfc3339.formatTime(window.startNanos()),
+                Rfc3339.formatTime(window.endNanos()));
+    return callNode(target, null, ListingAnswer.class).plans().size();
+  }
+
+  @Override
+  public boolean confirmClearance(PlanId id) throws IOException, InterruptedException {
+    return callNode("/v1/plans/" + id + "/clearance", null, ClearanceAnswer.class).cleared();
+  }
+
+  @Override
+  public int listAreaHistory(AreaRequest area) throws IOException, InterruptedException {
+    return callNode("/v1/inquiry?limit=10000", area.formatArea(), ListingAnswer.class)
+        .plans()
+        .size();
+  }
+
+  @Override
+  public List<PlanId> listQuarantineQueue() throws IOException, InterruptedException {
+    return callNode("/v1/quarantine?limit=10000", null, ListingAnswer.class).plans().stream()
+        .map(ListedPlan::id)
+        .toList();
+  }
+
+  @Override
+  public PlanStatus revisePlan(PlanId id, Plan revision) throws IOException, InterruptedException {
+    byte[] body = AnswerJson.formatAnswer(Map.of("action", "revise", "plan", revision));
+    return observeVerdict(
+        callNode("/v1/plans/" + id + "/review", body, ReviewAnswer.class).revision());
+  }
+
+  @Override
   public long readAdmittedCount() throws IOException, InterruptedException {
     return callNode("/v1/state", null, StateAnswer.class).admitted();
   }
@@ -146,6 +204,11 @@ public final class HttpInterface implements ServiceInterface {
   @Override
   public void close() {
     client.shutdownNow();
+  }
+
+  private PlanStatus observeVerdict(@Nullable SubmitAnswer verdict) {
+    session.advanceToken(Objects.requireNonNull(verdict).session());
+    return verdict.status();
   }
 
   private <T> T callNode(String target, byte @Nullable [] body, Class<T> type)

@@ -2,10 +2,13 @@ package com.nightjar.skyway.bench.features;
 
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.client.Session;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Window;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * returns what the benchmark needs to check it. All interfaces share one {@link Session}.
  */
 public interface ServiceInterface extends AutoCloseable {
-  String getName();
 
   PlanStatus submitPlan(Plan plan) throws IOException, InterruptedException;
 
@@ -37,6 +39,24 @@ public interface ServiceInterface extends AutoCloseable {
 
   /** Opens the feed, and returns the position of its {@code planCount}-th plan. */
   String readFeed(String after, int planCount) throws IOException, InterruptedException;
+
+  PlanStatus submitRoute(FlightCoordinates route) throws IOException, InterruptedException;
+
+  /** Returns the shortest delay at which {@code flight} fits. */
+  long findDelaySeconds(Plan flight, Duration maxDelay) throws IOException, InterruptedException;
+
+  /** Returns the number of flights, up to 10,000. */
+  int listActiveFlights(String operator, Window window) throws IOException, InterruptedException;
+
+  boolean confirmClearance(PlanId id) throws IOException, InterruptedException;
+
+  /** Returns the number of plans, up to 10,000. */
+  int listAreaHistory(AreaRequest area) throws IOException, InterruptedException;
+
+  List<PlanId> listQuarantineQueue() throws IOException, InterruptedException;
+
+  /** Returns the status of {@code revision}. */
+  PlanStatus revisePlan(PlanId id, Plan revision) throws IOException, InterruptedException;
 
   long readAdmittedCount() throws IOException, InterruptedException;
 

@@ -10,6 +10,10 @@ public enum HeavyLoop {
   DRY_RUNS(16),
   /** Occupancy reads with 1,000,000 entries. */
   OCCUPANCY(16),
+  /** Inquiries into 10,000 cells, which return 10,000 plans. */
+  INQUIRIES(16),
+  /** Searches through 1,800 slots of delay for a flight of 100 cells that never fits. */
+  ALTERNATIVES(64),
   /** Replays of the feed from its beginning. */
   FEEDS(1000),
   /** Plans of 10,000 cells all over the United States. */

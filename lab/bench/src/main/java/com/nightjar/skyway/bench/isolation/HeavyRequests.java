@@ -37,6 +37,7 @@ final class HeavyRequests {
   private static final int BLOCK_CELL_COUNT = 100;
   private static final int BLOCK_SLOT_COUNT = 100;
   private static final int SCATTERED_SET_COUNT = 32;
+  private static final int MAX_DELAY_SLOT_COUNT = 1800;
 
   /** New plans cycle through this many slots, which end within the booking horizon. */
   private static final int CYCLE_SLOT_COUNT = 40_000;
@@ -97,6 +98,24 @@ final class HeavyRequests {
               new AreaRequest(
                       CellSet.copyOf(remoteCells, CELL_COUNT), createWindow(0, OCCUPIED_SLOT_COUNT))
                   .formatArea());
+      case INQUIRIES ->
+          createPost(
+              "/v1/inquiry?limit=" + CELL_COUNT,
+              new AreaRequest(CellSet.copyOf(remoteCells, CELL_COUNT), createWindow(-1, 1))
+                  .formatArea());
+      case ALTERNATIVES -> {
+        Reservation block =
+            new Reservation(
+                CellSet.copyOf(remoteCells, BLOCK_CELL_COUNT),
+                1,
+                createWindow(index % OCCUPIED_SLOT_COUNT, 1));
+        Plan oversized =
+            new Plan(OPERATOR, "oversized", 1000, 57, false, List.of(block), List.of(), List.of());
+        yield createPost(
+            "/v1/plans/alternatives?max_delay_seconds="
+                + airspace.getSlotStartSeconds(MAX_DELAY_SLOT_COUNT),
+            PlanWriter.DEFAULT.formatPlan(oversized));
+      }
       case FEEDS ->
           createBuilder("/v1/feed?after=" + Positions.formatPosition(Positions.ORIGIN)).build();
       case SCATTERED_PLANS ->

@@ -175,9 +175,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         request,
         observer,
         context ->
-            flights
-                .submitFlight(
-                    context, decoder.decodeFlight(request), PlanService.DEFAULT_WAIT_MILLIS)
+            (request.hasMaxDelaySeconds()
+                    ? flights.submitDelayedFlight(
+                        context, decoder.decodeFlight(request), request.getMaxDelaySeconds())
+                    : flights.submitFlight(
+                        context, decoder.decodeFlight(request), PlanService.DEFAULT_WAIT_MILLIS))
                 .thenApply(AnswerEncoder::encodeFlight));
   }
 

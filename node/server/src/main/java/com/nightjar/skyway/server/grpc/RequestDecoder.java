@@ -216,7 +216,10 @@ final class RequestDecoder {
         });
     return FlightRequest.of(
         decodePlan(request.getPlan()),
-        JsonInput.parseDocument(request.getCoordinatesBytes().toByteArray(), JsonInput::readTree),
+        request.getCoordinates().isEmpty()
+            ? null
+            : JsonInput.parseDocument(
+                request.getCoordinatesBytes().toByteArray(), JsonInput::readTree),
         request.hasStart() ? Instant.EPOCH.plusNanos(decodeTime(request.getStart())) : null,
         request.hasEnd() ? Instant.EPOCH.plusNanos(decodeTime(request.getEnd())) : null,
         numbers);

@@ -6,6 +6,7 @@ import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AnswerWriter;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanReader;
@@ -216,15 +217,22 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> submitFlight(Request request, RequestContext context) {
-    return services
-        .flights()
-        .submitFlight(
-            context,
-            parseFlight(request),
-            request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS))
-        .thenApply(answer ->
-            Response.createJson(
-                getHttpStatus(Objects.requireNonNull(answer.verdict()).status()), answer));
+    boolean mayDelay = request.getParameter("max_delay_seconds") != null;
+    if (mayDelay && request.getParameter("wait_ms") != null) {
+      throw RequestException.createInvalid("expected wait_ms or max_delay_seconds, not both");
+    }
+    FlightService flights = services.flights();
+    CompletableFuture<FlightAnswer> filing =
+        mayDelay
+            ? flights.submitDelayedFlight(
+                context, parseFlight(request), request.getLongParameter("max_delay_seconds", 0))
+            : flights.submitFlight(
+                context,
+                parseFlight(request),
+                request.getLongParameter("wait_ms", PlanService.DEFAULT_WAIT_MILLIS));
+    return filing.thenApply(answer ->
+        Response.createJson(
+            getHttpStatus(Objects.requireNonNull(answer.verdict()).status()), answer));
   }
 
   private FlightRequest parseFlight(Request request) {

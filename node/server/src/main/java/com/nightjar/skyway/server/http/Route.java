@@ -36,7 +36,7 @@ enum Route {
   FIND_ALTERNATIVES("POST", "/v1/plans/alternatives", "max_delay_seconds", "consistency"),
   GET_CLEARANCE("GET", "/v1/plans/{id}/clearance"),
   REVIEW_PLAN("POST", "/v1/plans/{id}/review"),
-  SUBMIT_FLIGHT("POST", "/v1/flights", "wait_ms"),
+  SUBMIT_FLIGHT("POST", "/v1/flights", "wait_ms", "max_delay_seconds"),
   CONVERT_FLIGHT("POST", "/v1/flights/convert"),
   LIST_AREA_HISTORY("POST", "/v1/inquiry", "after", "limit", "held", "retained", "consistency"),
   LIST_QUARANTINE("GET", "/v1/quarantine", "after", "limit", "consistency"),

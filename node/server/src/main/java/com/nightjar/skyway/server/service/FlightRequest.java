@@ -16,12 +16,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A flight that is given by coordinates.
+ * A flight that is given by coordinates or by reservations.
  *
- * @param plan its fields apart from the reservations
+ * @param coordinates null exactly if {@code plan} has reservations
  */
-public record FlightRequest(Plan plan, JsonNode coordinates, ImportOptions options) {
-  private static final List<String> REQUIRED_FIELDS = List.of("plan", "coordinates");
+public record FlightRequest(Plan plan, @Nullable JsonNode coordinates, ImportOptions options) {
+  private static final List<String> REQUIRED_FIELDS = List.of("plan");
   private static final List<String> FIELDS =
       List.of(
           "plan",
@@ -38,12 +38,16 @@ public record FlightRequest(Plan plan, JsonNode coordinates, ImportOptions optio
   /** {@code numbers} holds the numeric options that the request states, by field name. */
   public static FlightRequest of(
       Plan plan,
-      JsonNode coordinates,
+      @Nullable JsonNode coordinates,
       @Nullable Instant start,
       @Nullable Instant end,
       Map<String, Double> numbers) {
-    if (!plan.reservations().isEmpty()) {
-      throw RequestException.createInvalid("plan.reservations is set, expected only coordinates");
+    if (plan.reservations().isEmpty() == (coordinates == null)) {
+      throw RequestException.createInvalid("expected either plan.reservations or coordinates");
+    }
+    if (coordinates == null && (start != null || end != null || !numbers.isEmpty())) {
+      throw RequestException.createInvalid(
+          "plan.reservations is set, expected no field beside plan");
     }
     try {
       Margins margins =
@@ -89,10 +93,6 @@ public record FlightRequest(Plan plan, JsonNode coordinates, ImportOptions optio
     }
     fields.requireFields(REQUIRED_FIELDS);
     return of(
-        Objects.requireNonNull(plan),
-        Objects.requireNonNull(coordinates),
-        times.get("start"),
-        times.get("end"),
-        numbers);
+        Objects.requireNonNull(plan), coordinates, times.get("start"), times.get("end"), numbers);
   }
 }

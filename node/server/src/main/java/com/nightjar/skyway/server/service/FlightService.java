@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.AreaRequest;
@@ -16,25 +17,16 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,15 +35,13 @@ import org.jspecify.annotations.Nullable;
 public final class FlightService {
   public static final long DEFAULT_MAX_DELAY_SECONDS = 1800;
 
-  /** Each slot of delay is one dry run. */
-  private static final int MAX_DELAY_SLOT_COUNT = 1800;
-
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final ReadScheduler scheduler;
   private final PlanService plans;
   private final Executor workers;
   private final ClosureFinder closures;
+  private final AlternativeFinder alternatives;
 
   FlightService(
       Supplier<Airspace> airspace,
@@ -65,12 +55,18 @@ public final class FlightService {
     this.plans = plans;
     this.workers = workers;
     closures = new ClosureFinder(airspace, replica);
+    alternatives = new AlternativeFinder(airspace, replica, plans);
   }
 
   /** Converts the coordinates. The same request always gives the same plan. */
   public CompletableFuture<FlightAnswer> convertFlight(
       RequestContext context, FlightRequest request) {
     context.caller().authorizeReading();
+    JsonNode coordinates = request.coordinates();
+    if (coordinates == null) {
+      PlanValidator.validatePlan(request.plan(), airspace.get());
+      return CompletableFuture.completedFuture(new FlightAnswer(null, request.plan(), List.of()));
+    }
     AtomicLong costNanos = new AtomicLong();
     return scheduler.runStep(
         context.account(),
@@ -81,7 +77,7 @@ public final class FlightService {
                   long startNanos = System.nanoTime();
                   CoordinateConverter.Result result =
                       CoordinateConverter.convertToReservations(
-                          request.coordinates(), airspace.get(), request.options());
+                          coordinates, airspace.get(), request.options());
                   costNanos.set(System.nanoTime() - startNanos);
                   Plan plan =
                       request
@@ -110,45 +106,35 @@ public final class FlightService {
             context.executor());
   }
 
-  /** Dry-runs the flight with rising delays, and then with rising changes of layer. */
+  /** Files the flight at the shortest delay that fits. */
+  public CompletableFuture<FlightAnswer> submitDelayedFlight(
+      RequestContext context, FlightRequest request, long maxDelaySeconds) {
+    Airspace current = airspace.get();
+    PlanValidator.requireRange(
+        "max_delay_seconds",
+        maxDelaySeconds,
+        0,
+        current.getSlotStartSeconds(DelayedFiling.MAX_DELAY_SLOT_COUNT));
+    if (!request.plan().replaces().isEmpty() || !request.plan().constraints().isEmpty()) {
+      throw RequestException.createInvalid(
+          "max_delay_seconds is set, expected a new flight without replaces and constraints");
+    }
+    return convertFlight(context, request)
+        .thenCompose(flight ->
+            scheduler.encodeOutput(
+                context,
+                () -> {
+                  context.caller().authorizeFiling(flight.plan());
+                  return new DelayedFiling(
+                      current, replica, plans, alternatives, context, flight, maxDelaySeconds);
+                },
+                _ -> 0))
+        .thenCompose(DelayedFiling::submitFlight);
+  }
+
   public CompletableFuture<AlternativesAnswer> findAlternatives(
       RequestContext context, Plan flight, long maxDelaySeconds) {
-    if (flight.reservations().isEmpty() || !flight.constraints().isEmpty()) {
-      throw RequestException.createInvalid(
-          "the plan has %d reservations and %d constraints, expected only reservations",
-          flight.reservations().size(), flight.constraints().size());
-    }
-    int slotSeconds = airspace.get().getConfig().slotSeconds();
-    PlanValidator.requireRange(
-        "max_delay_seconds", maxDelaySeconds, 0, (long) MAX_DELAY_SLOT_COUNT * slotSeconds);
-    return plans
-        .checkPlan(context, flight)
-        .thenCompose(check -> {
-          long position = Positions.parsePosition("through", check.appliedSet().through());
-          RequestContext pinned =
-              new RequestContext(
-                  context.caller(),
-                  position,
-                  context.executor(),
-                  context.consistency() == Consistency.LOCAL
-                      ? Consistency.LOCAL
-                      : Consistency.DEFAULT,
-                  context.account());
-          long horizonSeconds =
-              TimeUnit.NANOSECONDS.toSeconds(replica.getTimeNanos())
-                  + PlanValidator.MAX_FUTURE_SECONDS
-                  - Objects.requireNonNull(flight.findFlightWindow()).getEndSeconds();
-          Stream<AlternativesAnswer.Alternative> delays =
-              LongStream.rangeClosed(
-                      0, Math.clamp(horizonSeconds, 0, maxDelaySeconds) / slotSeconds)
-                  .mapToObj(slots -> moveFlight(flight, slots * slotSeconds, 0));
-          return findFirstAdmitted(pinned, delays)
-              .thenCombine(
-                  findFirstAdmitted(
-                      pinned,
-                      listLayerOffsets(flight).map(offset -> moveFlight(flight, 0, offset))),
-                  (delay, layer) -> new AlternativesAnswer(delay, layer, check.appliedSet()));
-        });
+    return alternatives.findAlternatives(context, flight, maxDelaySeconds);
   }
 
   /** Answers at a position that a majority of every shard along the flight has confirmed. */
@@ -231,66 +217,5 @@ public final class FlightService {
                       closed,
                       AppliedSet.of(result.through())));
         });
-  }
-
-  private CompletableFuture<AlternativesAnswer.@Nullable Alternative> findFirstAdmitted(
-      RequestContext context, Stream<AlternativesAnswer.Alternative> candidates) {
-    List<AlternativesAnswer.Alternative> admitted = new ArrayList<>();
-    return Futures.visitAll(
-            candidates.iterator(),
-            candidate ->
-                // The step only starts the dry run, which may take a step of its own.
-                scheduler
-                    .encodeOutput(context, () -> plans.checkPlan(context, candidate.plan()), _ -> 0)
-                    .thenCompose(check -> check)
-                    .thenApply(check -> {
-                      if (Boolean.TRUE.equals(check.active())) {
-                        admitted.add(candidate);
-                      }
-                      return admitted.isEmpty();
-                    }))
-        .thenApply(_ -> admitted.isEmpty() ? null : admitted.getFirst());
-  }
-
-  /**
-   * Returns the offsets that keep the flight within the airspace's layers: 0, 1, -1, 2 and so on.
-   */
-  private Stream<Integer> listLayerOffsets(Plan flight) {
-    int layerCount = airspace.get().getConfig().layerCount();
-    return IntStream.range(1 - layerCount, layerCount)
-        .filter(offset ->
-            flight.reservations().stream()
-                .mapToLong(Reservation::layerMask)
-                .allMatch(mask -> {
-                  int highest = Long.SIZE - 1 - Long.numberOfLeadingZeros(mask);
-                  return highest + offset < layerCount
-                      && (isClimb(mask) ? highest : Long.numberOfTrailingZeros(mask)) + offset >= 0;
-                }))
-        .boxed()
-        .sorted(Comparator.comparingInt(offset -> Math.abs(4 * offset - 1)));
-  }
-
-  private static AlternativesAnswer.Alternative moveFlight(
-      Plan flight, long delaySeconds, int layerOffset) {
-    List<Reservation> reservations =
-        flight.reservations().stream()
-            .map(reservation ->
-                new Reservation(
-                    reservation.cells(),
-                    moveLayers(reservation.layerMask(), layerOffset),
-                    reservation.window().shiftWindow(delaySeconds * Window.NANOS_PER_SECOND)))
-            .toList();
-    return new AlternativesAnswer.Alternative(
-        delaySeconds, layerOffset, flight.withEffects(reservations, List.of(), flight.replaces()));
-  }
-
-  /** A take-off or landing keeps its connection to the ground. */
-  private static long moveLayers(long layerMask, int offset) {
-    long moved = offset >= 0 ? layerMask << offset : layerMask >>> -offset;
-    return isClimb(layerMask) ? moved | (moved - 1) : moved;
-  }
-
-  private static boolean isClimb(long layerMask) {
-    return (layerMask & 0b11) == 0b11;
   }
 }

@@ -43,6 +43,9 @@ final class ReplicaCalls {
 
   private static final int STEP_ID_COUNT = 128;
 
+  /** The assumed cost of a query that is too small to report one. */
+  private static final long SMALL_QUERY_MICROS = 50;
+
   private final ReplicaService replica;
   private final Airspace airspace;
   private final ReadScheduler scheduler;
@@ -107,6 +110,26 @@ final class ReplicaCalls {
           return result;
         },
         result -> TimeUnit.MICROSECONDS.toNanos(result.costMicros()));
+  }
+
+  /** Runs {@code queries} together, as one step of the scheduler. */
+  <T> CompletableFuture<List<ReadResult<T>>> runBatch(
+      RequestContext context, List<? extends Query<T>> queries, ReadBound bound) {
+    return scheduler.runStep(
+        context.account(),
+        /* isContinuation= */ false,
+        () -> {
+          List<CompletableFuture<ReadResult<T>>> calls =
+              queries.stream().map(query -> callReplica(query, bound, Runnable::run)).toList();
+          replica.flushRequests();
+          return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+              .thenApply(_ -> calls.stream().map(CompletableFuture::resultNow).toList());
+        },
+        results ->
+            TimeUnit.MICROSECONDS.toNanos(
+                results.stream()
+                    .mapToLong(result -> Math.max(result.costMicros(), SMALL_QUERY_MICROS))
+                    .sum()));
   }
 
   /**

@@ -48,6 +48,10 @@ public record RequestContext(
     return new RequestContext(caller, session, executor, newConsistency, account, arrivalNanos);
   }
 
+  RequestContext withSession(long newSession) {
+    return new RequestContext(caller, newSession, executor, consistency, account, arrivalNanos);
+  }
+
   /** Returns what is left of {@code waitMillis}, counted from the request's arrival. */
   long getRemainingMillis(long waitMillis) {
     return Math.max(

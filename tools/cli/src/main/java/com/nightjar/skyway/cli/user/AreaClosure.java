@@ -39,10 +39,16 @@ final class AreaClosure {
   }
 
   /** Returns the ids of the freezes, all active. Admitted flights never exclude a freeze. */
-  List<PlanId> freezeArea() {
+  List<PlanId> freezeArea(String reason) {
     List<CompletableFuture<SubmitAnswer>> answers =
         PlanSplitter.createConstraintPlans(
-                operator, reference, List.of(new Constraint.Freeze(window, cells)))
+                operator,
+                reference,
+                List.of(
+                    new Constraint.Freeze(
+                        new Constraint.Terms(window, null, reason),
+                        cells,
+                        Constraint.Freeze.ALL_LAYERS)))
             .stream()
             .map(client::submitPlanAsync)
             .toList();

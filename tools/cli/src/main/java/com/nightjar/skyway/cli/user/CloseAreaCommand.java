@@ -65,6 +65,12 @@ public final class CloseAreaCommand implements Callable<Integer> {
       description = "The label of the closure. Default: 'closure' and a cell of the area.")
   private @Nullable String reference;
 
+  @Option(
+      names = "--reason",
+      paramLabel = "TEXT",
+      description = "Why the area is closed. Every operator can read it.")
+  private String reason = "";
+
   @Spec private CommandSpec spec;
   @Mixin private WindowOptions times;
   @Mixin private AreaOptions area;
@@ -94,7 +100,7 @@ public final class CloseAreaCommand implements Callable<Integer> {
                   reference, "closure " + Cells.formatCell(cells.getCell(0))),
               cells,
               window);
-      List<PlanId> freezes = closure.freezeArea();
+      List<PlanId> freezes = closure.freezeArea(reason);
       try {
         List<ListedPlan> plans = closure.listActivePlans();
         List<Freeze> otherFreezes =

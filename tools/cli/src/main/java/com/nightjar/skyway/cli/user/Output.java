@@ -28,6 +28,10 @@ final class Output {
   @Option(names = "--json", description = "Print JSON, one object a line.")
   private boolean isJson;
 
+  boolean isJson() {
+    return isJson;
+  }
+
   /** Prints {@code answer} with --json, and the lines otherwise. */
   void printAnswer(Object answer, List<String> lines) {
     PrintWriter writer = command.commandLine().getOut();
@@ -49,7 +53,9 @@ final class Output {
     command
         .commandLine()
         .getErr()
-        .printf("%s: %s%n", command.qualifiedName(), escapeControls(warning));
+        .printf(
+            "%s: %s%n",
+            command.commandLine().getCommandSpec().qualifiedName(), escapeControls(warning));
   }
 
   /** Escapes all but ASCII, so that the JSON is valid whatever the terminal's encoding is. */

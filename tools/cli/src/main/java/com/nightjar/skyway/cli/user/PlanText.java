@@ -39,7 +39,7 @@ final class PlanText {
       lines.add("  " + describeConflict(conflict));
       conflict.core().forEach(member -> lines.add("  conflicts with " + member));
     } else if (status == PlanStatus.QUARANTINED) {
-      lines.add("  not proved safe: it holds no airspace and awaits the authority's review");
+      lines.add("  not proved safe, so it holds no airspace");
     } else if (status == PlanStatus.PENDING) {
       lines.add("  saved, but not decided yet: ask again with 'skyway status'");
     }

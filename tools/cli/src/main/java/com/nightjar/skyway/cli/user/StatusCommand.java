@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Plan;
@@ -45,6 +46,8 @@ public final class StatusCommand implements Callable<Integer> {
     }
     if (answer.review() != null) {
       lines.add("  " + QuarantineCommand.describeReview(answer.review()));
+    } else if (answer.status() == PlanStatus.QUARANTINED) {
+      lines.add("  awaits a review");
     }
     return lines;
   }

@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
@@ -18,9 +19,11 @@ import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -80,6 +83,12 @@ public final class SubmitCommand implements Callable<Integer> {
           "Plans in flight at once. Above the default of 1, a later plan may win a conflict.")
   private int concurrency;
 
+  @Option(
+      names = "--max-delay-s",
+      paramLabel = "SECONDS",
+      description = "File each flight at the shortest delay that fits, up to this one.")
+  private @Nullable Long maxDelaySeconds;
+
   @Mixin private ConnectionOptions connection;
   @Mixin private Output output;
 
@@ -94,6 +103,13 @@ public final class SubmitCommand implements Callable<Integer> {
           throw RequestException.createInvalid(
               "--preempt needs \"emergency\": true, which plan \"%s\" lacks", plan.reference());
         }
+      }
+      if (maxDelaySeconds != null
+          && (isDryRun
+              || isPreempting
+              || SplitFlight.groupParts(plans, client.getAirspace()).size() < plans.size())) {
+        throw RequestException.createInvalid(
+            "--max-delay-s excludes --dry-run, --preempt and flights of several parts");
       }
       return processPlans(client, plans);
     }
@@ -153,6 +169,10 @@ public final class SubmitCommand implements Callable<Integer> {
         CheckAnswer answer = client.checkPlan(checked);
         return createReport(checked, answer, answer.id(), answer.status(), answer.conflict());
       }
+      if (maxDelaySeconds != null) {
+        return createDelayReport(
+            plan, client.submitFlight(plan, Duration.ofSeconds(maxDelaySeconds)));
+      }
       Preemption.Result result =
           isPreempting
               ? new Preemption(client, plan).submitFlight()
@@ -185,6 +205,21 @@ public final class SubmitCommand implements Callable<Integer> {
           List.of(line),
           isUnknown ? Output.EXIT_UNDECIDED : CommandLine.ExitCode.SOFTWARE);
     }
+  }
+
+  private Report createDelayReport(Plan requested, FlightAnswer flight) {
+    SubmitAnswer answer = Objects.requireNonNull(flight.verdict());
+    long delaySeconds =
+        Objects.requireNonNull(flight.plan().findFlightWindow()).getStartSeconds()
+            - Objects.requireNonNull(requested.findFlightWindow()).getStartSeconds();
+    Report report =
+        createReport(flight.plan(), answer, answer.id(), answer.status(), answer.conflict());
+    report.json().put("delay_seconds", delaySeconds);
+    if (delaySeconds > 0) {
+      report.lines().add(1, "  DELAYED by %d s".formatted(delaySeconds));
+    }
+    flight.warnings().forEach(output::printWarning);
+    return report;
   }
 
   private Report createReport(

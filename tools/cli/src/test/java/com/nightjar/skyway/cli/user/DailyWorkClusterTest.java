@@ -41,11 +41,19 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,10 +75,12 @@ class DailyWorkClusterTest {
           """
               .getBytes(StandardCharsets.UTF_8));
 
+  private static final long START_SECONDS = (Instant.now().getEpochSecond() / 60 + 60) * 60;
+
   @TempDir static Path directory;
   private static SecureCluster cluster;
   private static HttpClient http;
-  private int requestCount;
+  private final AtomicInteger requestCount = new AtomicInteger();
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -165,6 +175,90 @@ class DailyWorkClusterTest {
     }
     assertThat(submitPlan(answer.delay().plan()).active()).isTrue();
     assertThat(submitPlan(answer.layer().plan()).active()).isTrue();
+  }
+
+  @Test
+  void alternativeSkipsCancelledPlanAndSpansBatches() throws Exception {
+    Plan flight = createSlotFlight("acme", "a", 25, 1);
+    submitPlan(createSlotFlight("bolt", "blocker", 25, 40));
+    String target = "/v1/plans/alternatives?consistency=latest&max_delay_seconds=3600";
+    AlternativesAnswer.Alternative first =
+        callApi("acme", target, flight, AlternativesAnswer.class).delay();
+    cancelPlan("acme", submitPlan(first.plan()).id());
+
+    assertThat(first.delaySeconds()).isEqualTo(40 * 60);
+    assertThat(callApi("acme", target, flight, AlternativesAnswer.class).delay().delaySeconds())
+        .isEqualTo(41 * 60);
+  }
+
+  @Test
+  void repeatedDelayedFilingKeepsItsOutcomeAfterAirspaceIsFreed() throws Exception {
+    SubmitAnswer blocker = submitPlan(createSlotFlight("bolt", "blocker", 26, 20));
+    Plan flight = createSlotFlight("acme", "long delay", 26, 1);
+    Plan urgent = createSlotFlight("acme", "short delay", 26, 1);
+    FlightAnswer admitted = submitDelayed(flight, 1800);
+    FlightAnswer excluded = submitDelayed(urgent, 300);
+    cancelPlan("bolt", blocker.id());
+
+    assertThat(admitted.verdict().active()).isTrue();
+    assertThat(admitted.plan().findFlightWindow().getStartSeconds())
+        .isEqualTo(START_SECONDS + 20 * 60);
+    assertThat(submitDelayed(urgent, 300).verdict())
+        .extracting(SubmitAnswer::id, SubmitAnswer::status)
+        .containsExactly(excluded.verdict().id(), PlanStatus.EXCLUDED);
+    try (GrpcTestClient grpc = new GrpcTestClient(cluster, 1, cluster.signToken("acme"))) {
+      assertThat(
+              grpc.stub
+                  .submitFlight(
+                      SkywayProto.FlightRequest.newBuilder()
+                          .setPlan(PlanEncoder.encodePlan(flight))
+                          .setMaxDelaySeconds(1800)
+                          .build())
+                  .getVerdict()
+                  .getId())
+          .isEqualTo(admitted.verdict().id().toString());
+    }
+  }
+
+  @Test
+  void refusesInvalidDelayedFiling() throws Exception {
+    Plan flight = createSlotFlight("acme", "a", 27, 1);
+    Plan amendment =
+        flight.withEffects(flight.reservations(), List.of(), List.of(submitPlan(flight).id()));
+    String target = "/v1/flights?max_delay_seconds=";
+
+    assertThat(sendRequest("bolt", target + 60, Map.of("plan", flight)).statusCode())
+        .isEqualTo(403);
+    assertThat(sendRequest("acme", target + 7201, Map.of("plan", flight)).body())
+        .contains("max_delay_seconds is 7201");
+    assertThat(sendRequest("acme", target + 60, Map.of("plan", amendment)).body())
+        .contains("without replaces");
+  }
+
+  /** Two copies of each request race on different nodes, while earlier slots become free. */
+  @Test
+  void concurrentCopiesOfDelayedFilingsLeaveOneFlightEach() throws Exception {
+    PlanId blocker = submitPlan(createSlotFlight("bolt", "blocker", 28, 10)).id();
+    List<Callable<FlightAnswer>> calls =
+        IntStream.range(0, 24)
+            .<Callable<FlightAnswer>>mapToObj(index ->
+                () -> submitDelayed(createSlotFlight("racer", "flight " + index / 2, 28, 1), 3600))
+            .toList();
+    List<PlanId> ids = new ArrayList<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<FlightAnswer>> answers = calls.stream().map(executor::submit).toList();
+      cancelPlan("bolt", blocker);
+      for (Future<FlightAnswer> answer : answers) {
+        ids.add(answer.get().verdict().id());
+      }
+    }
+
+    assertThat(ids.stream().gather(Gatherers.windowFixed(2)))
+        .allMatch(pair -> pair.getFirst().equals(pair.getLast()));
+    String target =
+        "/v1/plans?consistency=latest&active=true&start=%s&end=%s"
+            .formatted(Instant.now(), Instant.now().plusSeconds(86_400));
+    assertThat(listIds("racer", target, null)).hasSize(12).hasSameElementsAs(ids);
   }
 
   @Test
@@ -352,6 +446,29 @@ class DailyWorkClusterTest {
         .isEqualTo("authority");
   }
 
+  /** Returns a flight that fills one cell and layer from {@link #START_SECONDS}. */
+  private static Plan createSlotFlight(
+      String operator, String reference, double latitude, int slotCount) {
+    Reservation reservation =
+        new Reservation(
+            CellSet.of(Cells.H3.latLngToCell(latitude, -100, 9)),
+            1,
+            Window.ofSeconds(START_SECONDS, START_SECONDS + 60L * slotCount));
+    return new Plan(operator, reference, 4, 50, false, List.of(reservation), List.of(), List.of());
+  }
+
+  private FlightAnswer submitDelayed(Plan flight, int maxDelaySeconds) throws Exception {
+    return callApi(
+        flight.operator(),
+        "/v1/flights?max_delay_seconds=" + maxDelaySeconds,
+        Map.of("plan", flight),
+        FlightAnswer.class);
+  }
+
+  private void cancelPlan(String operator, PlanId id) throws Exception {
+    submitPlan(CancelCommand.createCancellation(operator, "cancellation", List.of(id)));
+  }
+
   private static Plan createConstraintPlan(String reference, Constraint constraint) {
     return new Plan(
         "authority",
@@ -389,7 +506,8 @@ class DailyWorkClusterTest {
   private HttpResponse<String> sendRequest(String operator, String target, Object body)
       throws Exception {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(cluster.getEndpoint(requestCount++ % 6).resolve(target))
+        HttpRequest.newBuilder(
+                cluster.getEndpoint(requestCount.getAndIncrement() % 6).resolve(target))
             .header("Authorization", "Bearer " + cluster.signToken(operator));
     if (body != null) {
       request.POST(

@@ -113,6 +113,7 @@ class FlightCommandsTest {
                     "--withdraw",
                     "--at=31,-100",
                     "--radius-m=5000",
+                    "--reason=Wildfire",
                     "--end=+1h")
                 .output())
         .contains("\"started\"");
@@ -122,7 +123,7 @@ class FlightCommandsTest {
                     "airborne", "watch", "--count=1", "--after=" + flight.path("position").asText())
                 .output())
         .contains("CLOSES airspace of your flight " + id);
-    assertThat(runCommand(3, "airborne", "clearance", id).output()).contains("closed");
+    assertThat(runCommand(3, "airborne", "clearance", id).output()).contains("closed", "Wildfire");
     assertThat(cluster.runAs("airborne", "occupancy", "--at=31.02,-100").output())
         .contains("CLOSED");
 
@@ -179,6 +180,22 @@ class FlightCommandsTest {
     assertThat(plans)
         .extracting(plan -> plan.path("operator").asText() + plan.has("replaced_at"))
         .containsExactly("firsttrue", "secondfalse");
+    assertThat(cluster.runAs("authority", "inquiry", "--at=33,-100").output())
+        .contains("cancelled by first/flight (cancellation) at 20");
+  }
+
+  @Test
+  void submitDelaysFlightOnceAndReportsItsCancellation() throws IOException {
+    runCommand(0, "first", "submit", importRoute("first", 37, "+10m", "--units=4"));
+    String[] command = {"submit", importRoute("second", 37, "+10m"), "--max-delay-s=1800"};
+
+    JsonNode answer = runCommand(0, "second", command).parseLines().getFirst();
+
+    String id = answer.path("id").asText();
+    assertThat(answer.path("delay_seconds").asLong()).isBetween(60L, 300L);
+    assertThat(getId(runCommand(0, "second", command))).isEqualTo(id);
+    runCommand(0, "second", "cancel", id);
+    assertThat(runCommand(3, "second", command).output()).contains(id, "\"active\":false");
   }
 
   @Test
@@ -218,7 +235,8 @@ class FlightCommandsTest {
 
     assertThat(runCommand(0, "authority", "quarantine").output()).isEmpty();
     assertThat(cluster.runAs("authority", "status", dismissed, revised).output())
-        .contains("dismissed by authority", "revised as");
+        .contains("dismissed by authority", "revised as")
+        .doesNotContain("awaits");
   }
 
   @Test

@@ -333,7 +333,7 @@ class UserCommandsTest {
       AreaClosure closure =
           new AreaClosure(
               authority, "authority", "race", cells, flights.getFirst().findEnclosingWindow());
-      List<PlanId> freezes = closure.freezeArea();
+      List<PlanId> freezes = closure.freezeArea("");
       List<PlanId> listed =
           closure.listActivePlans().stream()
               .filter(closure::reservesArea)
@@ -356,7 +356,7 @@ class UserCommandsTest {
                           : Withdrawals.FlightState.WITHDRAWN));
       assertThat(closure.listActivePlans()).noneMatch(closure::reservesArea);
       authority.submitPlan(CancelCommand.createCancellation("authority", "reopen", freezes));
-      assertThatThrownBy(closure::freezeArea).hasMessageContaining("the area is open");
+      assertThatThrownBy(() -> closure.freezeArea("")).hasMessageContaining("the area is open");
     }
   }
 

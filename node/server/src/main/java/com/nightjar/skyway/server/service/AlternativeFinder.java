@@ -1,0 +1,184 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the nearest changes of a flight that would be admitted. See journal/daily-calls.md. */
+final class AlternativeFinder {
+
+  /** Each slot of delay is one dry run. */
+  private static final int MAX_DELAY_SLOT_COUNT = 1800;
+
+  /** The small dry runs that one step sends together. Each step costs two thread handoffs. */
+  private static final int BATCH_SIZE = 16;
+
+  private final Supplier<Airspace> airspace;
+  private final ReplicaCalls replica;
+  private final PlanService plans;
+
+  AlternativeFinder(Supplier<Airspace> airspace, ReplicaCalls replica, PlanService plans) {
+    this.airspace = airspace;
+    this.replica = replica;
+    this.plans = plans;
+  }
+
+  /** Dry-runs the flight with rising delays, and then with rising changes of layer. */
+  CompletableFuture<AlternativesAnswer> findAlternatives(
+      RequestContext context, Plan flight, long maxDelaySeconds) {
+    if (flight.reservations().isEmpty() || !flight.constraints().isEmpty()) {
+      throw RequestException.createInvalid(
+          "the plan has %d reservations and %d constraints, expected only reservations",
+          flight.reservations().size(), flight.constraints().size());
+    }
+    int slotSeconds = airspace.get().getConfig().slotSeconds();
+    PlanValidator.requireRange(
+        "max_delay_seconds", maxDelaySeconds, 0, (long) MAX_DELAY_SLOT_COUNT * slotSeconds);
+    return plans
+        .checkPlan(context, flight)
+        .thenCompose(check -> {
+          long position = Positions.parsePosition("through", check.appliedSet().through());
+          RequestContext pinned =
+              new RequestContext(
+                  context.caller(),
+                  position,
+                  context.executor(),
+                  context.consistency() == Consistency.LOCAL
+                      ? Consistency.LOCAL
+                      : Consistency.DEFAULT,
+                  context.account());
+          long horizonSeconds =
+              TimeUnit.NANOSECONDS.toSeconds(replica.getTimeNanos())
+                  + PlanValidator.MAX_FUTURE_SECONDS
+                  - Objects.requireNonNull(flight.findFlightWindow()).getEndSeconds();
+          Stream<Alternative> delays =
+              LongStream.rangeClosed(
+                      0, Math.clamp(horizonSeconds, 0, maxDelaySeconds) / slotSeconds)
+                  .mapToObj(slots -> moveFlight(flight, slots * slotSeconds, 0));
+          return findFirstAdmitted(pinned, flight, delays)
+              .thenCombine(
+                  findFirstAdmitted(
+                      pinned,
+                      flight,
+                      listLayerOffsets(flight).map(offset -> moveFlight(flight, 0, offset))),
+                  (delay, layer) -> new AlternativesAnswer(delay, layer, check.appliedSet()));
+        });
+  }
+
+  /** Returns the first of the changes of a valid {@code flight} that would be active, or null. */
+  CompletableFuture<@Nullable Alternative> findFirstAdmitted(
+      RequestContext context, Plan flight, Stream<Alternative> candidates) {
+    List<Alternative> admitted = new ArrayList<>();
+    return plans
+        .authorizeTargets(context, flight)
+        .thenCompose(targets -> {
+          int batchSize = createDryRun(flight, targets).isLarge(airspace.get()) ? 1 : BATCH_SIZE;
+          return Futures.visitAll(
+              candidates.gather(Gatherers.windowFixed(batchSize)).iterator(),
+              batch -> checkBatch(context, batch, targets, admitted));
+        })
+        .thenApply(_ -> admitted.isEmpty() ? null : admitted.getFirst());
+  }
+
+  /**
+   * Adds the first of {@code batch} that fits to {@code admitted}, and yields true if none does.
+   */
+  private CompletableFuture<Boolean> checkBatch(
+      RequestContext context,
+      List<Alternative> batch,
+      List<EncodedPlan> targets,
+      List<Alternative> admitted) {
+    List<Query.DryRun> dryRuns =
+        batch.stream().map(candidate -> createDryRun(candidate.plan(), targets)).toList();
+    return replica
+        .runBatch(context, dryRuns, context.getBound())
+        .thenCompose(results ->
+            Futures.visitAll(
+                IntStream.range(0, batch.size())
+                    .filter(index -> results.get(index).value().status() == Status.ADMITTED)
+                    .iterator(),
+                // A saved plan keeps its verdict after it has been replaced.
+                index ->
+                    replica
+                        .runBatch(
+                            context,
+                            List.of(new Query.PlanById(dryRuns.get(index).plan().id())),
+                            ReadBound.ofSession(results.get(index).through()))
+                        .thenApply(saved -> {
+                          if (saved.getFirst().value().replacedBy() == null) {
+                            context.requireCurrent(results.get(index).isStale());
+                            admitted.add(batch.get(index));
+                          }
+                          return admitted.isEmpty();
+                        })));
+  }
+
+  private Query.DryRun createDryRun(Plan plan, List<EncodedPlan> targets) {
+    return plans.createDryRun(plan, PlanCodec.encodePlan(plan, airspace.get()), targets);
+  }
+
+  /**
+   * Returns the offsets that keep the flight within the airspace's layers: 0, 1, -1, 2 and so on.
+   */
+  private Stream<Integer> listLayerOffsets(Plan flight) {
+    int layerCount = airspace.get().getConfig().layerCount();
+    return IntStream.range(1 - layerCount, layerCount)
+        .filter(offset ->
+            flight.reservations().stream()
+                .mapToLong(Reservation::layerMask)
+                .allMatch(mask -> {
+                  int highest = Long.SIZE - 1 - Long.numberOfLeadingZeros(mask);
+                  return highest + offset < layerCount
+                      && (isClimb(mask) ? highest : Long.numberOfTrailingZeros(mask)) + offset >= 0;
+                }))
+        .boxed()
+        .sorted(Comparator.comparingInt(offset -> Math.abs(4 * offset - 1)));
+  }
+
+  static Alternative moveFlight(Plan flight, long delaySeconds, int layerOffset) {
+    List<Reservation> reservations =
+        flight.reservations().stream()
+            .map(reservation ->
+                new Reservation(
+                    reservation.cells(),
+                    moveLayers(reservation.layerMask(), layerOffset),
+                    reservation.window().shiftWindow(delaySeconds * Window.NANOS_PER_SECOND)))
+            .toList();
+    return new Alternative(
+        delaySeconds, layerOffset, flight.withEffects(reservations, List.of(), flight.replaces()));
+  }
+
+  /** A take-off or landing keeps its connection to the ground. */
+  private static long moveLayers(long layerMask, int offset) {
+    long moved = offset >= 0 ? layerMask << offset : layerMask >>> -offset;
+    return isClimb(layerMask) ? moved | (moved - 1) : moved;
+  }
+
+  private static boolean isClimb(long layerMask) {
+    return (layerMask & 0b11) == 0b11;
+  }
+}

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.message.PartitionMessage;
@@ -46,6 +47,7 @@ public final class PredecessorFollower {
   private final Map<Integer, PlanStore> storesByPartition = new TreeMap<>();
   private final List<Integer> gatewayNodes;
 
+  private final CopyPacer pacer = new CopyPacer();
   private int gatewayIndex;
   private long requestedPosition = Positions.ORIGIN;
   private long nextRequestMicros = Long.MIN_VALUE;
@@ -107,10 +109,15 @@ public final class PredecessorFollower {
         gatewayIndex += nextRequestMicros == Long.MIN_VALUE ? 0 : 1;
         requestPage(nowMicros);
       }
-    } else if (storedPosition == postedPosition) {
+    } else if (storedPosition == postedPosition
+        && (range.startPosition() != GenerationStatus.UNKNOWN_POSITION
+            || pacer.pollPermission(nowMicros))) {
       nextPage = null;
       // A repeated response must not start a second chain of requests.
       if (page.completeThrough() > postedPosition) {
+        pacer.recordPage(
+            nowMicros,
+            Positions.getMicros(page.completeThrough()) - Positions.getMicros(postedPosition));
         postPage(page);
         requestPage(nowMicros);
       } else if (requestedPosition < postedPosition) {

@@ -45,6 +45,16 @@ public record LayoutEdit(String predecessorId, String successorId, boolean isAba
         : !handover.successorId.equals(successorId);
   }
 
+  /**
+   * Returns whether the archive has grown beyond {@code archivedThrough} before any handover of
+   * {@code predecessorId}. A successor whose copies start there must then never take over.
+   */
+  public static boolean isArchiveOutdated(
+      Configuration configuration, String predecessorId, long archivedThrough) {
+    return configuration.getArchive().range().through() > archivedThrough
+        && findHandover(configuration, predecessorId) == null;
+  }
+
   /** Returns whether {@code plan} is a handover of the generation {@code predecessorId}. */
   public static boolean mayEndGeneration(EncodedPlan plan, String predecessorId) {
     return plan.id().isChange()

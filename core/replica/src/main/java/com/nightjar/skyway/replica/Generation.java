@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica;
 
+import com.nightjar.skyway.model.Positions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,15 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param id the cluster id
  * @param predecessorId the generation whose history this one continues, also after its deletion
  * @param gatewayNodes the indexes of the nodes whose processes also run the predecessor
+ * @param archivedThrough the end of the archive from which every node's copy starts
  */
-public record Generation(String id, @Nullable String predecessorId, List<Integer> gatewayNodes) {
+public record Generation(
+    String id, @Nullable String predecessorId, List<Integer> gatewayNodes, long archivedThrough) {
   public Generation {
     gatewayNodes = List.copyOf(gatewayNodes);
   }
 
   /** Returns the generation of a new or restored cluster. */
   public static Generation createFirst(String id) {
-    return new Generation(id, null, List.of());
+    return new Generation(id, null, List.of(), Positions.ORIGIN);
   }
 
   public boolean hasPredecessor() {

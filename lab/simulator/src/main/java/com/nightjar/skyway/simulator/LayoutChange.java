@@ -9,7 +9,9 @@ import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replication.OperatorStatement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Carries out one layout change, with the steps of the server and its command. */
@@ -28,6 +30,7 @@ final class LayoutChange {
   private final History history;
   private final SimulatedGeneration predecessor;
   private final SimulatedGeneration successor;
+  private final long archivedThrough;
   private Decision decision = Decision.HAND_OVER;
   private boolean isReady;
   private boolean isFinished;
@@ -48,10 +51,14 @@ final class LayoutChange {
             .filter(index -> !newMachines.contains(machines.get(index)))
             .boxed()
             .toList();
+    archivedThrough = findLatestConfiguration().getArchive().range().through();
     successor =
         cluster.addGeneration(
             new Generation(
-                "generation-" + cluster.getGenerations().size(), predecessor.getId(), gatewayNodes),
+                "generation-" + cluster.getGenerations().size(),
+                predecessor.getId(),
+                gatewayNodes,
+                archivedThrough),
             airspace,
             machines);
     newMachines.forEach(machine -> machine.startMachine(false));
@@ -101,6 +108,11 @@ final class LayoutChange {
       cluster.setGeneration(successor);
       return;
     }
+    if (LayoutEdit.isArchiveOutdated(
+        findLatestConfiguration(), predecessor.getId(), archivedThrough)) {
+      deleteGeneration(successor);
+      return;
+    }
     if (!isReady) {
       for (SimulatedNode node : successor.getNodes()) {
         node.submitStatement(
@@ -138,6 +150,15 @@ final class LayoutChange {
           2000,
           _ -> {});
     }
+  }
+
+  private Configuration findLatestConfiguration() {
+    return predecessor.getNodes().stream()
+        .map(SimulatedNode::getProcess)
+        .filter(Objects::nonNull)
+        .map(process -> process.getRegistry().getConfiguration())
+        .max(Comparator.comparingLong(Configuration::getVersion))
+        .orElse(Configuration.INITIAL);
   }
 
   private boolean hasMajorities(GenerationStatus.Phase phase) {

@@ -143,6 +143,26 @@ final class RetentionScheduleTest {
     checkPromises();
   }
 
+  /** A copy that starts after the archive would have other digests than an earlier one. */
+  @Test
+  void archiveAfterPreparationAbandonsSuccessor() {
+    for (int shard = 0; shard < 2; shard++) {
+      submitPlan(script.createFlight(1, script.getCell(shard)));
+    }
+    skipDays(2);
+    LayoutChange change = LayoutScheduleTest.prepareChange(script, 3, 4);
+    commitArchive();
+    SimulatedNode lateNode = change.getSuccessor().listGroup(0).getLast();
+    lateNode.replaceDisk(lateNode.createEmptyDisk());
+    lateNode.startNode();
+    script.loop.runFor(3 * SECOND_MICROS);
+    change.setDecision(LayoutChange.Decision.HAND_OVER);
+    script.cluster.requireProgress("the change", 20 * SECOND_MICROS, change::isFinished);
+    checkPromises();
+
+    assertThat(script.cluster.getGeneration()).isNotSameAs(change.getSuccessor());
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void cancellationsOfOldPlansRaceWithRemovalUnderFaults(long seed) {

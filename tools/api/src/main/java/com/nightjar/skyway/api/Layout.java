@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     determines it
  * @param gatewayNodes the indexes of the nodes that the predecessor has too
  * @param airspace the airspace to which the replicated rule changes apply
+ * @param archivedThrough the end of the archive from which every node's copy starts
  */
 public record Layout(
     int generation,
@@ -32,7 +33,8 @@ public record Layout(
     List<Integer> gatewayNodes,
     Topology topology,
     ShardMap shardMap,
-    Airspace airspace) {
+    Airspace airspace,
+    long archivedThrough) {
 
   public Optional<Topology.Node> findNode(String name) {
     return findNode(topology, name);
@@ -65,7 +67,8 @@ public record Layout(
         gatewayNodes,
         new Topology(topology.regions(), nodes),
         shardMap,
-        airspace);
+        airspace,
+        archivedThrough);
   }
 
   /** Returns the next generation, or raises {@link RequestException} for an invalid change. */
@@ -95,7 +98,8 @@ public record Layout(
         listGatewayNodes(newTopology),
         newTopology,
         change.shardMap(),
-        newAirspace);
+        newAirspace,
+        change.archivedThrough());
   }
 
   private List<Integer> listGatewayNodes(Topology newTopology) {

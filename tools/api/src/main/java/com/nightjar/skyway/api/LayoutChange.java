@@ -10,13 +10,15 @@ import java.util.UUID;
  * What distinguishes the layout {@code id} from its predecessor.
  *
  * @param addedCorridors the new corridors, under the name of an existing or a new network
+ * @param archivedThrough see {@link Layout#archivedThrough}
  */
 public record LayoutChange(
     UUID id,
     UUID predecessorId,
     Topology topology,
     ShardMap shardMap,
-    List<AirspaceConfig.CorridorNetwork> addedCorridors) {
+    List<AirspaceConfig.CorridorNetwork> addedCorridors,
+    Long archivedThrough) {
 
   /** Returns the change that leads from {@code predecessor} to {@code successor}. */
   public static LayoutChange compareLayouts(Layout predecessor, Layout successor) {
@@ -26,6 +28,7 @@ public record LayoutChange(
         successor.topology(),
         successor.shardMap(),
         CorridorAdditions.listNewCorridors(
-            predecessor.airspace(), successor.airspace().getConfig().corridorNetworks()));
+            predecessor.airspace(), successor.airspace().getConfig().corridorNetworks()),
+        successor.archivedThrough());
   }
 }

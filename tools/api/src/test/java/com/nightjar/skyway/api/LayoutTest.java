@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.AirspaceConfig.Corridor;
 import com.nightjar.skyway.model.AirspaceConfig.CorridorNetwork;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import java.util.ArrayList;
@@ -34,7 +35,8 @@ class LayoutTest {
           List.of(),
           createTopology(1, "a", "b", "c"),
           ShardMap.createHashed(1, AIRSPACE),
-          AIRSPACE);
+          AIRSPACE,
+          Positions.ORIGIN);
   private final ClusterLayouts initial = new ClusterLayouts(first.id(), first, null, Set.of());
 
   @Test
@@ -94,7 +96,8 @@ class LayoutTest {
   private Layout createSuccessor(Topology topology) {
     ShardMap map = ShardMap.createHashed(topology.getShardCount(), AIRSPACE);
     return first.createSuccessor(
-        new LayoutChange(UUID.randomUUID(), first.id(), topology, map, List.of()));
+        new LayoutChange(
+            UUID.randomUUID(), first.id(), topology, map, List.of(), Positions.ORIGIN));
   }
 
   private static Topology createTopology(int shardCount, String... regionNames) {

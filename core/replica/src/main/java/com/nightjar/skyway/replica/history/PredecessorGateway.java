@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica.history;
 
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
@@ -22,11 +23,14 @@ import java.util.function.Consumer;
 public final class PredecessorGateway {
   private static final int PAGE_PLAN_COUNT = 4096;
 
+  private final Generation generation;
   private final NodeEnvironment environment;
   private final int readWorker;
   private final Outbox outbox;
 
-  public PredecessorGateway(NodeEnvironment environment, int readWorker, Outbox outbox) {
+  public PredecessorGateway(
+      Generation generation, NodeEnvironment environment, int readWorker, Outbox outbox) {
+    this.generation = generation;
     this.environment = environment;
     this.readWorker = readWorker;
     this.outbox = outbox;
@@ -51,6 +55,11 @@ public final class PredecessorGateway {
       return;
     }
     StoreBase base = StoreBase.of(predecessor.getConfiguration().getArchive());
+    if (base.range().through() != generation.archivedThrough()) {
+      // A partition's digest depends on the base from which its copy starts.
+      handler.onError(NodeStatus.createNotServingError("its predecessor has another archive"));
+      return;
+    }
     boolean isArchived = after < base.range().through();
     predecessor.runQuery(
         new Query.Listing(

@@ -108,7 +108,9 @@ public final class Worker {
     disk = index == WorkerLayout.NETWORK_WORKER ? new DiskLimit(config, registry, outbox) : null;
     delays =
         index == WorkerLayout.NETWORK_WORKER ? new DelayExchange(config, registry, outbox) : null;
-    gateway = new PredecessorGateway(environment, registry.getLayout().getReadWorker(), outbox);
+    gateway =
+        new PredecessorGateway(
+            config.generation(), environment, registry.getLayout().getReadWorker(), outbox);
     follower =
         index == registry.getLayout().getReadWorker() && config.generation().hasPredecessor()
             ? new PredecessorFollower(config, registry, outbox, gateway, getStore)

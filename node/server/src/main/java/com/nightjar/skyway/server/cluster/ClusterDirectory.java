@@ -238,7 +238,10 @@ public final class ClusterDirectory {
   private static ClusterLayouts createFirstLayouts(
       UUID id, Topology topology, Airspace airspace, ShardMap shardMap) {
     return new ClusterLayouts(
-        id, new Layout(0, id, null, null, List.of(), topology, shardMap, airspace), null, Set.of());
+        id,
+        new Layout(0, id, null, null, List.of(), topology, shardMap, airspace, Positions.ORIGIN),
+        null,
+        Set.of());
   }
 
   /**

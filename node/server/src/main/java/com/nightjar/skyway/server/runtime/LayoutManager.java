@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.runtime;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress.Stage;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
@@ -209,10 +210,11 @@ final class LayoutManager {
         .findReplica(successor.id())
         .ifPresent(replica -> gossip.reportOwnStage(successor.id(), replica.getStage()));
     Set<String> activeNodes = gossip.listNodes(successor.id(), Stage.ACTIVE);
-    if (LayoutEdit.isAbandoned(
-        generations.getService().getConfiguration(),
-        layouts.current().id().toString(),
-        successor.id().toString())) {
+    Configuration configuration = generations.getService().getConfiguration();
+    String predecessorId = layouts.current().id().toString();
+    if (LayoutEdit.isAbandoned(configuration, predecessorId, successor.id().toString())
+        || LayoutEdit.isArchiveOutdated(
+            configuration, predecessorId, successor.archivedThrough())) {
       adoptLayouts(layouts.abandonSuccessors(Set.of(successor.id())));
     } else if (!successor.hasMajorities(activeNodes)) {
       lastIncompleteNanos = System.nanoTime();

@@ -7,6 +7,7 @@ import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Positions;
@@ -77,7 +78,7 @@ final class LayoutSteps implements LayoutService {
   }
 
   @Override
-  public void checkEdit(LayoutEdit edit) {
+  public void checkEdit(long baseVersion, LayoutEdit edit) {
     if (edit.isAbandonment()) {
       return;
     }
@@ -88,6 +89,15 @@ final class LayoutSteps implements LayoutService {
       throw RequestException.createInvalid(
           "layout %s is not a prepared successor of %s; use 'skyway layout change'",
           edit.successorId(), edit.predecessorId());
+    }
+    // The handover is admitted only at its base version, so a later archive excludes it.
+    Configuration configuration = generations.getService().getConfiguration();
+    if (baseVersion > configuration.getVersion()
+        || LayoutEdit.isArchiveOutdated(
+            configuration, edit.predecessorId(), successor.archivedThrough())) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the successor's archive may differ from that of version " + baseVersion);
     }
     if (!manager.hasMajorities(successor, LayoutProgress.Stage.FOLLOWING)) {
       throw new RequestException(

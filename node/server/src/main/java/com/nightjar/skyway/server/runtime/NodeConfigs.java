@@ -79,7 +79,8 @@ final class NodeConfigs {
         new Generation(
             layout.id().toString(),
             Objects.toString(layout.predecessorId(), null),
-            layout.gatewayNodes()));
+            layout.gatewayNodes(),
+            layout.archivedThrough()));
   }
 
   /**

@@ -140,7 +140,7 @@ public final class ConfigurationService {
   private void authorizeChange(Caller caller, ConfigurationChange change) {
     ConfigurationEdit edit = change.edit();
     if (edit instanceof LayoutEdit layoutEdit) {
-      layouts.checkEdit(layoutEdit);
+      layouts.checkEdit(change.baseVersion(), layoutEdit);
     }
     if (edit instanceof OperatorSettings settings
         && settings.suspended()

@@ -25,5 +25,5 @@ public interface LayoutService {
   CompletableFuture<Void> runStep(LayoutStep step);
 
   /** Raises {@link RequestException} for a handover to a successor that is not ready. */
-  void checkEdit(LayoutEdit edit);
+  void checkEdit(long baseVersion, LayoutEdit edit);
 }

@@ -6,6 +6,7 @@ import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
@@ -27,7 +28,8 @@ record FixedLayout(Layout layout) implements LayoutService {
             List.of(),
             topology,
             ShardMap.createHashed(1, airspace),
-            airspace));
+            airspace,
+            Positions.ORIGIN));
   }
 
   @Override
@@ -56,7 +58,7 @@ record FixedLayout(Layout layout) implements LayoutService {
   }
 
   @Override
-  public void checkEdit(LayoutEdit edit) {
+  public void checkEdit(long baseVersion, LayoutEdit edit) {
     throw createRefusal();
   }
 

@@ -249,6 +249,6 @@ final class ChangeDriver {
 
   private static RequestException createAbortedError() {
     return RequestException.createInvalid(
-        "the change was aborted, or another change was made instead");
+        "the change was aborted, or another layout change or an archive came first");
   }
 }

@@ -68,15 +68,18 @@ final class ChangeRequest {
       return null;
     }
     Airspace airspace = CorridorAdditions.addCorridors(current.airspace(), additions);
+    long archivedThrough =
+        client.readConfiguration().toConfiguration().getArchive().range().through();
     ShardMap shardMap = addNetworks(current.shardMap(), airspace);
     if (requestsNewMap() || topology.getShardCount() != current.topology().getShardCount()) {
       connection.requireReadingAll();
       shardMap =
-          TrafficSampler.sampleTraffic(client, airspace)
+          TrafficSampler.sampleTraffic(client, airspace, archivedThrough)
               .createShardMap(topology, partitions.getPartitionsPerShard());
     }
     LayoutChange change =
-        new LayoutChange(UUID.randomUUID(), current.id(), topology, shardMap, additions);
+        new LayoutChange(
+            UUID.randomUUID(), current.id(), topology, shardMap, additions, archivedThrough);
     int byteCount = AnswerJson.formatAnswer(LayoutStep.createPreparation(change)).length;
     if (byteCount > PlanValidator.MAX_REQUEST_BYTES) {
       throw RequestException.createLimitExceeded(

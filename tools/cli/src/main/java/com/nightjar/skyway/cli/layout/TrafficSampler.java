@@ -19,7 +19,7 @@ final class TrafficSampler {
 
   private TrafficSampler() {}
 
-  static ShardBalancer sampleTraffic(SkywayClient client, Airspace airspace) {
+  static ShardBalancer sampleTraffic(SkywayClient client, Airspace airspace, long archivedThrough) {
     ShardBalancer balancer = new ShardBalancer(airspace);
     long endMicros =
         parseMicros(client.readJson("/v1/state", StateAnswer.class).appliedSet().through());
@@ -27,7 +27,9 @@ final class TrafficSampler {
     for (int remainingCount = PAGE_COUNT;
         remainingCount > 0 && startMicros < endMicros;
         remainingCount--) {
-      String after = Positions.formatPosition(Positions.createPosition(startMicros, 0));
+      String after =
+          Positions.formatPosition(
+              Math.max(archivedThrough, Positions.createPosition(startMicros, 0)));
       List<ListedPlan> plans = client.listPlans(after, PAGE_SIZE, true).plans();
       if (plans.isEmpty()) {
         break;

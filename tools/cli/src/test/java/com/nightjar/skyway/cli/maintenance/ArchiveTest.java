@@ -7,6 +7,11 @@ import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutChange;
+import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
@@ -33,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -179,6 +185,39 @@ class ArchiveTest {
       assertThatThrownBy(() -> submitEdit(client, 2, reviving, summary))
           .hasMessageContaining("base_version is 2");
       assertThat(submitEdit(client, 0, reviving, summary)).isEqualTo(PlanStatus.EXCLUDED);
+    }
+  }
+
+  @Test
+  void layoutChangeStartsOnlyFromCurrentArchive() throws Exception {
+    try (TestCluster source = restoreCluster("source", "old", 1, 1)) {
+      SkywayClient client = source.client;
+      Layout layout = client.readJson(LayoutStep.PATH, ClusterLayouts.class).current();
+      LayoutChange outdated =
+          new LayoutChange(
+              UUID.randomUUID(),
+              layout.id(),
+              layout.topology(),
+              layout.shardMap(),
+              List.of(),
+              Positions.ORIGIN);
+      runArchive(0, 50);
+      client.callNode(
+          layout.topology().nodes().getFirst(),
+          LayoutStep.PATH,
+          AnswerJson.formatAnswer(LayoutStep.createPreparation(outdated)),
+          Object.class);
+      while (!client
+          .readJson(LayoutStep.PATH, ClusterLayouts.class)
+          .abandonedIds()
+          .contains(outdated.id())) {
+        Thread.sleep(100);
+      }
+
+      assertThat(runOnSource(0, "layout", "change", "--partitions=2"))
+          .contains("The change is complete");
+      assertThat(client.readState().admitted()).isEqualTo(5);
+      assertAnswersAfterFirstArchive(source);
     }
   }
 

@@ -43,6 +43,10 @@ Simulated time with the reference delays, 200 plans/s for 3 s across the handove
 
 A new region has no gateway, and polls the other regions. Its first verdicts thus wait for one or two more round trips.
 
+One run on three real nodes, on one busy machine and without TLS, changed 3 partitions to 2 during the rush at 4,000 operations/s (93% writes, 4% of them excluded).
+The copy of about 300,000 plans took 5 s. No operation failed, `verify` passed, and the slowest verdict of the whole run took 321 ms. The p99 of single seconds
+rose from 57 ms to at most 123 ms during the copy.
+
 ## Checks
 
 - An exhaustive model of two rival changes, two plans and three streams has no violation in 37.9 million states. Four weakened rules fail: no base version,
@@ -50,6 +54,7 @@ A new region has no gateway, and polls the other regions. Its first verdicts thu
   which broke the first design, passes here, because it can only withhold more.
 - Nine rules were removed from the code in turn, and each makes `LayoutScheduleTest` fail. Three passed its first version: the hold by an undecided handover, the
   zones of a cancellation's targets, and the zones of a plan that was encoded with the old corridors.
+- 1,200 seeds with all faults started 2,248 changes, of which 1,997 took over and the others were abandoned. All passed.
 
 ## What failed
 

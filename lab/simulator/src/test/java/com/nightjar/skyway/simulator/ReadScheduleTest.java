@@ -3,10 +3,15 @@ package com.nightjar.skyway.simulator;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
@@ -25,6 +30,28 @@ class ReadScheduleTest {
   private final SimulatedNode healthy = script.getNode(0, 1);
   private final Plan flight = script.createFlight(1, script.getCell(0));
   private final PlanId flightId = script.submitPlan(healthy, flight).id();
+
+  @Test
+  void refusesCheckOfRuleChangeAtDiscardedPosition() {
+    Acknowledgement cancellation = script.submitPlan(healthy, script.createCancellation(flightId));
+    script.loop.runFor(6 * SECOND_MICROS);
+    RuleEdit edit = new RuleEdit(1L, List.of(), CellSet.of(), List.of(), List.of(), null);
+    EncodedPlan change =
+        PlanCodec.encodePlan(
+            new ConfigurationChange(0, edit).toPlan("authority", "capacity"),
+            script.cluster.getAirspace().getAirspace());
+
+    var read =
+        script
+            .simulator
+            .getHistory()
+            .runQuery(
+                healthy,
+                new Query.Violations(change),
+                ReadBound.ofExact(cancellation.position() - 1));
+
+    assertThat(script.awaitError(read)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
 
   @Test
   void marksAnswersAsStaleAndRefusesRepeatedAdmissionAfterTenSeconds() {

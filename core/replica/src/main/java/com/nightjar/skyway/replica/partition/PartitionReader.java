@@ -174,7 +174,11 @@ final class PartitionReader {
     if (largeReads.isEmpty()) {
       creditedUntilMicros = health.getMonotonicMicros();
     }
-    largeReads.add(new LargeRead<>(slicer.sliceQuery(query, position), position, handler));
+    try {
+      largeReads.add(new LargeRead<>(slicer.sliceQuery(query, position), position, handler));
+    } catch (RequestException error) {
+      handler.onError(error);
+    }
   }
 
   private final class LargeRead<T> {

@@ -51,9 +51,28 @@ Three regions of two shards on loopback, without TLS, on a machine that was busy
 
 The simulator has the outage as a random fault and in `ShardOutageTest`. The first 2,500 seeds deferred 48,369 attempts, and all passed.
 
+## Ten minutes on 48 machines
+
+Six nodes of one of four shards were killed for 595 s, during 670 s of the rush at 10,000/s (f4d3a33a; secure, 2 cores, routed). The independent checker passed on 4,878,233 plans.
+These are first attempts of the operations that touch only the other shards, without those that the client sent to a stopped node.
+
+| period | plans with a verdict | p50 / p99, ms | refused | pending after 10 s | reads answered | reads with 503 |
+|---|---|---|---|---|---|---|
+| before | 134,353 | 85 / 109 | 0 | 0 | 11,681 | 0 |
+| the outage's first 5 s | 35,370 | 87 / 110 | 0 | 0 | 2,986 | 4 |
+| the 41 s after a healthy shard's busiest node was killed and restarted | 277,512 | 86 / 136 | 0 | 0 | 23,730 | 39 |
+| the rest of the outage | 3,902,745 | 85 / 108 | 0 | 10 | 334,995 | 973 |
+| the shard's return | 312,101 | 85 / 106 | 1 | 0 | 26,938 | 53 |
+
+- **0.3% of reads got 503, after 5 s.** One node had deferred 119 attempts at the start, and their cells and windows are enough to explain that share. I did not match the reads to them.
+- The failed shard's running nodes refused plans in 3 ms at the median.
+- The heap beside the index of live plans grew from 124 to 152 MB, and from 146 to 155 MB in 400 s on a node without deferred attempts. The process stayed at 2.3 GB.
+- Plans in the first seconds after the return took up to 4 s, in the regions of the restarted nodes.
+
 ## Limits
 
 - The entries of plans that are replaced above the first deferred attempt stay in the index until it is decided.
-- Eviction stops at the earliest deferred window, so after about 70 minutes of outage the index grows with the traffic.
+- Eviction stops at the earliest deferred window, so after about 70 minutes of outage the index grows with the traffic. That is about 400 bytes a plan, or 0.2 GB a day for a quarter of 2 million plans, until the memory limit refuses reservations.
+  Keeping only the deferred windows' periods is not built: index entries name rows, and a row does not know its first period.
 - Only the home partition makes the dry run. Plans that wait in another partition can still fill the 128 MiB, and then that shard refuses all plans.
 - Digests are compared only up to `through`, so a divergence during an outage shows after it.

@@ -8,9 +8,9 @@ while its peers idled. A cut also had to follow the curve, so 41% of the rush's 
 
 ## The cost model
 
-`ShardCostModel` gives each node's cores without its idle cost. The costs of a request (64 µs), an entry (21), an append (18) and a packet
-(70) come from an outside model that was fitted to the two-core runs in scaling.md. The 4 µs of a vote and the packet rates' limits are
-guesses. A plan is taken to come from the region nearest to its home zone, and to be routed to its home node.
+`ShardCostModel` gives each node's cores without its idle cost. Its first costs of a request (64 µs), an entry (21), an append (18) and a packet
+(70) came from an outside model, and the next two sections use them. [Measurements](shard-packets.md) then gave 150, 24, 35 and 165. With those, 3%, 13% and 31% of plans cross
+4, 17 and 78 shards; that change has no measured gain by itself. The cost of a vote and the packet rates' limits are guesses. A plan is taken to come from the region nearest to its home zone, and to be routed to its home node.
 
 `ShardMapSearch` anneals groups of zones in five levels, from half of a shard's traffic down to 0.5%. The penalty is the sum of the nodes'
 cores to the eighth power, times e^(4 × the share that crosses). A corridor network is placed like a zone. The work is counted, not timed, so
@@ -52,4 +52,20 @@ Each cell is the busiest node's cores and the percentage that crosses.
 I expected CPU cost alone to keep crossings low. It does not, because nodes below the busiest pay nothing for them. The last row also
 showed that a move must not empty a shard, which is now forbidden.
 
-Without a sample, several shards still get hashed blocks. The search over ranges is in cd7baca.
+The search over ranges is in cd7baca.
+
+## Without a sample
+
+Each cell is the modelled cores of the busiest and the mean node, and the percentage that crosses, for the rush at 10,000 operations/s a shard (seed 523, the first costs).
+
+| shards | hashed blocks of 45 km | nearest region (57401544) | **areas of 300 km in turn** |
+|---|---|---|---|
+| 2 | 0.50, 0.30, 11 | 0.60, 0.25, 0 | 0.53, 0.25, 0.1 |
+| 3 | 0.62, 0.32, 12 | | 0.77, 0.25, 0 |
+| 4 | 0.67, 0.35, 18 | 1.03, 0.25, 0 | 0.63, 0.26, 0.4 |
+| 6 | 0.96, 0.35, 16 | | 1.26, 0.25, 0.1 |
+| 8 | 1.21, 0.37, 19 | 1.89, 0.25, 0 | 1.10, 0.25, 0.4 |
+| 12 | 1.39, 0.38, 20 | | 1.59, 0.25, 0.4 |
+
+Grouping by nearest region ends the crossings, but gives one node all requests of its region. Dealing out the areas around each region keeps that gain. Its busiest node is
+between 9% better and 31% worse than with hashing, by the luck of which metros share a shard. With more shards than regions, metros must be divided, so the map stays hashed.

@@ -35,5 +35,9 @@ p99 in ms above the round trip to the region's own majority. The target is half 
 
 A central region gains because it need not wait for the coasts' lower plans to commit. A coast gains nothing.
 
+Three seeds at 3e0d0648, after the changes to leads and fences, gave the same: 97 to 99 against 102 to 104 under loss, 74 to 78 against 132 to 144 with shards under loss,
+and 41 to 57 against 45 to 59 with a region down. [Quiet zones](quiet-zones.md) were the other design for a failed region, and gained nothing once 2% of plans came from elsewhere.
+For loss, the transport sends each frame three times, which this benchmark omits; that shortens both orders.
+
 The misses have one likely cause: both orders need the plan's own commit and every stream's watermark. A lost frame or a failed region delays those, and
 commutativity says nothing of a plan that has not been seen. The simulator drops whole messages, which the protocol must fetch again; TCP repairs a real loss differently.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Performs one step of a run on separate machines. Run it as root on every host at once. See docs/benchmarking.md."""
+"""Performs one step of a run on separate machines. Run it as root on every host at once. See docs/scaling.md."""
 
 import argparse
 import signal

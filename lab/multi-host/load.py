@@ -13,7 +13,7 @@ from bundle import start_lab_command
 from result_files import download_available_files, download_file, download_files, publish_text, retry_call
 from usage import format_report, measure_rates
 
-START_DELAY_SECONDS = 10
+START_DELAY_SECONDS = 15
 RAMP_SECONDS = 8
 HEALTH_TIMEOUT_SECONDS = 10
 MAJORITY_COUNT = 7
@@ -105,6 +105,8 @@ def report_load(host, number):
     arguments = ["bench", "report", "--summary", summary_file, *download_files(sources, directory, 90)]
     process = start_lab_command(host.build_directory, arguments, stdout=subprocess.PIPE, text=True)
     latency_report = process.communicate()[0]
+    if not summary_file.exists():
+        raise SystemExit(f"a generator failed, so load {number} is void; see its generator-{number}-*.log")
     intervals = sorted(
         (int(name.removeprefix("from_second/")), float(percentiles["p99"]))
         for name, percentiles in json.loads(summary_file.read_text())["latency_ms"].items()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Creates, in a checkout, the two directories that every host of a run needs. See docs/benchmarking.md."""
+"""Creates, in a checkout, the two directories that every host of a run needs. See docs/scaling.md."""
 
 import argparse
 import json

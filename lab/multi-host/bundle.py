@@ -5,7 +5,6 @@ import os
 import ssl
 import subprocess
 import urllib.request
-from pathlib import Path
 
 JAR_MODIFICATION_TIME = 1_700_000_000
 

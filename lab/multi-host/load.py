@@ -10,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from bundle import start_lab_command
-from result_files import download_available_files, download_file, download_files, publish_text, retry_call
+from result_files import download_available_files, download_file, download_files, publish_text
 from usage import format_report, measure_rates
 
 START_DELAY_SECONDS = 15

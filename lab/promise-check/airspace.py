@@ -26,6 +26,7 @@ NETWORKS = {
     "wide": {f"wide-{index}": [AREAS[index % 4][index // 4], AREAS[0][3]][: 1 + (index < 2)] for index in range(7)},
     "local": {f"local-{index}": [AREAS[4][index]] for index in range(3)},
 }
+ADDED_NETWORK = "local"
 NETWORK_BY_CORRIDOR = {corridor: network for network, corridors in NETWORKS.items() for corridor in corridors}
 CORRIDORS_BY_CELL = {
     cell: [name for corridors in NETWORKS.values() for name, cells in corridors.items() if cell in cells]
@@ -33,7 +34,7 @@ CORRIDORS_BY_CELL = {
 }
 
 
-def create_airspace_json():
+def create_airspace_json(network_names=tuple(NETWORKS)):
     return {
         "layer_count": LAYER_COUNT,
         "slot_seconds": SLOT_SECONDS,
@@ -43,6 +44,7 @@ def create_airspace_json():
         "corridor_networks": [
             {"name": network, "corridors": [{"name": name, "cells": cells} for name, cells in corridors.items()]}
             for network, corridors in NETWORKS.items()
+            if network in network_names
         ],
     }
 
@@ -55,7 +57,10 @@ def parse_slot(text):
     return int(datetime.fromisoformat(text).timestamp() // SLOT_SECONDS)
 
 
+def round_up_to_slot(text):
+    return int(-(-datetime.fromisoformat(text).timestamp() // SLOT_SECONDS))
+
+
 def list_slots(window):
     """Returns the slots that the window [start, end) overlaps."""
-    end_seconds = datetime.fromisoformat(window["end"]).timestamp()
-    return range(parse_slot(window["start"]), int(-(-end_seconds // SLOT_SECONDS)))
+    return range(parse_slot(window["start"]), round_up_to_slot(window["end"]))

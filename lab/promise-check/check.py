@@ -12,6 +12,8 @@ from operator import itemgetter
 from pathlib import Path
 
 from airspace import SLOT_SECONDS, list_slots, parse_slot
+from changes import RESTRICTED_OPERATOR
+from check_changes import check_changes
 from http_client import NO_ANSWER, NOT_CONNECTED
 from serial_rule import REDACTED, Plan, SerialHistory, find_closed_layers
 
@@ -57,9 +59,11 @@ class Checker:
             # Only these fields may differ between replicas.
             local_fields = {"evidence": None, "decided_at": None}
             self.listings[event["node"]] += [entry | local_fields for entry in event["answer"]["plans"]]
-        self.saved = self.listings[self.cluster["nodes"][0]]
+        self.witness = self.listings[self.cluster["nodes"][0]]
+        self.changes = [entry for entry in self.witness if "change" in entry["plan"]]
+        self.saved = [entry for entry in self.witness if "change" not in entry["plan"]]
         self.positions = [entry["position"] for entry in self.saved]
-        self.saved_by_id = {entry["id"]: entry for entry in self.saved}
+        self.saved_by_id = {entry["id"]: entry for entry in self.witness}
         self.saved_by_reference = {entry["reference"]: entry for entry in self.saved}
         self.attempts = defaultdict(list)
         for event in self.events["submit"]:
@@ -130,6 +134,7 @@ class Checker:
             self.check_statuses()
             self.check_intervals()
             self.check_rejoins()
+            check_changes(self)
         return self
 
     def check_saved_plans(self):
@@ -139,7 +144,7 @@ class Checker:
                     filed, decided = (datetime.fromisoformat(entry[name]) for name in ("filed_at", "decided_at"))
                     self.expect("a decision follows its filing", filed <= decided, entry)
         for node, listing in self.listings.items():
-            self.expect("replicas end identical", listing == self.saved, node)
+            self.expect("replicas end identical", listing == self.witness, node)
         for lower, higher in itertools.pairwise(self.positions):
             self.expect("positions are unique and ordered", lower < higher, lower, higher)
         for entry in self.saved:
@@ -157,7 +162,11 @@ class Checker:
 
     def check_serial_rule(self):
         includes = self.history.plans.__contains__
-        for entry in self.saved:
+        for entry in self.witness:
+            if "change" in entry["plan"]:
+                expected = self.history.append_change(entry)
+                self.expect("changes follow the serial rule", entry["status"] == expected, entry, expected)
+                continue
             attempts = self.attempts[entry["reference"]]
             plan = Plan(attempts[0]["plan"], entry["plan"].get("rule_version", 2))
             old_statuses = {attempt["status"] for attempt in attempts if attempt["sent"] < self.upgrade_time}
@@ -272,9 +281,11 @@ class Checker:
             through = answer["applied_set"]["through"]
             plus = [self.saved_by_id[item] for item in sorted(answer["applied_set"]["plus"])]
             plus = [entry for entry in plus if entry["position"] > through]
+            plus = [entry for entry in plus if "change" not in entry["plan"]]
+            change_ids = filter(self.create_predicate(event), (entry["id"] for entry in self.changes))
             counts = [bisect.bisect(positions[s], through) + sum(e["status"] == s for e in plus) for s in statuses]
             self.expect("state counts match the applied set", [answer[s] for s in statuses] == counts, counts, event)
-            key, digest = (sum(counts), *(entry["id"] for entry in plus)), answer["digest"]
+            key, digest = (sum(counts), *change_ids, *(entry["id"] for entry in plus)), answer["digest"]
             is_consistent = digests.setdefault(key, digest) == digest and sets.setdefault(digest, key) == key
             self.expect("digests are equal exactly for equal sets", is_consistent, event)
 
@@ -283,6 +294,8 @@ class Checker:
             answer = event["answer"]
             through = min(answer["applied_set"]["through"], answer.get("next_after", "~"))
             expected = self.list_visible(event["operator"], event["after"], through)
+            if event["kind"] == "final_listing":
+                expected = [entry for entry in self.witness if (event["after"] or "") < entry["position"] <= through]
             self.check_entries(event, expected)
         for event in self.list_answered("reference"):
             entry = self.saved_by_reference.get(event["reference"])
@@ -413,6 +426,7 @@ class Checker:
             is_expired = status == 400 and event["kind"] in ("submit", "occupancy", "dry_run")
             is_unknown_plan = status == 404 and event["kind"] == "plan" and not event["session"]
             is_permitted = status in (200, 202, 429, 503) or (status, event["kind"]) == (504, "submit")
+            is_permitted |= status in (401, 403) and event["operator"] == RESTRICTED_OPERATOR
             self.expect(
                 "a valid request gets a documented status", is_permitted or is_expired or is_unknown_plan, event
             )
@@ -453,7 +467,7 @@ class Checker:
                         self.expect(
                             "a minority acknowledges nothing", not is_acknowledged or is_saved_elsewhere, reference
                         )
-                    if self.is_near_stall(event, end):
+                    if self.is_near_stall(event, end) or event["operator"] == RESTRICTED_OPERATOR:
                         continue
                     is_judged = start + FAILOVER_SECONDS < event["sent"] < end - FAILOVER_SECONDS
                     if is_judged and event["node"] in interval.get("available", []) and event["status"] != 400:

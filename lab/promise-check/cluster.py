@@ -1,6 +1,7 @@
 """Real node processes on the loopback interface, controlled only through bin/skyway and signals."""
 
 import asyncio
+import itertools
 import json
 import os
 import shutil
@@ -11,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from airspace import create_airspace_json
+from airspace import NETWORKS, create_airspace_json
 from http2_client import Http2Client
 from http_client import HOST, NO_ANSWER, NOT_CONNECTED, HttpClient
 from proxy import PeerNetwork
@@ -38,14 +39,12 @@ class Cluster:
         self.directory = directory
         self.is_secure = is_secure
         self.base_port = base_port
+        self.free_ports = itertools.count(base_port)
         self.shard_count = shard_count
         self.regions = [f"region{index}" for index in range(region_count)]
         self.nodes = {}
-        for region in self.regions:
-            for shard in range(shard_count):
-                name, port = f"{region}-{shard}", base_port + 3 * len(self.nodes)
-                ports = {"peer_port": port, "api_port": port + 1, "grpc_port": port + 2}
-                self.nodes[name] = {"name": name, "region": region, "shard": shard, "host": HOST, **ports}
+        self.nodes = self.create_nodes()
+        self.network_names = list(NETWORKS)
         self.network = None
         self.processes = {}
         self.clients = {}
@@ -55,19 +54,19 @@ class Cluster:
         self.command_prefix = []
         self.heap_mib_by_node = {}
         self.has_warm_up = False
+        self.has_proxies = True
 
     async def __aenter__(self):
         self.create_cluster_directory()
-        proxy_port = self.base_port + 3 * len(self.nodes)
         links = []
         for source in self.nodes:
             path = shutil.copytree(self.directory / "cluster", self.directory / f"cluster-{source}") / "topology.json"
             topology = json.loads(path.read_text())
             for target in topology["nodes"]:
-                if target["name"] != source:
+                if self.has_proxies and target["name"] != source:
+                    proxy_port = next(self.free_ports)
                     links.append((source, target["name"], proxy_port, target["peer_port"]))
                     target["peer_port"] = proxy_port
-                    proxy_port += 1
             path.write_text(json.dumps(topology))
         self.network = PeerNetwork(links)
         self.start_nodes(self.nodes)
@@ -77,14 +76,27 @@ class Cluster:
         await self.stop_nodes(list(self.processes))
         self.network.stop_proxies()
 
-    def create_cluster_directory(self):
+    def create_nodes(self):
+        """Returns a node for each region and shard. Existing nodes keep their ports."""
+        nodes = {}
+        for region, shard in itertools.product(self.regions, range(self.shard_count)):
+            name = f"{region}-{shard}"
+            nodes[name] = self.nodes.get(name) or {"name": name, "region": region, "shard": shard, "host": HOST} | {
+                field: next(self.free_ports) for field in ("peer_port", "api_port", "grpc_port")
+            }
+        return nodes
+
+    def create_topology(self, nodes):
         regions = [{"name": name, "lat": 30 + 3 * index, "lng": -97} for index, name in enumerate(self.regions)]
-        indexes = range(len(regions))
+        return {"regions": regions, "nodes": list(nodes.values())}
+
+    def create_cluster_directory(self):
+        indexes = range(len(self.regions) + 1)  # A layout change may add a region.
         round_trips = [[0 if row == column else 25 + 15 * abs(row - column) for column in indexes] for row in indexes]
         files = {
-            "topology": {"regions": regions, "nodes": list(self.nodes.values())},
-            "airspace": create_airspace_json(),
-            "delays": {"regions": [{"name": name} for name in self.regions], "rtt_ms": round_trips},
+            "topology": self.create_topology(self.nodes),
+            "airspace": create_airspace_json(self.network_names),
+            "delays": {"regions": [{"name": f"region{index}"} for index in indexes], "rtt_ms": round_trips},
         }
         (self.directory / "tmp").mkdir(parents=True)
         for name, content in files.items():
@@ -93,22 +105,25 @@ class Cluster:
         inputs = [f"--{name}={self.directory / name}.json" for name in ("topology", "airspace")]
         security_options = [] if self.is_secure else ["--insecure"]
         run_skyway(self.launcher, "init", *inputs, f"--output={output}", *security_options)
-        tls_context = None
         if self.is_secure:
-            tls_context = ssl.create_default_context(cafile=output / "ca.crt")
             with ThreadPoolExecutor() as executor:
                 list(executor.map(self.issue_token, OPERATOR_SCOPES, OPERATOR_SCOPES.values()))
-        self.clients = {name: self.client_type(node["api_port"], tls_context) for name, node in self.nodes.items()}
+        self.connect_clients()
 
-    def issue_token(self, operator, scope):
+    def connect_clients(self):
+        tls_context = ssl.create_default_context(cafile=self.directory / "cluster/ca.crt") if self.is_secure else None
+        for name, node in self.nodes.items():
+            self.clients.setdefault(name, self.client_type(node["api_port"], tls_context, node["host"]))
+
+    def issue_token(self, operator, scope, hours=24):
         options = [f"--cluster={self.directory / 'cluster'}", f"--operator={operator}", f"--scope={scope}"]
-        self.tokens[operator] = run_skyway(self.launcher, "token", *options)
+        self.tokens[operator] = run_skyway(self.launcher, "token", *options, f"--hours={hours}")
 
     def get_endpoint(self, name):
         return f"{'https' if self.is_secure else 'http'}://{HOST}:{self.nodes[name]['api_port']}"
 
-    def create_headers(self, operator, session=None):
-        headers = {"Authorization": f"Bearer {self.tokens[operator]}"} if self.is_secure else {}
+    def create_headers(self, operator, session=None, token=None):
+        headers = {"Authorization": f"Bearer {token or self.tokens[operator]}"} if self.is_secure else {}
         return headers | ({"Skyway-Session": session} if session else {})
 
     def get_data_directory(self, name):
@@ -160,9 +175,20 @@ class Cluster:
         deadline = time.monotonic() + timeout_seconds
         for name in names:
             while (answer := await self.clients[name].send_request("GET", "/v1/health", {}))[0] != 200:
-                if (exit_code := self.processes[name].poll()) is not None:
+                if name in self.processes and (exit_code := self.processes[name].poll()) is not None:
                     report_exit(name, exit_code)
                     self.start_nodes([name])
                 if time.monotonic() > deadline:
                     raise TimeoutError(f"{name} is not healthy after {timeout_seconds} s: {answer}")
                 await asyncio.sleep(0.2)
+
+
+class ExternalCluster(Cluster):
+    """Only creates the cluster directory. The caller runs the nodes on other machines, and causes their faults."""
+
+    async def __aenter__(self):
+        self.create_cluster_directory()
+        return self
+
+    async def __aexit__(self, *exception):
+        pass

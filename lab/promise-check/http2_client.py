@@ -14,7 +14,8 @@ from http_client import HOST, NO_ANSWER, NOT_CONNECTED, TRANSPORT_ERRORS, decode
 
 
 class Http2Client:
-    def __init__(self, port, tls_context):
+    def __init__(self, port, tls_context, host=HOST):
+        self.host = host
         self.port = port
         self.tls_context = tls_context
         self.connect_task = None
@@ -55,7 +56,7 @@ class Http2Client:
         return await asyncio.shield(self.connect_task)
 
     async def open_connection(self):
-        reader, writer = await asyncio.wait_for(asyncio.open_connection(HOST, self.port, ssl=self.tls_context), 3)
+        reader, writer = await asyncio.wait_for(asyncio.open_connection(self.host, self.port, ssl=self.tls_context), 3)
         return Http2Connection(reader, writer, "https" if self.tls_context else "http")
 
 

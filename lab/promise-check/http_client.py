@@ -10,7 +10,8 @@ TRANSPORT_ERRORS = (OSError, EOFError, TimeoutError)
 
 
 class HttpClient:
-    def __init__(self, port, tls_context):
+    def __init__(self, port, tls_context, host=HOST):
+        self.host = host
         self.port = port
         self.tls_context = tls_context
         self.idle_connections = []
@@ -58,7 +59,7 @@ class HttpClient:
             if not reader.at_eof() and not writer.is_closing():
                 return reader, writer
             writer.transport.abort()
-        return await asyncio.wait_for(asyncio.open_connection(HOST, self.port, ssl=self.tls_context), 3)
+        return await asyncio.wait_for(asyncio.open_connection(self.host, self.port, ssl=self.tls_context), 3)
 
 
 async def parse_events(chunks, idle_timeout_seconds):

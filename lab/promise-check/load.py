@@ -18,6 +18,7 @@ class Client:
     operator: str
     session: str = ""
     acknowledged_ids: list = field(default_factory=list)
+    token: str | None = None
 
 
 class History:
@@ -52,7 +53,7 @@ class Load:
             path += f"{'&' if '?' in path else '?'}consistency={consistency}"
             fields["consistency"] = consistency
         sent = time.monotonic()
-        headers = self.cluster.create_headers(client.operator, session)
+        headers = self.cluster.create_headers(client.operator, session, client.token)
         status, headers, answer = await self.cluster.clients[node].send_request(
             "POST" if body else "GET", path, headers, body
         )
@@ -109,7 +110,7 @@ class Load:
 
     async def read_listing(self, client, after, limit, session=None, node=None, kind="listing"):
         path = f"/v1/plans?limit={limit}" + (f"&after={after}" if after else "")
-        path += "&include=plan" if kind == "final_listing" else ""
+        path += "&include=plan&changes=true" if kind == "final_listing" else ""
         return await self.send_request(kind, client, path, session=session, node=node, after=after, limit=limit)
 
     async def run_operation(self):

@@ -3,7 +3,7 @@
 import time
 from datetime import datetime, timedelta, timezone
 
-from airspace import AREAS, CELLS, LAYER_COUNT, NETWORKS, SLOT_SECONDS, format_time
+from airspace import ADDED_NETWORK, AREAS, CELLS, LAYER_COUNT, NETWORKS, SLOT_SECONDS, format_time
 
 PLANS_PER_SLOT = 30
 
@@ -16,12 +16,16 @@ class PlanGenerator:
         self.base_seconds = int(time.time()) // SLOT_SECONDS * SLOT_SECONDS
         self.plan_count = 0
         self.is_old_release = False
+        self.has_added_network = True
+
+    def get_newest_start(self):
+        return self.base_seconds + self.plan_count * SLOT_SECONDS // PLANS_PER_SLOT
 
     def create_window(self, is_expiring=False):
         if is_expiring:
             start = int(time.time()) - 3600 + self.random.randrange(2, 20)
             return {"start": format_time(start), "end": format_time(start + 5)}
-        start = self.base_seconds + self.plan_count * SLOT_SECONDS // PLANS_PER_SLOT + self.random.randrange(200)
+        start = self.get_newest_start() + self.random.randrange(200)
         return {"start": format_time(start), "end": format_time(start + self.random.choice([1, 30, 60, 150]))}
 
     def choose_cells(self):
@@ -36,7 +40,9 @@ class PlanGenerator:
         kind = random.choice(["capacity_cap", "noise_cap", "freeze"] + 2 * ["corridor_closure", "corridor_access"])
         constraint = {"type": kind, **self.create_window()}
         if kind.startswith("corridor"):
-            corridors = list(NETWORKS[random.choice(["wide", "wide", "local"])])
+            corridors = list(
+                NETWORKS[random.choice(["wide", "wide", ADDED_NETWORK if self.has_added_network else "wide"])]
+            )
             constraint["corridors"] = random.sample(corridors, random.randint(1, 3))
             if random.random() < 0.85:
                 constraint["at_least"] = random.randint(1, max(1, len(constraint["corridors"]) - 1))

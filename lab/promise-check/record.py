@@ -2,14 +2,20 @@
 
 import argparse
 import asyncio
+import itertools
 import signal
 import time
 from pathlib import Path
 from random import Random
 
-from cluster import SKYWAY, Cluster
-from faults import SCENARIOS, Faults
+from airspace import ADDED_NETWORK
+from changes import Changes
+from cluster import OPERATOR_SCOPES, SKYWAY, Cluster, ExternalCluster
+from faults import SCENARIOS
+from layout_faults import LAYOUT_SCENARIOS, LayoutFaults, run_layout_change
 from load import History, Load
+
+EXTERNAL_START_SECONDS = 600
 
 
 async def upgrade_cluster(load, faults, signal_number):
@@ -26,13 +32,26 @@ async def upgrade_cluster(load, faults, signal_number):
     await load.resend_plans(old_plans)
 
 
+async def repartition_repeatedly(changes, seconds):
+    deadline, partition_counts = time.monotonic() + seconds, itertools.cycle([2, 1])
+    while time.monotonic() < deadline:
+        await run_layout_change(changes, f"--partitions={next(partition_counts)}")
+        await asyncio.sleep(10)
+
+
 async def record_history(options, cluster, history):
     history.append_event(
         "cluster", is_secure=options.secure, is_http2=options.http2, nodes=list(cluster.nodes), wall_time=time.time()
     )
     load = Load(cluster, history, Random(options.seed))
     load.generator.is_old_release = bool(options.upgrade_from)
-    faults = Faults(cluster, history, Random(options.seed))
+    load.generator.has_added_network = ADDED_NETWORK in cluster.network_names
+    changes = Changes(load)
+    faults = LayoutFaults(changes, Random(options.seed))
+    if options.changes:
+        await changes.prepare_tokens()
+    if options.hosts:
+        await cluster.wait_until_healthy(cluster.nodes, None, EXTERNAL_START_SECONDS)
     await faults.wait_until_healthy()
     async with asyncio.TaskGroup() as group:
         operations = group.create_task(load.run_operations(options.rate))
@@ -42,7 +61,12 @@ async def record_history(options, cluster, history):
         subscribers = [("authority", None), ("acme", None), *(("bolt", node) for node in cluster.nodes)]
         feeds = [group.create_task(load.follow_feed(*subscriber)) for subscriber in subscribers]
         names = options.scenario or faults.random.sample(SCENARIOS, len(SCENARIOS))
-        for name in names:
+        if options.changes:
+            group.create_task(changes.run_changes())
+        if options.hosts:
+            await repartition_repeatedly(changes, options.seconds)
+            await cluster.wait_until_healthy(cluster.nodes, None, EXTERNAL_START_SECONDS)
+        for name in [] if options.hosts else names:
             print(name, flush=True)
             await faults.run_scenario(name)
         load.is_stopping = True
@@ -50,7 +74,12 @@ async def record_history(options, cluster, history):
         await asyncio.sleep(3)
         for feed in feeds:
             feed.cancel()
-    await faults.run_scenario("kill_all")
+    if options.changes:
+        await changes.make_final_changes(OPERATOR_SCOPES)
+    if not options.hosts:
+        await faults.run_scenario("kill_all")
+    if options.changes:
+        await changes.probe_final_state()
     await load.read_final_state()
 
 
@@ -69,13 +98,32 @@ async def main():
     parser.add_argument("--rate", type=int, default=250, help="operations a second")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--port", type=int, default=27000, help="the first of about 100 ports")
-    parser.add_argument("--scenario", nargs="+", choices=SCENARIOS, help="default: all, in random order")
+    parser.add_argument(
+        "--scenario",
+        nargs="+",
+        choices=SCENARIOS + LAYOUT_SCENARIOS,
+        help="default: all but the layout changes, in random order",
+    )
+    parser.add_argument("--changes", action="store_true", help="change the configuration and take backups throughout")
+    parser.add_argument(
+        "--hosts", nargs="+", help="one for each node, on which you run it from OUTPUT/cluster and cause faults"
+    )
+    parser.add_argument("--seconds", type=int, default=180, help="the duration of the load with --hosts")
     options = parser.parse_args()
+    has_layout_change = any(name in LAYOUT_SCENARIOS for name in options.scenario or ())
+    options.changes |= bool(options.hosts) or has_layout_change
+    options.secure |= options.changes
     launcher = options.upgrade_from or SKYWAY
-    cluster = Cluster(
+    cluster = (ExternalCluster if options.hosts else Cluster)(
         options.output.resolve(), options.regions, options.shards, options.secure, options.port, options.http2, launcher
     )
+    cluster.has_proxies = not has_layout_change
     cluster.has_warm_up = options.warm_up
+    if options.hosts:
+        for node, host in zip(cluster.nodes.values(), options.hosts, strict=True):
+            node["host"] = host
+    if "add_corridors" in (options.scenario or ()):
+        cluster.network_names.remove(ADDED_NETWORK)
     async with cluster:
         with open(options.output / "history.jsonl", "w") as file:
             await record_history(options, cluster, History(file))

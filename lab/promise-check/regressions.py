@@ -1,4 +1,4 @@
-"""Repeats, on real secure nodes, the steps by which release 0.1.0 gave a wrong answer or stopped. Needs libfaketime."""
+"""Runs scripted cases on secure nodes: archiving, and the steps by which release 0.1.0 failed. Needs libfaketime."""
 
 import argparse
 import asyncio
@@ -7,19 +7,26 @@ import time
 import traceback
 from pathlib import Path
 
+from archive_cases import ArchiveCases
 from cluster import SKYWAY, Cluster
 from outage_cases import OutageCases
 from restore_cases import RestoreCases
 from shard_cases import ShardCases
 from usage_cases import UsageCases
 
-GROUPS = {"usage": UsageCases, "outage": OutageCases, "restore": RestoreCases, "shard": ShardCases}
+GROUPS = {
+    "usage": UsageCases,
+    "outage": OutageCases,
+    "restore": RestoreCases,
+    "shard": ShardCases,
+    "archive": ArchiveCases,
+}
 
 
 async def run_group(group, options):
     """Runs the group's check_ methods in source order on one cluster, and returns the results."""
     launcher = options.backup_by if group == "restore" else SKYWAY
-    directory, shard_count = options.output.resolve() / group, 2 if group == "shard" else 1
+    directory, shard_count = options.output.resolve() / group, 2 if group in ("shard", "archive") else 1
     async with Cluster(directory, 3, shard_count, True, options.port, launcher=launcher) as cluster:
         cases = GROUPS[group](cluster)
         try:

@@ -14,6 +14,7 @@ from airspace import (
     NETWORK_BY_CORRIDOR,
     list_slots,
     parse_slot,
+    round_up_to_slot,
 )
 
 REDACTED = "redacted"
@@ -49,6 +50,26 @@ class Plan:
         self.resources = {*self.layers, *self.reserved_corridors, *self.constraints}
 
 
+class Rules(Plan):
+    """The capacities and retired corridors of one slot, as an active plan without reservations or constraints."""
+
+    def __init__(self, changes):
+        super().__init__({})
+        self.default_capacity, self.capacities, self.retired_corridors = DEFAULT_CAPACITY, dict(CAPACITIES), set()
+        for change in changes:
+            self.default_capacity = change.get("default_capacity", self.default_capacity)
+            for entry in change.get("capacities", []):
+                self.capacities.update(dict.fromkeys(entry["cells"], entry["capacity"]))
+            for cell in change.get("default_cells", []):
+                self.capacities.pop(cell, None)
+            self.retired_corridors.update(change.get("retired_corridors", []))
+            self.retired_corridors.difference_update(change.get("reinstated_corridors", []))
+
+
+def get_rules(plans):
+    return next(plan for plan in plans if isinstance(plan, Rules))
+
+
 def list_constraints(plans, resource, kind):
     return [item for plan in plans for item in plan.constraints.get(resource, []) if item["type"].startswith(kind)]
 
@@ -63,7 +84,9 @@ def get_layers(constraint):
 
 def list_limits(plans, resource, layer):
     caps = list_constraints(plans, resource, "capacity_cap")
-    return [CAPACITIES.get(resource[0], DEFAULT_CAPACITY), *(cap["limit"] for cap in caps if layer in get_layers(cap))]
+    rules = get_rules(plans)
+    capacity = rules.capacities.get(resource[0], rules.default_capacity)
+    return [capacity, *(cap["limit"] for cap in caps if layer in get_layers(cap))]
 
 
 def exceeds_capacity(plans, resource, layer):
@@ -106,7 +129,8 @@ def evaluate_corridors(plans, resource):
     for clause in clauses:
         linked = [component for component in components if component & set(clause["corridors"])]
         components = [item for item in components if item not in linked] + [set(clause["corridors"]).union(*linked)]
-    results = set()
+    retired = get_rules(plans).retired_corridors
+    results = {"corridor" for component in components if component & retired}
     for component in components:
         own_clauses = [clause for clause in clauses if clause["corridors"][0] in component]
         free = component - reserved
@@ -140,6 +164,35 @@ class SerialHistory:
         self.admitted_ids = set()
         self.admitted_ids_by_resource = defaultdict(list)
         self.replacement_ids = {}
+        self.version = 0
+        self.rule_changes = {}
+        self.first_slots = {}
+        self.rules_by_ids = {}
+
+    def compute_rules(self, slot, includes):
+        ids = tuple(item for item, first_slot in self.first_slots.items() if first_slot <= slot and includes(item))
+        if ids not in self.rules_by_ids:
+            self.rules_by_ids[ids] = Rules(map(self.rule_changes.get, ids))
+        return self.rules_by_ids[ids]
+
+    def append_change(self, entry):
+        """Appends a change of the configuration with its listed status, and returns the status that it must have."""
+        change_id, change = entry["id"], entry["plan"]["change"]
+        is_valid = change["base_version"] == self.version
+        self.plans[change_id] = Plan({})
+        self.version += entry["status"] == "admitted"
+        if rules := change.get("airspace"):
+            first_slot = max(parse_slot(entry["filed_at"]), round_up_to_slot(rules["start"]) if "start" in rules else 0)
+            self.rule_changes[change_id], self.first_slots[change_id] = rules, first_slot
+            resources = [resource for resource in self.admitted_ids_by_resource if resource[1] >= first_slot]
+            is_valid = is_valid and not any(map(self.is_violated, resources))
+            if entry["status"] != "admitted":
+                del self.first_slots[change_id]
+        return "admitted" if is_valid else "excluded"
+
+    def is_violated(self, resource):
+        plans = self.list_active_plans(resource, self.plans.__contains__)
+        return bool(find_failures(Plan({}), [], plans, resource))
 
     def append_plan(self, plan_id, plan, status):
         self.plans[plan_id] = plan
@@ -158,7 +211,8 @@ class SerialHistory:
 
     def list_active_plans(self, resource, includes, omitted_ids=()):
         ids = self.admitted_ids_by_resource[resource]
-        return [self.plans[item] for item in ids if item not in omitted_ids and self.is_active(item, includes)]
+        plans = [self.plans[item] for item in ids if item not in omitted_ids and self.is_active(item, includes)]
+        return [self.compute_rules(resource[1], includes), *plans]
 
     def compute_status(self, plan, includes):
         failures = {"target_inactive" for target in plan.target_ids if not self.is_active(target, includes)}
@@ -187,7 +241,8 @@ class SerialHistory:
         failure = ("capacity", conflict["layer"]) if conflict["rule"] == "capacity" else conflict["rule"]
 
         def fails_without(omitted_id):
-            others = [self.plans[item] for item in core if item != omitted_id]
+            others = [self.compute_rules(resource[1], includes)]
+            others += [self.plans[item] for item in core if item != omitted_id]
             return failure in find_failures(plan, self.list_targets(plan), others, resource)
 
         return len(set(core)) == len(core) and fails_without(None) and not any(map(fails_without, core))

@@ -7,7 +7,8 @@ slot, on a busy shared machine. Each slot was a whole `POST /v1/plans/check`: a 
 another. They were queued from the scheduler's thread without waking the deciding thread. The deciding thread's work was charged to nobody.
 
 Now one scheduler step sends 16 bare dry runs and wakes the thread. Only an admitted candidate is looked up. Each small query costs the operator an
-assumed 50 µs. A large plan still takes one sliced dry run for each slot.
+assumed 50 µs. The same search then took 102 to 109 ms, at a lower load average (15 to 19 against 30); the parts were not measured separately.
+A large plan still takes one sliced dry run for each slot: 0.55 s for 10,000 cells and 30 slots.
 
 Not built: after a conflict, trying only the conflict's cell at later delays. A candidate that is already saved would count twice in such a part,
 so the search would pass over the caller's own booking, and a repeated `alternatives | submit` would book a second flight.
@@ -31,3 +32,13 @@ candidate came first, it cancels its own. If nothing fits it files the longest d
   that the operator filed separately with the same route and reference.
 - Amendments are refused, because cancelling a duplicate would drop the amended flight.
 - Requests that compete for one slot all choose it, and the losers retry, so their excluded plans grow with the square of their number.
+
+On three secure nodes, 300 requests were each sent to all three within 10 ms, while the blocking flight was cancelled. The three answers always
+agreed, 137 duplicates were booked and cancelled, and exactly the answered flights stayed active. Without network delay, such a filing took a median
+of 21 ms against 9 ms for a plain one, on a busy machine.
+
+## The start of a command
+
+A command took 1.4 to 2.2 s where its call takes 5 ms. Building picocli's model only for the named subcommand saved 0.1 to 0.2 s in four alternating
+pairs. The rest is spread over class loading, TLS and Jackson. An AOT cache for commands, and C1 with the serial collector, gave no gain in elapsed
+time above that machine's noise in three runs each, so neither is used.

@@ -13,7 +13,7 @@ public enum HeavyLoop {
   /** Inquiries into 10,000 cells, which return 10,000 plans. */
   INQUIRIES(16),
   /** Searches through 1,800 slots of delay for a flight of 100 cells that never fits. */
-  ALTERNATIVES(64),
+  ALTERNATIVES(16),
   /** Replays of the feed from its beginning. */
   FEEDS(1000),
   /** Plans of 10,000 cells all over the United States. */

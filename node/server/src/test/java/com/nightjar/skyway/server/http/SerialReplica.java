@@ -45,6 +45,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -57,6 +58,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
   private final Map<PlanId, PlanId> replacementByTarget = new HashMap<>();
   private final AtomicInteger submissionCount = new AtomicInteger();
+  private final AtomicReference<Plan> concurrentPlan = new AtomicReference<>();
   private StateSummary summary = StateSummary.EMPTY;
   private long through = 100;
   private volatile Configuration configuration = Configuration.INITIAL;
@@ -125,6 +127,10 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
     thread.execute(() -> applySubmission(submission));
   }
 
+  void saveBeforeNextSubmission(Plan plan) {
+    concurrentPlan.set(plan);
+  }
+
   /** Delays every answer until the returned future is completed. */
   public CompletableFuture<Void> pauseAnswers() {
     CompletableFuture<Void> resumption = new CompletableFuture<>();
@@ -135,6 +141,9 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   @Override
   public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
     submissionCount.incrementAndGet();
+    if (concurrentPlan.getAndSet(null) instanceof Plan plan) {
+      savePlan(plan);
+    }
     runRequest(submission.session(), handler, () -> applySubmission(submission));
   }
 

@@ -175,6 +175,41 @@ def change_rule_version(events):
     plan["rule_version"] = 1
 
 
+def admit_conflicting_change_everywhere(events):
+    def is_conflicting_change(item):
+        rule = item.get("conflict", {}).get("rule")
+        return "change" in item.get("plan", {}) and rule in ("capacity", "corridor")
+
+    for verdict in list_copies(events, is_conflicting_change):
+        verdict["status"] = "admitted"
+
+
+def lose_acknowledged_change(events):
+    next(select_events(events, "change"))["answer"]["id"] = "lost"
+
+
+def answer_latest_from_old_version(events):
+    for event in select_events(events, "configuration"):
+        event |= {"version": 0, "ids": []}
+
+
+def accept_revoked_token(events):
+    next(select_events(events, "token_probe", status=401))["status"] = 200
+
+
+def accept_suspended_operator(events):
+    next(select_events(events, "token_probe", status=403))["status"] = 200
+
+
+def exceed_quota(events):
+    event = next(select_events(events, "quota_probe"))
+    event["statuses"] = [200] * len(event["statuses"])
+
+
+def restore_other_digest(events):
+    next(select_events(events, "command", lambda e: e["arguments"][0] == "restore"))["output"] = "digest 0"
+
+
 PLANTED_ERRORS = {
     lose_acknowledged_plan: "an acknowledged plan survives",
     save_refused_plan: "a refused attempt is never saved",
@@ -204,6 +239,13 @@ PLANTED_ERRORS = {
     lose_answer_at_termination: "SIGTERM leaves no outcome unknown",
     report_minority_as_healthy: "health is 200 exactly on the majority side",
     change_rule_version: "a plan keeps the rules of its release",
+    admit_conflicting_change_everywhere: "changes follow the serial rule",
+    lose_acknowledged_change: "a change keeps its verdict",
+    answer_latest_from_old_version: "a latest read includes acknowledged changes",
+    accept_revoked_token: "a revoked token gets 401",
+    accept_suspended_operator: "a suspended operator gets 403",
+    exceed_quota: "a quota limits the request rate",
+    restore_other_digest: "a backup chain restores the final digest",
 }
 
 
@@ -216,7 +258,7 @@ def count_violations(path, plant_error=None):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("history", type=Path, help="a history.jsonl that passes")
+    parser.add_argument("history", type=Path, help="a history.jsonl that passes, recorded with --changes")
     path = parser.parse_args().history
     missed_count = 0
     with ProcessPoolExecutor(3) as executor:

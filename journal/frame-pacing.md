@@ -56,3 +56,20 @@ An idle node of that cluster still took about 0.15 core, on an overloaded machin
 
 With 2% of the frames lost, one watermark lagged 487 ms. A fetch and its retry had both been lost, and the timeout started at 100 ms and doubled. It now starts at 25 ms
 for a small gap, and doubles at every second failure.
+
+## Polling by slack
+
+The tolerance saved CPU in the fast regions, but spent none in the slow ones. `PollIntervals` now derives a node's polls from the same slack. With a 3 ms flush, Seattle polls every 0.6 ms.
+Its critical voters and the next four regions poll about every millisecond. Regions with 9 ms of slack pass on their own commits only at a flush.
+
+Each row is one unchecked run of the rush at 40,000/s on another quiet machine, without its first 8 s. The p99 depends on the pauses that a run caught, so compare the p95.
+
+| schedule | deciding threads | p50 | p95 | p99 | protocol cores |
+|---|---|---|---|---|---|
+| two polls in each flush | 2 | 76.8 | 91.3 | 94.2 | 3.1 |
+| by slack, where a poll may take a sixth of it; also a larger young generation | 2 | 78.6 | 90.6 | 93.2 | 3.2 |
+| **a twelfth, and no tolerance within one flush of the slowest region** | 4 | 78.5 | 90.0 | 94.3 | 3.6 |
+| **and a proposal wakes a protocol thread that has no slack** (0.7 core withheld) | 4 | 78.8 | 90.7 | 94.7 | 3.8 |
+
+In the last run, 14 of 26 seconds had a p99 of 91 or 92 ms, against 8 of 22 in the row before. That is weak evidence of a gain under 1 ms.
+Seattle's median stays 5 ms above its floor. On machines of two cores, a paired run had 10% more packets and a median 2 ms lower.

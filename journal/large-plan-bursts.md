@@ -81,3 +81,13 @@ In one run, the pause that expanded the heap took 40 ms instead of 7 to 14. That
 | and a first run of four words, not eight | 767 | 376 |
 
 Appends and their prefetches stayed at 28% of the engine's time in `bookings`, and went from 23% to 21% in the rush. Keeping a single entry in its bucket's row would save the run altogether; it was not built.
+
+## A burst does not get the idle time
+
+One operator's 60,000 plans in a second were started as fast as the receiving node's threads had idle time. With four deciding threads that was more than twelve nodes on one machine could apply.
+Beside other operators, the rate now stays at 8,500 until the demand has lasted 2 s. Each row is one unchecked run of `bookings` at 40,000/s; [the collector's options](marking-cycles.md) also changed between them.
+
+| operator rate | p99 of four other regions, ms | the burst's slowest second, ms | refused attempts |
+|---|---|---|---|
+| follows the idle time | 161 to 392 | 2,769 | 11,891 |
+| **fixed for a burst** (a prototype that told bursts by a 9.5 s timer) | 106 to 127 | 4,920 | 0 |

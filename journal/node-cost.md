@@ -91,3 +91,15 @@ It needs a client that uses the larger table, and such a connection holds more m
 
 - Passing the footprint's zones to the store, which would save its second decoding (0.5 µs).
 - Deciding each plan on a few nodes and replicating verdicts. It would save the guard and the exact checks, but nodes would no longer check each other.
+
+## Four deciding threads
+
+Four threads cost about 0.8 core more than two in the rush (7.7 against 6.9, on different machines), for 1,500 more wake-ups a second on each node. They are the default for their reserve:
+dense conflicts had a p99 of 99.6 ms with four, where two had given 220 ms to a collapse. The rush at 70,000/s had 372 ms and no refusal.
+
+The busiest thread sets the capacity. Without a sample, partitions had three metros each by longitude, and Dallas's took 40% of the deciding time. The airspace file predicts the traffic:
+in the rush, twelve areas' shares of the capacity above the default were within 4 points of their shares of the plans. The split now weighs metros by it, and keeps neighbours together.
+Its gain was not measured alone.
+
+Only 3% of the deciding threads' samples were in interpreted or C1 code, and default inlining limits changed their time by 2% in a paired run. So compilation does not explain
+14 µs a plan against 7 in the engine alone. We suspect that the machine's virtual CPUs share physical cores.

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 public final class ThreadPriorities {
   /** Linux keeps the first 15 characters of a thread's name. */
   private static final Pattern BACKGROUND_NAMES =
-      Pattern.compile("C[12] CompilerThre|G1 Conc#\\d+|rocksdb:low|store");
+      Pattern.compile("C2 CompilerThre|G1 Conc#\\d+|rocksdb:low|store");
 
   /** Longer than the slice of the protocol and API threads, which therefore preempt deciding. */
   private static final long DECIDING_SLICE_NANOS = 1_000_000;

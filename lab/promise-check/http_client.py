@@ -63,8 +63,13 @@ class HttpClient:
 
 
 async def parse_events(chunks, idle_timeout_seconds):
+    async def read_chunk():
+        # In Python 3.11, wait_for loses a cancellation that coincides with its result.
+        async with asyncio.timeout(idle_timeout_seconds):
+            return await anext(chunks, b"")
+
     buffer = b""
-    while chunk := await asyncio.wait_for(anext(chunks, b""), idle_timeout_seconds):
+    while chunk := await read_chunk():
         *events, buffer = (buffer + chunk).split(b"\n\n")
         for event in events:
             fields = dict(line.split(": ", 1) for line in event.decode().splitlines())

@@ -274,6 +274,28 @@ final class LayoutScheduleTest {
     script.checkPromises();
   }
 
+  /** The predecessor takes the smaller step of the wall clocks first, and the successor both. */
+  @Test
+  void successorCallsNoPlanExpiredThatPredecessorCanStillSave() {
+    ScriptedCluster script = new ScriptedCluster(1, 1);
+    script.cluster.skipWallTime(SECOND_MICROS);
+    script.loop.runFor(SECOND_MICROS);
+    script.cluster.skipWallTime(7200 * SECOND_MICROS);
+    LayoutChange change = prepareChange(script, 1, 2);
+    script.cluster.skipTime(20 * SECOND_MICROS);
+    script.loop.runFor(SECOND_MICROS);
+    SimulatedNode newNode = change.getSuccessor().getNodes().getLast();
+    change.setDecision(LayoutChange.Decision.HAND_OVER);
+    awaitPhase(script, newNode, Phase.STARTING);
+    Plan flight = script.createFlight(1, script.getCell(0));
+
+    History.Exchange<Submission, Acknowledgement> exchange = script.sendPlan(newNode, flight);
+    script.loop.runFor(SECOND_MICROS / 10);
+    Acknowledgement saved = script.submitPlan(script.getNode(0, 0), flight);
+
+    assertThat(script.awaitResult(exchange)).isEqualTo(saved);
+  }
+
   @Test
   void removesRegionThatNeverReturns() {
     ScriptedCluster script = new ScriptedCluster(4, 1);

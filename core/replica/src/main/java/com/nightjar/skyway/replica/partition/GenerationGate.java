@@ -15,6 +15,7 @@ import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.history.WaitingReads;
 import com.nightjar.skyway.replica.message.AttemptKey;
+import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.status.GenerationRange;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.TreeSet;
@@ -110,15 +111,23 @@ final class GenerationGate {
         : minEndPosition + 1;
   }
 
-  /** Returns whether requests wait for the start position, or for the end of a late copy. */
-  boolean isStartPending() {
-    return !range.hasKnownStart() || (isCopying() && health.isServing() && !health.isHealthy());
+  /**
+   * Returns whether {@code request} waits for the start position or for the end of the copy. An
+   * expired plan does, because the predecessor may have another service time and still save it.
+   */
+  boolean mustWait(PartitionRequest<?> request) {
+    return !range.hasKnownStart()
+        || (isCopying()
+            && health.isServing()
+            && (!health.isHealthy()
+                || (request instanceof PartitionRequest.Submit submit
+                    && health.isExpired(submit.expiryMicros()))));
   }
 
-  /** Runs {@code request} once no start is pending, or fails it after a timeout. */
-  void waitForStart(Runnable request, ResponseHandler<?> handler) {
+  /** Runs {@code start} once {@code request} need not wait, or fails it after a timeout. */
+  void waitForStart(PartitionRequest<?> request, Runnable start, ResponseHandler<?> handler) {
     waitingRequests.startRead(
-        () -> isStartPending() ? null : request,
+        () -> mustWait(request) ? null : start,
         ResponseHandlers.<Runnable>createHandler(
             Runnable::run,
             _ -> handler.onError(NodeStatus.createNotServingError("its layout is not in effect"))),

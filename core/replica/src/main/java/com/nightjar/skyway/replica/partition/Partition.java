@@ -142,8 +142,8 @@ public final class Partition {
 
   @SuppressWarnings("unchecked") // Each case has the type argument of its request.
   public <T> void startRequest(PartitionRequest<T> request, ResponseHandler<T> handler) {
-    if (gate.isStartPending()) {
-      gate.waitForStart(() -> startRequest(request, handler), handler);
+    if (gate.mustWait(request)) {
+      gate.waitForStart(request, () -> startRequest(request, handler), handler);
       return;
     }
     switch (request) {

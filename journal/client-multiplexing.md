@@ -26,3 +26,21 @@ the JSON of the commands and into verification. An exception fails safe, and nam
 ## Found on the way
 
 The feed dropped every event at or below its last position, and so exactly the early withdrawals that a node sends while another shard has no majority.
+
+## The retry rules as built
+
+With TLS, all requests to a node share one HTTP/2 connection; without, each has an HTTP/1.1 connection. A request goes to its shard's node in the home region, then to the same shard in the other regions by distance, then to
+the configured endpoints. A node that failed is tried last for 10 s. A plan's id derives from its content, so resending
+never books it twice.
+
+| Event | The client |
+|---|---|
+| No connection, timeout, 503, 504 | Tries the next node. After the last it waits for `Retry-After` and starts again |
+| No answer, but the node reports itself healthy | Waits up to 10 s, because an overloaded node delays its refusals |
+| 429 | Waits for `Retry-After` and tries the same node |
+| 202 | Reads the plan until it is decided |
+| Any other 4xx | Fails at once |
+| No endpoint answers during `connect` | Fails after one attempt at each |
+
+All requests share a retry budget: a burst of `maxInFlightCount` (at least 32), then 10 a second and one for every 10 answers.
+A request waits for its turn until its timeout.

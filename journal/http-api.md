@@ -155,3 +155,16 @@ Over HTTP/2 a `HEAD` request no longer gets a body either, and an idle stream is
 ## Not tried
 
 io_uring would batch the system calls of HTTP/1.1 but not the TCP work. gRPC was not measured. [tls-cost](tls-cost.md) has the change to BoringSSL.
+
+## Details of connections and feeds as built
+
+From three quarters of the HTTP connection limit on, each new connection evicts the oldest one that has sent no valid token.
+
+Every `GET` also answers `HEAD`. A response repeats the request's `X-Request-Id`, of up to 128 letters, digits and `_.:=+/-`. Errors and
+slow requests without one get a generated id.
+
+While another shard has no majority anywhere, the feed's position stands still. After 10 s, if a node of that shard still answers,
+`replacement` and `closure` events are sent with that position, and again in order afterwards. The 10 s start anew when the feed's
+own node has caught up after a start, or after over 5 s without a majority.
+
+To replay a long feed, request many messages at once. A blocking Java stub requests them one by one, which is about 15 times slower.

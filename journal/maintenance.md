@@ -33,3 +33,11 @@ With 929,000 plans of the rush and 3 regions, on a 32-core virtual machine that 
 | `backup` of the running cluster | 25 |
 | `restore` to 1 shard | 5 |
 | `reshard` from 1 shard to 3 | 8 |
+
+## What a successor and an archived cluster show
+
+A successor's `cluster.json` records the position and digests of the history. It does not serve without that history, so a damaged or
+  mistyped data directory makes it wait. The outputs appear only when they are complete.
+
+A removed member of a `core` is `redacted` for an operator. The owner of a removed flight
+gets no feed event for its withdrawal after the cutoff. About 5 bytes of each plan stay. Compacting a partition's index needs room for a second copy of it.

@@ -66,3 +66,9 @@ a replaced plan after 5 s, and then could not answer there. So a read without a 
 | **After the engines' refusal, sum the plans from the stores' area index** | Chosen. A healthy read is unchanged. The cost is that of an inquiry, and was not measured. |
 
 A dry run has no such fallback, because its corridor rule needs whole components and not only the plans in its area.
+
+## The shares as built
+
+Listings, feeds, large area reads, large dry runs and conversions are *heavy reads*. A node runs them in short steps, one at a time for each
+operator. From 2,000 plans a second it slows them: at 10,000 and above, an operator gets a fifth of a core or 20 MB/s, and all operators
+together twice that. Live feed events have a second such share.

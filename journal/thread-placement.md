@@ -91,3 +91,8 @@ of seconds 9 to 17 and the nodes' cores in seconds 9 to 16. A script outside the
 
 Affinity saves up to 1.6 cores, but any fixed mask costs latency, so no launcher sets one. The old code was faster than all of these
 because it moved a thread that had to wait. The deletion therefore has a price on one host; it was not measured apart from the release's other changes.
+
+## Scheduling as built
+
+A node needs no privileges. It asks Linux for short time slices, so that on Linux 6.12 or later its threads preempt the JIT compiler.
+It lowers the priority of the warm-up, the optimizing compiler, concurrent marking, checkpoints and compaction.

@@ -90,3 +90,23 @@ the round trip, and the value nearest to the own clock counts, so correct clocks
 
 A downtime of more than 5 minutes leaves a lag until an operator states the time. Expired slots stay in memory that much longer, and a
 position no longer tells the time. A frame grew by 8 bytes.
+
+## The rules as built
+
+| | service time | position clock |
+|---|---|---|
+| used for | validating windows | stamps, watermarks, sessions and eviction |
+| follows | the median of the members' wall clocks, corrected for link delay | the service time |
+| backward | steps | runs at half speed |
+| a step above 100 ms | goes as far as a majority of all members agrees, once that has lasted 10 s or another voter has taken it | is taken only if the whole gap fits a budget of 5 minutes, which refills at 1% of the time |
+| starts from | the voters, or else the wall clocks of the members that answer | the voters, or else the logged positions. Only a first start or a restore takes the service time |
+
+A gap above the budget stays as a *lag* of whole seconds. A member steps by whole seconds to any higher position clock of its group or
+of another shard, but never past its service time. Shards also move their position clocks toward each other's median, by up to 100 ms.
+
+| event | effect |
+|---|---|
+| a minority of wrong clocks, or any error of under 10 s while running | none |
+| a longer error of a majority | Windows are validated against the wrong time until 10 s after its end. Positions move by at most the budget, and eviction is 70 minutes behind them. |
+| a downtime of more than 5 minutes | a lag, until an operator confirms the time |
+| a first start or a restore with a majority of clocks far ahead | It must be repeated with correct clocks. |

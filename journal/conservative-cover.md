@@ -43,3 +43,26 @@ circle. Freezes gained layers, so every closure is one. See [import-allow-lists.
 `ConservativeCoverTest` samples routes every 2 m, polygons and circles, including pentagons and the antimeridian. Eight
 public sample files were rewritten in 320 ways (encodings, line ends, number and date spellings). None changed cells,
 layers or times silently. One rejection was wrong and is fixed: the offset `+0000`.
+
+## The cover of a route as built
+
+- A route includes the climb from the ground at its first point and the descent at its last. A leg that changes height
+  holds all the layers between. A return to launch holds every layer up to the ceiling.
+- Each part of a route is held from its earliest arrival (highest speed, instant climbs) to its latest departure (lowest
+  speed, climbs and descents at 1 m/s or a lower commanded rate, all holds).
+- A mission's speed lies between its hover and cruise speeds until a command sets it. A return covers all three, and DJI's
+  also 5 to 15 m/s. A track covers both its timestamps and `--speed-mps`.
+- A fixed wing or VTOL holds at least 80 m around each waypoint. A `.waypoints` file does not name the aircraft, so pass
+  a fixed wing's turn radius as `--horizontal-margin-m`.
+- An edge covers both the great circle and the straight line in longitude and latitude.
+- Rings may be open or closed, in either winding. An invalid polygon covers its rings and the areas that they enclose.
+
+Heights relative to the take-off point count from the ground there. With `--ground-elevation-m`, those of `.plan` and
+`.waypoints` files are converted through the home position's elevation.
+
+| Input | `--start` | `--end` |
+|---|---|---|
+| Route | The take-off. Default: the file's | The latest landing: the route is held for any delay that still lands by then. Without a speed, all of it is held for the whole window |
+| Volume4D flight | Alone: shifts all volumes so that the first starts then | With `--start`: every volume takes that window |
+| GeoJSON polygon | Overrides `start_time` | Overrides `end_time` |
+| Zone | Cuts its periods. Default: now | Cuts its periods |

@@ -44,3 +44,12 @@ npm would make every build need Node.js. So the outlines and cities come from tw
 - A closure first started at the map's slot. "Find traffic" moves that slot, and the first trial closed an area from the next day. It now starts at once by default.
 - Scrolling to a plan's detail on a narrow screen failed when the list above it loaded later. The detail now comes first.
 - The unpack step was assumed to notice missing output. It checks only its marker files, so deleting `target/classes` left a blank console. It now always runs.
+
+## The figures as built
+
+| Figure | Meaning |
+|---|---|
+| Plans per second | Plans filed at the nodes that report, including repeats and refusals |
+| Verdict, mean and p99 | From a node's receipt of a plan to its answer with the verdict. It omits the client's network, and plans answered with 202. The p99 is the upper bound of a histogram bucket. |
+| Floor | The shortest recent round trip from a node to its nearest majority. An acknowledgement needs that and one disk sync, so it cannot be faster. The cluster's floor is weighted by each node's verdicts. |
+| Lag | The age, by the node's clock, of the position through which it has decided every plan |

@@ -122,3 +122,12 @@ In the two with a GC log, young collections often took 50 to 100 ms instead of a
 
 Our unconfirmed guess is that twelve nodes exhaust the machine's CPU with this profile, and that the watermark leads from its first seconds then last for 12 s.
 A run of 60 s that records idle time and leads, or one on separate machines, would test that.
+
+## The evaluation as built
+
+Corridor constraints are indexed by corridor and time, so a plan's cost follows the components that it touches. The guard solves 64 slots as
+one formula, and bisects them if it fails. In a slot that still fails, the plan waits only for the undecided plans of the failing components.
+If all of them are admitted, it computes its core without reading the index again.
+
+Propagation and one greedy assignment settle most formulas. The others go to an exhaustive search of at most 2^19 nodes, which is why
+`max_linked_corridors` is at most 24. The search can be suspended at any node.

@@ -30,3 +30,8 @@ position without holding the part, which every region can see for itself. So no 
 | Read at the present time | nothing to retain | waits a one-way delay, and fails without a majority |
 | Gossip each region's lowest `through` | one round | all-to-all heartbeats among 83 nodes |
 | Ask each shard for its `through`, then read at the lowest (chosen) | no background traffic; works on the minority side | two local rounds; each shard keeps releases for 5 s |
+
+## Chains across partitions
+
+A partition that waits for one other attempt sends a
+vote for each of that attempt's outcomes, so a chain across partitions needs no message for each link.

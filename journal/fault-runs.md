@@ -71,3 +71,21 @@ All 17 audit runs were repeated at 326d3e7, and passed. Of 134,160 new simulator
   among those copies. A first correction, which ended at the first acknowledgement, left 16 seeds failing. An independent review confirmed the change, and all 139 pass with it.
 - **Seed 13240480 still fails** with `WRONG_VALIDATION`: a flight that was saved or not yet expired got 400, "has wholly ended". The cause is not
   established. One candidate is `SubmissionChecker`, which extends an amendment's deadline by its targets only within 30 s of that deadline, so a step of the clocks can pass it.
+
+## The simulator's faults
+
+A seed chooses 1 to 12 regions, up to 4 shards of
+up to 4 partitions, and about half of these faults. Clients send every kind of plan and read into 12 cells of little capacity.
+
+| fault | detail |
+|---|---|
+| crash or restart | of a node, a region or all; a random prefix of the unsynced log survives |
+| lost data | an empty or old disk, log or store, on at most a minority |
+| stall | of a process or one thread, for up to 12 s |
+| network | two-way and one-way partitions, up to 20% loss, delays of up to 3 s, reordering and duplicates |
+| clocks | errors of up to three weeks on a minority and a year on a majority; skips of up to 4 hours |
+| layout changes, in a quarter of the seeds | other regions, shards and partitions, and more corridors; some race with their abandonment |
+
+Half of the seeds add an outage with a fixed outcome, such as a lost majority of disks.
+
+The `*ScheduleTest` classes script interleavings in which a simpler design is wrong, including published bugs of CockroachDB, etcd, Ratis, SOFAJRaft, Aeron, Accord and EPaxos.

@@ -53,3 +53,19 @@ machine need a lower `-XX:SoftMaxHeapSize`. A maximum heap of 60% of 128 GB made
 `vm.max_map_count`, hence `-XX:ErgoHeapSizeLimit`.
 
 Nodes have since moved to G1 with a small young generation; see [rush-tuning](rush-tuning.md).
+
+## The threads as built
+
+| thread | work |
+|---|---|
+| API | checks tokens, admits, parses and hashes a plan, and passes it to its partition's thread; writes responses |
+| `admission` | measures the load, and starts queued requests |
+| `partition-N` | one or more partitions: the engine, votes, reads of live slots, and the routing of their own requests. `partition-0` also receives other shards' messages |
+| `reader` | listings, digests and snapshots from the stores; loads an old plan before its partition reads it; merges reads of several partitions |
+| `protocol` | stamping and replication. It never waits for a partition, so a costly plan cannot delay a watermark |
+| `log` | one synchronous write for all records since the previous one |
+| store | checkpoints a partition's decided plans. The log is truncated at the lowest checkpoint |
+| `bulk` | the connections for catch-up and snapshots |
+
+Each state has one owning thread. Threads exchange the sealed messages of `replica.message` through queues, which admission
+bounds only indirectly.

@@ -75,3 +75,10 @@ So detection gave nearly all of the gain. The two kinds of pacing together lower
 `--link-delays` holds each frame at the sender, so `skyway dev` needs no root. It is off by default because
 it only adds latency. The protocol thread polls twice in each flush interval, so a delay is rounded up to
 the next poll, and handshakes are not delayed.
+
+## The connections as built
+
+A node connects to its shard group, and to the shards that its plans cross. Replication, votes between shards and catch-up have separate
+connections with bounded queues. A full queue drops messages, and the protocols send them again.
+A connection whose data stays unacknowledged for 1.5 s, or unanswered for 3 s, is replaced. While a link with a round trip of 15 ms or
+more loses packets, and for 30 s afterwards, its frames travel on three connections, which triples its bytes. Losses on two links do so for all.

@@ -345,3 +345,15 @@ every later run, each without a second cluster, so starvation is the likely caus
   library, the importer, `reshard` and `reconfigure`.
 - Availability during the first and last 2 s of a fault, and during a fault in which the recorder itself was stalled.
 - A refused attempt of a plan that also had an acknowledged or unknown attempt: a client cannot tell which one was saved.
+
+## The longer checks
+
+| Longer check | Minutes |
+|---|---|
+| `record.py` without `--scenario`: all 19 faults | 7 |
+| the same with `--changes`: configuration changes and incremental backups throughout | 8 |
+| `record.py --scenario add_corridors add_shard add_region remove_shard remove_region`: the same, and nodes fail during each layout change | 5 |
+| `record.py --hosts HOST...`: the same changes, and repartitioning. You run the nodes on other machines, and cause the faults | 4 |
+| `edges.py DIRECTORY`: limits and refusals; needs curl and grpcurl | 2 |
+| `memory.py DIRECTORY`: fills one node's heap | 2 |
+| `regressions.py DIRECTORY --group shard --backlog-plans 260000` | 3 |

@@ -49,3 +49,16 @@ marks the two peers that usually complete its majority, and only they vote early
 - **Adapting the timeout to lateness.** When one member's outbound delay rose to 700 ms, its frames looked late for several
   seconds, until the round-trip estimate followed. That counted as recurring stalls, raised the timeout, and let the slow member
   keep its stream. The timeout now adapts only to gaps between frames.
+
+## The rules as built
+
+| event | behaviour |
+|---|---|
+| lost frame | A member that finds a peer's tail ahead of its own fetches from the nearest such peer. |
+| broken link | The nearest peer that still hears the leader relays its stream. |
+| late or dead leader | The stream is fenced, and suspected once its watermark is about 100 ms late. Every member that sees a majority of suspicions becomes a candidate, and the ballot's priority lets the one nearest to a majority become its *surrogate*. A member that is rejoining or has a lead ranks last. |
+| dead candidate | It is suspected as soon as its frames are late. A live one's timeout doubles with each failed round. |
+| most members stall repeatedly | The fence and suspicion timeouts rise by the median link's lateness, up to 1 s. |
+| owner returns | It takes its stream back once a majority has found it live for 250 ms. |
+| minority side | Appends stop 400 ms after the last echo from a majority was due, in one-way partitions too. |
+| planned shutdown | The owner seals its stream, and the peers suspect it at once. |

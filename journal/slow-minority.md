@@ -114,3 +114,9 @@ kept their usual decision lag, so the time was lost outside the replication.
 
 The earlier release, on quieter machines and with `bench run`, gave these p99 / p99.9 / maximum: 102 / 109 / 127 without a fault, 104 / 114 / 167 with one stalling region, 107 / 135 / 326 with 0.5% loss, and
 367 / 652 / 774 when five lost power. The stall and the loss were not run again. 7,000 new seeds of the simulator passed before the last two small changes (5a84f981). [Rejoining](rejoin-time.md) has its own entry.
+
+## The lead as built
+
+Each member requests a lead from a peer whose frames were later than a commit takes, beyond the lateness of the median link, several times in
+the last 12 s, also while it recovered. One stall causes a lead, for 3 s, only if it is long enough for a fence. Lateness that most links share causes none. A member that half of its peers ask takes the highest request, at
+most 500 ms. It forwards its own plans to a peer's stream when that gives the earlier verdict.

@@ -10,7 +10,7 @@ All figures are from separate virtual machines with 4 GiB a core, `--insecure`, 
 Their speed varies by up to a factor of 2, their network is tunnelled through their own cores (2 ms a round trip), and the time
 stolen from a 4-core machine rose from 0.07 to 0.4 cores within an hour. Each figure is one run of 10 to 50 measured seconds,
 so the rule of three alternating runs was not met, and differences under about 20% mean little. Latencies are p99 in ms.
-`docs/scaling.md` has the current figures, and at cd7baca those of the second round. [The third round](#the-third-round) measured secure nodes.
+`docs/scaling.md` has the current figures, and at cd7baca those of the second round. [The third round](#the-third-round) measured secure nodes, and [the fourth](#the-fourth-round) 48 and 204 of them again.
 
 ## A packet costs more than a plan
 
@@ -313,10 +313,30 @@ a sending thread carries about 15,000 operations a second.
 Its lead was 65 ms. Five power losses miss by far: the p99 of one 5 s interval was 1,596 for all clients, and 134 to 171 while the five were down and rejoining. So the failure did the harm, not the rejoin. The survivors then take over
 60% of the clients at once; I did not profile them.
 
+## The fourth round
+
+`lab/multi-host` ran these, on machines with two cores. Every listed run was verified. [shard-packets.md](shard-packets.md) has the profile and the changes.
+
+| machines, operations/s | build | selection | seed | p99 of each run |
+|---|---|---|---|---|
+| 48, 40,000 | f4d3a33a | none | 523 | 125, 134, 137 |
+| | two builds with switched options | 48 of 50, fastest to the busiest | 523 | 135; 137, 141 |
+| | a third | 48 of 70 | 523 | 124 |
+| | 0bcc7996 | 48 of 70 | 631 | 121.0, 120.3, 114.1 |
+| 204, 150,000 | 0bcc7996 | 204 of 216 | 631 | 159, 156, 146; 167 with six kills |
+
+**Both miss the target of 120,** 48 machines in two runs of three. So 1,000 machines were again not started. Build, machines, generators and seed all differ between the rows,
+so the table shows no gain of the code. A plan's CPU time on all nodes stayed at 0.7 ms. At 204 machines no node fell seconds behind any more, and the slowest plan took 1.6 s.
+One node in Miami, with 2,440 requests a second on a slow machine, was still saturated in every run, while another carried 3,740 there.
+
+- **Cold generators disturbed the start.** Their first 10 s had p99s of 2 to 3.6 s. With a rate that rises over 16 s (`--ramp-seconds`), the warm-up's p99 was under 270 ms.
+- **A probe predicts little.** Its second-fastest machine was the saturated one five minutes later, and its fastest by far was lost within three minutes.
+- Five loads on 204 machines are void: one generator machine took over 10 s to start its JVMs, so a fifth of the load was never sent. A fourth load in the first row served only for profiling.
+
 ## Open
 
-- The busiest node of 204, and the run on 1,000 machines.
+- 204 machines at 120 ms, and the run on 1,000. A node on a slow machine cannot pass requests or zones to another.
 - Five simultaneous failures, and a restart in under 10 s.
 - The default heap above 40,000/s on machines with a slow first touch.
-- The busiest corridor network is still one shard's, and shard groups do not steer their clocks toward each other.
+- The busiest corridor network is still one shard's.
 - The soak, the comparison with Ratis and the loads that cross shards were not repeated.

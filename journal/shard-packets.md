@@ -3,7 +3,7 @@
 ## Problem
 
 48 machines missed a p99 of 120 ms at 40,000/s, and one of 204 was saturated at any rate. I attributed each slow plan to its stamping node. Two or three nodes had
-most of them, in every run, and each of those machines used 1.3 to 1.5 of its two cores. Collections (6 to 18 ms every 1.5 s) and compilation (at most 0.1 core in those nodes) were minor.
+most of them, in every run, and each of those machines used 1.3 to 1.5 of its two cores. Collections (6 to 18 ms every 1.5 s) and compilation (up to 0.1 core in those nodes, and once 0.23) were minor.
 
 | one saturated machine, with 2,240 requests and 9,500 entries a second | cores |
 |---|---|

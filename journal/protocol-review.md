@@ -53,6 +53,8 @@ final listing. The simulator now waits for the verdict of every plan that read a
 
 ## Left open
 
+[The last section](#state-of-the-open-findings) has the present state of every review's open findings.
+
 - If a majority of clocks jumps far *ahead*, positions follow and cannot come back. Fixed by [two clocks](clocks.md).
 - Peers are trusted. A well-formed proposal with a damaged plan would commit and stop every replica at each replay.
 - The sequencer bounds the executor's queue by events, not bytes. A stalled executor under very large plans can exhaust memory.
@@ -212,3 +214,66 @@ These were read, not tested. Neither the corridor solver, admission control nor 
 - A clock lag makes `filed_at` early for good. An inquiry for the plans that *held* an area can omit a flight that was replaced during the lag. A fix needs the lag in each log entry, stored plan and replacement, and an index for `filed_from`.
 - A node that has not yet seen a pending exit or contingency can still answer its repetition with 400. [Fixed](clocks.md#when-a-plan-is-invalid).
 - A member that was cut off for 30 s cannot complete a side with fewer than f + 1 voters. Of three members, if another fails before it returns, the group needs an attestation. That is the stated cost of [suspension](recovery.md).
+
+## Fifth review: layout changes, the configuration and archives
+
+A model that had written none of the code read the changes from f4d3a33a to aa511ee2 in `replication`, `replica`, the engine's rule changes, the
+server's layout code, `ApiEventLoop` and `ProtocolLoop`. It found no defect in the code that every cluster runs, or in the handover. But 10,200 further
+seeds then found what it had missed: a successor saved an ended flight that had been refused with 400 (c5e398ee). Each test below
+failed before its fix, unless its row says otherwise.
+
+| finding | fix | test |
+|---|---|---|
+| The server admitted an archive change that omitted a standing closure, a flight that ends after the cutoff, or the cancellation of a kept closure. | It judges the change at its base version, the only one at which it can be admitted. Every plan that ends after the cutoff must be kept, and so must a kept plan's replacement. A removed plan cannot be kept again. The age counts from the end of the cutoff's slot, by the lower of the two clocks (no test of its own). | `refusesEditThatRemovesNeededPlan` |
+| An archive that raced with the preparation of a layout change made a new node diverge. A copy that starts from an archive puts its whole digest into partition 0, and an earlier copy does not. | A layout names the archive from which its copies start, and a gateway serves no other. A later archive aborts the change, and the handover is checked at its base version. | `archiveAfterPreparationAbandonsSuccessor`; `layoutChangeStartsOnlyFromCurrentArchive` came with the fix |
+| A node that had not heard of a successor took an archive change after the handover. | The check also reads the handover from the base version. | none |
+| A node without `layout.json` asks for a copy. With an outdated one, it deleted its current generation at the start. | It refuses a file that is older than its data. | `refusesLayoutFileThatIsOlderThanItsData` |
+| `layout change` sampled 7 days of plans, which is refused with 410 if the archive is more recent. | The sample starts after the archive. | none |
+
+For the first finding, running the command's planner in the server would read the whole archive within one request. The server instead skips each block
+whose descriptor ends before the cutoff. That scan is not timed on a large store. For the second, a replicated preparation would have blocked
+archives after an interrupted command, and restarting the copies would have stopped every node.
+
+Simulator seeds 10,100,000 to 10,100,499 passed at c9548619. So did 10,200,000 to 10,200,399, with every evaluation suspended as often as possible.
+
+### The changed promise check
+
+| change | judgement |
+|---|---|
+| A stall of the recorder excuses the requests near it, instead of its whole interval. | Stricter, except in one case: a stall *after* the fault excused a request that had no answer throughout the fault. The excuse now ends with the interval, so it is a subset of the old one. `answer_only_after_fault` was missed before. |
+| `decided_at` may differ between replicas. | As strict: the field is new and documented as local, and `filed_at` is still compared. But nothing checked it. It must now follow `filed_at`; `decide_before_filing` was missed before. |
+
+One earlier record of three faults passes the corrected checker, which reports all 28 planted errors in it.
+
+### Wrong guesses
+
+- A later log base might void a committed attempt. The receiver installs it only if its own stores cover every payload, and it ignores the discard of a deferred attempt.
+- Void entries above S might be acknowledged, or read as pending. Both need the commit. An unseen handover lies above the closed position, so a commit within 1 s of that position is below S.
+- A latest read in the predecessor might miss a plan of the successor. The successor learns S only from a decided handover, so a majority of each old group reports a position above S.
+- A read from the stores might count a replaced plan that a partition holds only for its targets. The merge prefers the record with the replacement.
+- A provisional corridor failure might use a reused handle. The new attempt lies above the waiting one, so it counts as absent.
+- Two threads might run one API loop. A loop changes its thread only between polls, through a volatile field, and the only thread-local buffers end with their event.
+
+### Left open
+
+These were read, not tested.
+
+- A hand-made archive change can still remove a plan that was not admitted and has no window after the cutoff, such as an excluded amendment of a kept plan. If its filing deadline has not passed, it is decided again when it is resent. No index finds such plans, and `skyway archive` keeps them.
+- In every cluster, an acknowledgement now waits until all streams are closed to within 1 s of its position. That delays only `wait_ms=0` during a slow takeover.
+
+## State of the open findings
+
+| review | finding | state |
+|---|---|---|
+| 1 | Peers are trusted. | Stays. It is the stated fault model. Validating each entry in the protocol thread would cost every plan, and would not stop a faulty peer. |
+| 1 | The event queue is not bounded by bytes. | Fixed: `countsLargeEntryByItsBytesUntilItIsProcessed`, which checks the count and not the memory. |
+| 1 | Lookups build their whole answer in memory. | Fixed by the [paged reads](read-path.md). Only the positions of an area's active plans are listed at once. |
+| 1 | A huge cancellation occupies each executor. | The quadratic part is gone with the coarse zones. Decoding up to 256 targets stays, as their cells are needed. It is still not timed. |
+| 1, 2 | While `through` is held, horizons stay in the log, and the span counts as queueing delay. | Fixed by [deferred attempts](deferred-attempts.md): the log is released at the append position, and the delay counts only unindexed attempts. |
+| 2, 3 | Old nodes drop new messages. | Obsolete, because mixed clusters are not supported. |
+| 2 | Simulator seeds rarely suspend an evaluation. | Fixed: every fourth seed suspends as often as possible. |
+| 3 | A rejoining node answers `/v1/health` with 200. | Fixed. |
+| 3 | A rejoining node does not limit its peers' intake. | Stays, because a slow minority must not slow the others. |
+| 3 | The index's capacity rises only at a restart or below the limit. | Stays. It causes early 429s and no wrong answer, whereas raising it risks running out of memory. |
+| 3 | A rejoining node has no `/metrics`, and no handover at SIGTERM. | Stays. Its closed port is what sends clients to another region, and a stop without a handover costs one takeover, like a crash. |
+| 4 | A suspended member cannot complete a small side. | Stays. It is the cost of [suspension](recovery.md). |

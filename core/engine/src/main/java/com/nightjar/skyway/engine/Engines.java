@@ -14,6 +14,13 @@ public final class Engines {
     return createEngine(config, ClassCertificates.STANDARD, history, listener);
   }
 
+  /** Returns an engine that suspends each evaluation as often as it can, for simulations. */
+  public static Engine createFinelySlicedEngine(
+      EngineConfig config, PlanHistory history, EngineListener listener) {
+    return new ShardEngine(
+        config, ClassCertificates.STANDARD, history, listener, /* sliceCost= */ 1);
+  }
+
   /**
    * Returns an engine that trusts {@code certificates}. A weaker table gives the same verdicts
    * later. A false one gives wrong verdicts, and serves as a test control: with {@link

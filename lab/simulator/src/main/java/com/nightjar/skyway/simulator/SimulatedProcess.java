@@ -52,11 +52,16 @@ final class SimulatedProcess implements SequencerEnvironment {
     registry = new StatusRegistry(config, this::getMonotonicMicros, getWallClockMicros());
     selector = new WorkerSelector(config);
     sequencer = new Sequencer(config, this, registry);
+    // Simulated plans are too small to exceed the usual slice of an evaluation.
+    EngineFactory correctFactory =
+        cluster.getConfig().faultMicros() > 0 && cluster.getConfig().seed() % 4 == 3
+            ? Engines::createFinelySlicedEngine
+            : Engines::createEngine;
     EngineFactory engineFactory =
         hasBug
             ? (engineConfig, history, listener) ->
                 BuggyEngine.createEngine(bug, engineConfig, history, listener)
-            : Engines::createEngine;
+            : correctFactory;
     for (int index = 0; index < registry.getLayout().getWorkerCount(); index++) {
       int worker = index;
       workers.add(new Worker(config, worker, this, registry, disk::getStore, engineFactory));

@@ -9,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +20,8 @@ import java.util.stream.Stream;
  */
 public record NodeDirectory(Path root) {
   private static final String GENERATION_PREFIX = "generation-";
+  private static final Pattern GENERATION_NAME =
+      Pattern.compile(GENERATION_PREFIX + "([0-9]{1,9})-([0-9a-f-]{36})");
 
   /** Returns whether a node has run in this directory. */
   public boolean isInitialized() throws IOException {
@@ -33,7 +38,10 @@ public record NodeDirectory(Path root) {
           "data directory %s has lost its layout.json; copy that of another node or of the cluster directory"
               .formatted(root));
     }
-    return stored.map(layouts -> cluster.applyAddresses(layouts.mergeLayouts(known))).orElse(known);
+    ClusterLayouts merged =
+        stored.map(layouts -> cluster.applyAddresses(layouts.mergeLayouts(known))).orElse(known);
+    requireKnownGenerations(merged);
+    return merged;
   }
 
   public void writeLayouts(ClusterLayouts layouts) throws IOException {
@@ -55,6 +63,23 @@ public record NodeDirectory(Path root) {
     for (Path path : listGenerationPaths()) {
       if (!neededPaths.contains(path)) {
         Directories.deleteTree(path);
+      }
+    }
+  }
+
+  /**
+   * With an outdated copy of the file, {@link #deleteOtherGenerations} would delete current data.
+   */
+  private void requireKnownGenerations(ClusterLayouts layouts) throws IOException {
+    for (Path path : listGenerationPaths()) {
+      Matcher name = GENERATION_NAME.matcher(root.relativize(path).toString());
+      if (name.matches() && Integer.parseInt(name.group(1)) > layouts.current().generation()) {
+        UUID id = UUID.fromString(name.group(2));
+        if (!id.equals(layouts.findSuccessorId()) && !layouts.abandonedIds().contains(id)) {
+          throw new IOException(
+              "%s is newer than the layout.json beside it; copy that of a running node's data directory"
+                  .formatted(path));
+        }
       }
     }
   }

@@ -1,0 +1,68 @@
+package com.nightjar.skyway.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.LayoutChange;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class NodeDirectoryTest {
+  @Test
+  void refusesLayoutFileThatIsOlderThanItsData(@TempDir Path root) throws Exception {
+    Airspace airspace = new Airspace(AirspaceConfig.DEFAULT);
+    Topology topology =
+        new Topology(
+            List.of(new Topology.Region("east", 0, 0)),
+            List.of(new Topology.Node("east-0", "east", 0, "localhost", 7000, 8000, 9000)));
+    ClusterDirectory cluster =
+        ClusterDirectory.create(
+            root.resolve("cluster"),
+            topology,
+            airspace,
+            ShardMap.createHashed(1, airspace),
+            /* isSecure= */ false);
+    ClusterLayouts outdated = addSuccessor(cluster.getLayouts()).completeChange();
+    ClusterLayouts latest = addSuccessor(outdated);
+    Layout successor = latest.listLayouts().getLast();
+    NodeDirectory directory = new NodeDirectory(root.resolve("data"));
+    Files.createDirectories(directory.getGenerationPath(outdated.current()));
+    Files.createDirectories(directory.getGenerationPath(successor));
+
+    directory.writeLayouts(outdated);
+    assertThatThrownBy(() -> directory.readLayouts(cluster))
+        .hasMessageContaining(successor.id().toString());
+
+    for (ClusterLayouts layouts :
+        List.of(
+            latest, latest.completeChange(), latest.abandonSuccessors(Set.of(successor.id())))) {
+      directory.writeLayouts(layouts);
+      assertThat(directory.readLayouts(cluster).createSummary()).isEqualTo(layouts.createSummary());
+    }
+  }
+
+  private static ClusterLayouts addSuccessor(ClusterLayouts layouts) {
+    Layout current = layouts.current();
+    return layouts.withSuccessor(
+        current.createSuccessor(
+            new LayoutChange(
+                UUID.randomUUID(),
+                current.id(),
+                current.topology(),
+                current.shardMap(),
+                List.of(),
+                Positions.ORIGIN)));
+  }
+}

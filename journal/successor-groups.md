@@ -53,3 +53,31 @@ it again after an abort.
 The Java client's session file was keyed by the list of regions, so adding a region would have dropped every stored session silently. A successor now inherits the key.
 
 `skyway reshard` and `reconfigure airspace` stay for the scripts that use them. They are thin callers of the code that `restore` needs anyway.
+
+## On separate machines
+
+The rush at 20,000/s with TLS, tokens and emulated distances. Shard 0 had 6 cores a node, and added shards 2. The generators kept sending to the original nodes.
+Each row is one run, without its first 15 s, in which the cold generators take up to 2.4 s. Nodes were killed when the copy began and when they saw the handover, and restarted 8 s later.
+
+| change | copy | killed | refused or unanswered | slowest verdict during the copy | at the switch | `verify` |
+|---|---|---|---|---|---|---|
+| 11 regions to 12 | unpaced | 0 | 0 | **583 ms** | 225 ms | passes |
+| 11 regions to 12 | unpaced | 2 | 0 | 425 ms | 328 ms | passes |
+| 1 shard to 4 | paced | 4 | 0 | 350 ms, at the kills | **1,119 ms** | passes |
+| 1 shard to 4; the load ended before the switch | paced | 0 | 0 | 135 ms | | not run |
+
+Runs with kills had about 1,600 retries. The generators log only the last error of each second, and each was a closed or refused connection to a killed node.
+After the first switch, eight commands changed capacities, an operator's settings and the token keys under the same load; the slowest verdict took 188 ms.
+
+**The copy.** Unpaced, it reached about 150,000 plans/s, with collector pauses of up to 116 ms and a takeover of the busiest stream. I had expected the switch to be the slow step.
+`CopyPacer` now stretches each page to four times its work, but keeps at least three times the rate at which the history was written. The copy of 82 s of the rush then took 45 s.
+The paced and unpaced runs differ in topology too, so they do not isolate the gain; the change of regions was not repeated.
+
+**The split misses the target of 500 ms.** For 5 s after the switch the p99 was 0.7 to 1 s. Of the 8,800 plans above 500 ms, 64% were stamped in the region whose killed node had just restarted,
+and many waited mostly for their stamping.
+I suspect cold code: a node of a single shard has never forwarded a request, and now forwards most of them. No profile confirms that, and no run separates it from the two kills at the same moment.
+
+**A wrong default.** In the first test on real nodes, every successor reported itself active, because `ReplicaService.getGenerationStatus` had a default for tests and the server did not
+override it. That is the report on which nodes delete the predecessor. The simulator has its own service, and could not show it. The method is now abstract.
+
+Not run under this load: a merge, a region's removal and new corridors, which `LayoutChangeClusterTest` covers at 100/s; and archiving, which needs plans that are a day old.

@@ -20,6 +20,7 @@ import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -55,7 +56,8 @@ final class ChangeRequest {
   private record CorridorFile(List<AirspaceConfig.CorridorNetwork> corridorNetworks) {}
 
   /** Returns the successor that the options describe, or null if they change nothing. */
-  @Nullable Layout planSuccessor(Layout current, SkywayClient client, ConnectionOptions connection)
+  @Nullable Layout planSuccessor(
+      Layout current, SkywayClient client, ConnectionOptions connection, PrintWriter output)
       throws IOException {
     if (topologyFile == null && corridorsFile == null && !requestsNewMap()) {
       throw RequestException.createInvalid(
@@ -73,6 +75,7 @@ final class ChangeRequest {
     ShardMap shardMap = addNetworks(current.shardMap(), airspace);
     if (requestsNewMap() || topology.getShardCount() != current.topology().getShardCount()) {
       connection.requireReadingAll();
+      output.println("Balancing the shards by a sample of the plans.");
       shardMap =
           TrafficSampler.sampleTraffic(client, airspace, archivedThrough)
               .createShardMap(topology, partitions.getPartitionsPerShard());

@@ -49,7 +49,8 @@ public final class LayoutCommand {
       }
       if (layouts.successor() == null) {
         layouts =
-            layouts.withSuccessor(request.planSuccessor(layouts.current(), client, connection));
+            layouts.withSuccessor(
+                request.planSuccessor(layouts.current(), client, connection, output));
         if (layouts.successor() == null) {
           recordResult(directory, layouts, isDryRun, "The cluster already has this layout.");
           return;

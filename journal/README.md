@@ -9,13 +9,17 @@ time; the [manual](../README.md#documentation) describes today's product.
 | | [commit-path](commit-path.md) | Where do the milliseconds above the floor go? |
 | | [zone-priority](zone-priority.md) | How does a backlog stay out of local verdicts? |
 | | [thread-placement](thread-placement.md) | Why did threads wait while cores were idle, and why did runs collapse? |
+| | [api-threads](api-threads.md) | How many threads should serve the API at each load? |
+| | [marking-cycles](marking-cycles.md) | Why did the collector mark an almost empty heap? |
 | | [failure-latency](failure-latency.md) | What do clients see while nodes fail and rejoin? |
+| | [rejoin-time](rejoin-time.md) | What do a stop, a restart and a rejoin cost under load? |
 | | [overload-control](overload-control.md) | When does a node refuse plans, and whose? |
 | | [large-plan-bursts](large-plan-bursts.md) | Why was one operator's burst refused, or not answered in time? |
 | | [memory-limit](memory-limit.md) | What happens when the live plans fill the heap? |
 | | [operator-quotas](operator-quotas.md) | How much memory and airspace may one operator hold? |
 | | [scaling](scaling.md) | What limits many shards on small machines? |
 | | [shard-map](shard-map.md) | How are zones divided between shards? |
+| | [shard-packets](shard-packets.md) | What do packets cost on machines with two cores? |
 | Engine | [conflict-index](conflict-index.md) | How are millions of live flights indexed? |
 | | [guard-and-residue](guard-and-residue.md) | When is a plan indexed, and how does the residue wait? |
 | | [executor-cost](executor-cost.md) | Where does a plan's CPU time go? |
@@ -25,6 +29,7 @@ time; the [manual](../README.md#documentation) describes today's product.
 | | [single-attempt-queue](single-attempt-queue.md) | How does a large plan stay cheap, and a cancelled one free its memory? |
 | | [deferred-attempts](deferred-attempts.md) | How are plans applied above an undecided one? |
 | | [corridor-solver](corridor-solver.md) | Which solver decides corridor formulas? |
+| | [dense-conflicts](dense-conflicts.md) | What do dense conflicts cost every replica? |
 | | [serial-rule](serial-rule.md) | How does a simple oracle replay millions of plans? |
 | | [rule-version-2](rule-version-2.md) | How do the rules change under stored plans? |
 | | [checkable-certificates](checkable-certificates.md) | What does a certificate prove, and how does a forged one fail? |
@@ -39,10 +44,13 @@ time; the [manual](../README.md#documentation) describes today's product.
 | | [clocks](clocks.md) | How does a cluster survive wrong clocks on a majority? |
 | | [cross-shard-plans](cross-shard-plans.md) | How does a plan span shards without locks? |
 | | [shard-failover](shard-failover.md) | How does a request get past a shard's failed nodes? |
+| | [layout-changes](layout-changes.md) | How do shards, regions and corridors change under load? |
 | | [peer-transport](peer-transport.md) | What stalls a TCP link, and what prevents it? |
 | | [protocol-review](protocol-review.md) | What did a review find that the simulator had missed? |
 | Node | [node-structure](node-structure.md) | Why two state machines, and no engine checkpoint? |
 | | [partitions](partitions.md) | How does one node decide on several threads? |
+| | [configuration](configuration.md) | How do rules and settings change at one position? |
+| | [successor-groups](successor-groups.md) | How does a node run two generations, and who deletes the old one? |
 | | [node-health](node-health.md) | When is a node healthy, and what about stalls and full disks? |
 | | [node-runtime](node-runtime.md) | Which threads, and which garbage collector? |
 | | [jit-warm-up](jit-warm-up.md) | How does a new node avoid serving from the interpreter? |
@@ -51,11 +59,13 @@ time; the [manual](../README.md#documentation) describes today's product.
 | | [plan-store](plan-store.md) | Why are plans kept outside RocksDB? |
 | | [maintenance](maintenance.md) | Why do restore and reshard build a new cluster? |
 | | [stored-identity](stored-identity.md) | How are foreign or missing files recognized? |
+| | [retention](retention.md) | When was a plan filed, and how are old plans archived? |
 | Interfaces | [http-api](http-api.md) | What does a request cost? |
 | | [tls-cost](tls-cost.md) | What do TLS and tokens cost, and which TLS library is cheapest? |
 | | [listing-pages](listing-pages.md) | Where may a page of the listing end? |
 | | [read-path](read-path.md) | How do heavy reads stay out of verdicts? |
 | | [latest-reads](latest-reads.md) | What may a node without a majority answer? |
+| | [daily-calls](daily-calls.md) | How are alternatives found, and flights that can wait filed? |
 | | [api-authorization](api-authorization.md) | What may an operator see of others? |
 | | [client-retries](client-retries.md) | When is resending safe? |
 | | [client-multiplexing](client-multiplexing.md) | How does the client avoid multiplying connections and retries? |

@@ -44,7 +44,7 @@ paths:
           schema: {type: string, enum: [plan]}
         - name: operator
           in: query
-          description: Only this operator's plans.
+          description: Only this operator's plans. The default is the caller's, or all with scope authority or read.
           schema: {$ref: "#/components/schemas/Label"}
         - {name: active, in: query, schema: {const: true}}
         - {name: start, in: query, description: With end; only the admitted flights in that window., schema: {$ref: "#/components/schemas/Time"}}
@@ -524,7 +524,7 @@ components:
       in: query
       description: A position. Without it the listing starts at the beginning.
       schema: {type: string}
-    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+    Limit: {name: limit, in: query, description: The default with reference is 10000., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
 
   requestBodies:
     Flight:
@@ -726,7 +726,7 @@ components:
         status: {$ref: "#/components/schemas/Status"}
         active: {$ref: "#/components/schemas/Active"}
         filed_at: {$ref: "#/components/schemas/Time"}
-        decided_at: {$ref: "#/components/schemas/Time"}
+        decided_at: {$ref: "#/components/schemas/Time", description: "When this replica, or the one that it copied from, decided. Absent for plans of release 0.1."}
         position: {type: string}
         session: {type: string}
         conflict: {$ref: "#/components/schemas/Conflict"}
@@ -749,7 +749,7 @@ components:
         replaced_by: {type: string}
         replaced_at: {$ref: "#/components/schemas/Time"}
         replaced_position: {type: string}
-        decided_at: {$ref: "#/components/schemas/Time"}
+        decided_at: {$ref: "#/components/schemas/Time", description: "When this replica, or the one that it copied from, decided. Absent for plans of release 0.1."}
         filed_at: {$ref: "#/components/schemas/Time"}
         position: {type: string}
         conflict: {$ref: "#/components/schemas/Conflict"}
@@ -791,7 +791,7 @@ components:
               layer: {type: integer}
               slot_start: {$ref: "#/components/schemas/Time"}
               units: {type: integer, format: int64}
-              capacity: {type: integer, format: int64}
+              capacity: {type: integer, format: int64, description: The capacity after caps.}
         applied_set: {$ref: "#/components/schemas/AppliedSet"}
     Current: {type: string, description: "The active amendment of this plan, or of the inactive target that excluded it."}
     FlightRequest:
@@ -1043,8 +1043,8 @@ components:
         type: {type: string, enum: [verdict, replacement, closure, progress]}
         position: {type: string}
         plan: {$ref: "#/components/schemas/ListedPlan"}
-        replaced: {$ref: "#/components/schemas/Ids"}
-        covered: {$ref: "#/components/schemas/Ids"}
+        replaced: {$ref: "#/components/schemas/Ids", description: "The caller's plans that the plan withdrew."}
+        covered: {$ref: "#/components/schemas/Ids", description: "The caller's active flights that have yet to pass through the plan's closures."}
     Airspace:
       type: object
       properties:

@@ -43,14 +43,15 @@ final class TokenCommand implements Callable<Integer> {
       defaultValue = "plans",
       paramLabel = "SCOPE",
       description =
-          "Any of plans, constraints, emergency, authority, read and monitor (default: ${DEFAULT-VALUE}).")
+          "Any of plans, constraints, emergency, authority, configuration, read and monitor (default: ${DEFAULT-VALUE}).")
   private Set<Scope> scopes;
 
   @Option(
       names = "--hours",
       defaultValue = "24",
       paramLabel = "N",
-      description = "The token's lifetime (default: ${DEFAULT-VALUE}). A token cannot be revoked.")
+      description =
+          "The token's lifetime (default: ${DEFAULT-VALUE}). To end it sooner, see 'skyway operator revoke-tokens'.")
   private long lifetimeHours;
 
   @Override

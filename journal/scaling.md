@@ -340,3 +340,9 @@ One node in Miami, with 2,440 requests a second on a slow machine, was still sat
 - The default heap above 40,000/s on machines with a slow first touch.
 - The busiest corridor network is still one shard's.
 - The soak, the comparison with Ratis and the loads that cross shards were not repeated.
+
+## The soak of release 0.1.0, in short
+
+With touched heaps of 28 GiB, nodes that held 39 million plans took 40,000 operations/s for 10 minutes. They ended with 61 million, at their
+memory limit. A plan took 382 bytes of memory and 222 of disk. The p99 was 102 to 105 for six minutes. Then one machine lost 2 to 3.6 cores to
+other tenants, and its node refused 1.3% of all operations. A restart took 101 to 122 s. Every verdict was replayed; sessions and real-time order were not checked.

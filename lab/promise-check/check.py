@@ -252,7 +252,7 @@ class Checker:
             return "replaced" if plan_id in self.history.admitted_ids else "not_admitted"
         if not (resources := [resource for resource in plan.layers if resource[1] >= current_slot]):
             return "ended" if plan.layers else "no_reservations"
-        closed = self.history.find_closed_triples(resources, includes)
+        closed = self.history.find_closed_triples(resources, includes, [plan_id])
         is_closed = any(layer in plan.layers[cell, slot] for cell, slot, layer in closed)
         return "closed" if is_closed and not plan.is_emergency else None
 
@@ -324,7 +324,7 @@ class Checker:
             required = {}
             if event["session"]:
                 required["a session read"] = [i for i in omitted_ids if tokens.get(i, "~") <= event["session"]]
-            if event.get("consistency") == "latest":
+            if event.get("consistency") == "latest" and event["answer"].get("denial") not in FINAL_DENIALS:
                 required["a latest read"] = [i for i in omitted_ids if i in times and times[i] < event["sent"]]
             for name, plan_ids in required.items():
                 missing_ids = [plan_id for plan_id in plan_ids if self.is_concerned(event, plan_id)]

@@ -90,9 +90,10 @@ def list_limits(plans, resource, layer):
 
 
 def exceeds_capacity(plans, resource, layer):
-    return any(
+    capacity, *cap_limits = list_limits(plans, resource, layer)
+    return sum_units(plans, resource, layer) > capacity or any(
         sum_units([plan for plan in plans if limit > 0 or not plan.passes_caps], resource, layer) > limit
-        for limit in list_limits(plans, resource, layer)
+        for limit in cap_limits
     )
 
 
@@ -256,9 +257,9 @@ class SerialHistory:
                     entries.append((*resource, layer, units, min(list_limits(plans, resource, layer))))
         return sorted(entries)
 
-    def find_closed_triples(self, resources, includes):
+    def find_closed_triples(self, resources, includes, omitted_ids=()):
         return {
             (*resource, layer)
             for resource in resources
-            for layer in find_closed_layers(self.list_active_plans(resource, includes), resource)
+            for layer in find_closed_layers(self.list_active_plans(resource, includes, omitted_ids), resource)
         }

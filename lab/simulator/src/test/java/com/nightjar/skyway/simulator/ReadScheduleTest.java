@@ -35,7 +35,21 @@ class ReadScheduleTest {
   void refusesCheckOfRuleChangeAtDiscardedPosition() {
     Acknowledgement cancellation = script.submitPlan(healthy, script.createCancellation(flightId));
     script.loop.runFor(6 * SECOND_MICROS);
-    RuleEdit edit = new RuleEdit(1L, List.of(), CellSet.of(), List.of(), List.of(), null);
+
+    assertRefusesCheckOfRuleChange(cancellation.position() - 1);
+  }
+
+  @Test
+  void refusesCheckOfRuleChangeAtPositionWhoseSlotsAreEvicted() {
+    long position = script.submitPlan(healthy, flight).position();
+    script.cluster.skipTime(2 * 3600 * SECOND_MICROS);
+    script.loop.runFor(13 * SECOND_MICROS);
+
+    assertRefusesCheckOfRuleChange(position);
+  }
+
+  private void assertRefusesCheckOfRuleChange(long position) {
+    RuleEdit edit = new RuleEdit(0L, List.of(), CellSet.of(), List.of(), List.of(), null);
     EncodedPlan change =
         PlanCodec.encodePlan(
             new ConfigurationChange(0, edit).toPlan("authority", "capacity"),
@@ -45,10 +59,7 @@ class ReadScheduleTest {
         script
             .simulator
             .getHistory()
-            .runQuery(
-                healthy,
-                new Query.Violations(change),
-                ReadBound.ofExact(cancellation.position() - 1));
+            .runQuery(healthy, new Query.Violations(change), ReadBound.ofExact(position));
 
     assertThat(script.awaitError(read)).isEqualTo(ErrorCode.UNAVAILABLE);
   }

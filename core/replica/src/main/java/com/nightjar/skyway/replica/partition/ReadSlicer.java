@@ -7,12 +7,14 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleViolations;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
@@ -22,6 +24,7 @@ import com.nightjar.skyway.replica.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -83,16 +86,31 @@ final class ReadSlicer {
   <T> Slices<T> sliceQuery(Query<T> query, long position) {
     Window window = query.findWindow();
     Slices<T> slices = createSlices(query, position);
-    return window == null
-        ? slices
-        : new Slices<>(
-            slices.count(),
-            index -> {
-              PlanValidator.validateWindowStart(
-                  window, Positions.getMicros(engine.getAppendPosition()));
-              return slices.runSlice().test(index);
-            },
-            slices.getValue());
+    return new Slices<>(
+        slices.count(),
+        index -> {
+          long appendMicros = Positions.getMicros(engine.getAppendPosition());
+          if (window == null) {
+            requireRecentPosition(position, appendMicros);
+          } else {
+            PlanValidator.validateWindowStart(window, appendMicros);
+          }
+          return slices.runSlice().test(index);
+        },
+        slices.getValue());
+  }
+
+  /**
+   * A query without a window, such as a rule change's, reads the slots from {@code position} on.
+   */
+  private static void requireRecentPosition(long position, long appendMicros) {
+    if (appendMicros - Positions.getMicros(position)
+        > TimeUnit.SECONDS.toMicros(PlanValidator.MAX_PAST_SECONDS)) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the read's position %s is over 1 hour old, so its slots may be evicted"
+              .formatted(Positions.formatPosition(position)));
+    }
   }
 
   @SuppressWarnings("unchecked") // Each case yields the type argument of its query.

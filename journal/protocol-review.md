@@ -218,8 +218,9 @@ These were read, not tested. Neither the corridor solver, admission control nor 
 ## Fifth review: layout changes, the configuration and archives
 
 A model that had written none of the code read the changes from f4d3a33a to aa511ee2 in `replication`, `replica`, the engine's rule changes, the
-server's layout code, `ApiEventLoop` and `ProtocolLoop`. It found no defect in the code that every cluster runs, or in the handover. But 10,200 further
-seeds then found what it had missed: a successor saved an ended flight that had been refused with 400 (c5e398ee). Each test below
+server's layout code, `ApiEventLoop` and `ProtocolLoop`. By reading, it found no defect in the code that every cluster runs, or in the handover. But 10,200 further
+seeds then found what it had missed: a successor saved an ended flight that had been refused with 400 (c5e398ee), and a large read could stop a node (573c9170).
+Later seeds found a successor that took its service time from a minority of wrong clocks. Each test below
 failed before its fix, unless its row says otherwise.
 
 | finding | fix | test |
@@ -259,6 +260,7 @@ One earlier record of three faults passes the corrected checker, which reports a
 These were read, not tested.
 
 - A hand-made archive change can still remove a plan that was not admitted and has no window after the cutoff, such as an excluded amendment of a kept plan. If its filing deadline has not passed, it is decided again when it is resent. No index finds such plans, and `skyway archive` keeps them.
+- A flight filed with `max_delay_seconds` can leave an active duplicate, if two requests race and the node of the higher attempt fails before it cancels that. Its operator is not told. The filing, 29826bba, fa9a3daa and c5e398ee were only read.
 - In every cluster, an acknowledgement now waits until all streams are closed to within 1 s of its position. That delays only `wait_ms=0` during a slow takeover.
 
 ## State of the open findings

@@ -63,4 +63,5 @@ rose from 57 ms to at most 123 ms during the copy.
 | the successor's first start took the wall clocks, as a new cluster does | 1 of 500 seeds: one node's position clock stayed seven months ahead, and it never served | the clock starts from the predecessor's decided position. A clock lag is inherited too |
 | a successor that trailed the clock by 1.5 s refused plans | a handover that stayed undecided for 2.5 s ended in a 503 for a rerouted plan | such requests wait for the end of the copy |
 | a successor judged deadlines before it had copied through S | 1 of 10,200 seeds: it answered 400 for an ended flight, which the predecessor then saved during its 10 s delay of a clock step | an expired plan waits for the end of the copy |
+| a successor was ready with any service time | 1 of 40,000 seeds: its first start sampled three of five wall clocks, two of them two days behind. It took over within the 10 s delay of the correction, and answered 400 for a valid exit | a member is ready only while f + 1 wall clocks bound its service time from each side |
 | only attempts and the configuration held the watermarks | by reading: a stored handover is missing from the configuration while a lower change is deferred | stored handovers count until they are applied |

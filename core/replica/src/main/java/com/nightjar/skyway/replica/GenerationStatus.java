@@ -19,7 +19,9 @@ public record GenerationStatus(
 
   /** The stages of a generation. A restart can return a node to an earlier one. */
   public enum Phase {
-    /** It copies the predecessor's history, or does not vote yet. */
+    /**
+     * It copies the predecessor's history, does not vote yet, or has an unconfirmed service time.
+     */
     COPYING,
     /** It votes and keeps up with the predecessor, so it is ready for the handover. */
     FOLLOWING,

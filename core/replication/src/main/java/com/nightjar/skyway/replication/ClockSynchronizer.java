@@ -11,6 +11,9 @@ import java.util.function.ToLongFunction;
 final class ClockSynchronizer {
   private static final long SAMPLE_LIFETIME_MICROS = 2_000_000;
 
+  /** A wall clock confirms a service time that differs from it by at most this much. */
+  private static final long CONFIRMATION_TOLERANCE_MICROS = 5_000_000;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -22,6 +25,7 @@ final class ClockSynchronizer {
 
   private long shardCorrectionMicros;
   private long predecessorMicros;
+  private boolean isServiceTimeConfirmed;
 
   ClockSynchronizer(
       MemberState member, MemberClock clock, PeerGroup peers, List<StreamReplica> streams) {
@@ -55,7 +59,13 @@ final class ClockSynchronizer {
     return member.isVoting ? clock.position.getLagMicros(getTargetOffsetMicros()) : 0;
   }
 
+  /** See {@link Replicator#isServiceTimeConfirmed}. */
+  boolean isServiceTimeConfirmed() {
+    return isServiceTimeConfirmed;
+  }
+
   void steerClocks() {
+    isServiceTimeConfirmed = false;
     if (member.hasRecoveryQuorum) {
       followPeers(clock.getNowMicros());
     } else {
@@ -129,6 +139,10 @@ final class ClockSynchronizer {
     }
     long offset = clock.service.getOffsetMicros();
     long target = sortAndGetMedian(count);
+    int faultLimit = member.getFaultLimit();
+    isServiceTimeConfirmed =
+        offsets[faultLimit] <= offset + CONFIRMATION_TOLERANCE_MICROS
+            && offsets[count - 1 - faultLimit] >= offset - CONFIRMATION_TOLERANCE_MICROS;
     if (Math.abs(target - offset) > ServiceClock.MAX_SMALL_CORRECTION_MICROS) {
       // The median of some members can be a wrong clock, so a majority of all must agree.
       target = Math.clamp(offset, offsets[count - member.majority], offsets[member.majority - 1]);

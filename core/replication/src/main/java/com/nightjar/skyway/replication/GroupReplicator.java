@@ -210,6 +210,11 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public boolean isServiceTimeConfirmed() {
+    return synchronizer.isServiceTimeConfirmed();
+  }
+
+  @Override
   public void followShards(long differenceMicros, long positionMicros) {
     synchronizer.followShards(differenceMicros, positionMicros);
   }

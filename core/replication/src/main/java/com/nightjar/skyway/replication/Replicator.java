@@ -63,6 +63,12 @@ public interface Replicator {
    */
   long getServiceMicros();
 
+  /**
+   * Returns whether so many wall clocks bound the service time, from each side, that one is
+   * correct. A first start without all members can take its median from a minority of wrong clocks.
+   */
+  boolean isServiceTimeConfirmed();
+
   /** Returns the service time minus the position clock, as of the previous call. */
   long getClockGapMicros();
 

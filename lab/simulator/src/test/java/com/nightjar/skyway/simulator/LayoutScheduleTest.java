@@ -2,6 +2,7 @@ package com.nightjar.skyway.simulator;
 
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LayoutScheduleTest {
   private static final long MAX_VERDICT_MICROS = 500_000;
@@ -296,6 +298,25 @@ final class LayoutScheduleTest {
     assertThat(script.awaitResult(exchange)).isEqualTo(saved);
   }
 
+  /** Two of the three wall clocks that the successor's first start samples are wrong. */
+  @ParameterizedTest
+  @ValueSource(longs = {-86_400, 86_400})
+  void successorTakesOverOnlyWithServiceTimeOfMajority(long errorSeconds) {
+    ScriptedCluster script = new ScriptedCluster(5, 1);
+    List<SimulatedNode> nodes = script.cluster.getNodes();
+    nodes.subList(0, 2).forEach(node -> node.setLargeClockError(errorSeconds * SECOND_MICROS));
+    nodes.subList(3, 5).forEach(SimulatedNode::crashNode);
+    script.loop.scheduleTask(SECOND_MICROS, () -> nodes.forEach(SimulatedNode::startNode));
+
+    finishChange(script, startChange(script, 5, 1));
+
+    for (SimulatedNode node : script.cluster.getNodes()) {
+      assertThat(Objects.requireNonNull(node.getProcess()).getService().getServiceMicros())
+          .isCloseTo(script.cluster.getUnixMicros(), within(SECOND_MICROS));
+    }
+    script.checkPromises();
+  }
+
   @Test
   void removesRegionThatNeverReturns() {
     ScriptedCluster script = new ScriptedCluster(4, 1);
@@ -352,15 +373,19 @@ final class LayoutScheduleTest {
     script.checkPromises();
   }
 
-  /** Starts a successor with more corridors in the first regions, and waits until it is ready. */
+  /** Starts a successor with more corridors in the first regions. */
+  private static LayoutChange startChange(ScriptedCluster script, int regionCount, int shardCount) {
+    return new LayoutChange(
+        script.cluster,
+        script.simulator.getHistory(),
+        new SmallAirspace(shardCount, 2, 1),
+        LayoutChange.selectMachines(
+            script.cluster, IntStream.range(0, regionCount).boxed().toList(), shardCount));
+  }
+
+  /** Starts a successor, and waits until it is ready. */
   static LayoutChange prepareChange(ScriptedCluster script, int regionCount, int shardCount) {
-    LayoutChange change =
-        new LayoutChange(
-            script.cluster,
-            script.simulator.getHistory(),
-            new SmallAirspace(shardCount, 2, 1),
-            LayoutChange.selectMachines(
-                script.cluster, IntStream.range(0, regionCount).boxed().toList(), shardCount));
+    LayoutChange change = startChange(script, regionCount, shardCount);
     change.setDecision(LayoutChange.Decision.WAIT);
     script.cluster.requireProgress("the successor", 10 * SECOND_MICROS, change::isReady);
     script.loop.runFor(3 * SECOND_MICROS);

@@ -277,6 +277,7 @@ public final class Sequencer {
 
   private void exchangeReports() {
     raiseOrigin();
+    registry.publishServiceTimeConfirmation(replicator.isServiceTimeConfirmed());
     if (registry.getPredecessorPosition() != Positions.ORIGIN) {
       replicator.followPredecessor(
           Positions.getMicros(registry.getPredecessorPosition()) + PREDECESSOR_DELAY_MICROS);

@@ -57,6 +57,7 @@ public final class StatusRegistry {
   private volatile long outageEndMicros;
   private volatile long highestEntryPosition;
   private volatile boolean hasDurableStart;
+  private volatile boolean isServiceTimeConfirmed;
   private volatile long predecessorPosition;
   private final AtomicReference<Configuration> configuration =
       new AtomicReference<>(Configuration.INITIAL);
@@ -141,6 +142,11 @@ public final class StatusRegistry {
   /** Adds what one partition knows. Unlike the other values, this one has several writers. */
   public void publishGenerationRange(GenerationRange range) {
     generationRange.accumulateAndGet(range, GenerationRange::mergeRange);
+  }
+
+  /** A successor is ready for the handover only while {@code isConfirmed} is true. */
+  public void publishServiceTimeConfirmation(boolean isConfirmed) {
+    isServiceTimeConfirmed = isConfirmed;
   }
 
   /** Sets how far the predecessor had decided at the last page of its history. */
@@ -373,7 +379,9 @@ public final class StatusRegistry {
     if (range.isAbandoned()) {
       return GenerationStatus.Phase.ABANDONED;
     }
-    return isHealthy() ? GenerationStatus.Phase.FOLLOWING : GenerationStatus.Phase.COPYING;
+    return isHealthy() && isServiceTimeConfirmed
+        ? GenerationStatus.Phase.FOLLOWING
+        : GenerationStatus.Phase.COPYING;
   }
 
   private boolean hasReached(long position) {

@@ -56,6 +56,17 @@ rose from 57 ms to at most 123 ms during the copy.
   zones of a cancellation's targets, and the zones of a plan that was encoded with the old corridors.
 - 1,200 seeds with all faults started 2,248 changes, of which 1,997 took over and the others were abandoned. All passed.
 
+## Open failure
+
+Seed 20028025, one of 40,000, makes no progress. A new group of three started while one member was down, and a second member's disk was erased before
+the first had voted. A disk that was never used looks like an erased one, so two of three were empty, and recovery waits for an operator. Without the change,
+the group would have recovered from the same faults. The simulator allows this schedule because it counts only replaced disks as damaged.
+
+| option | why it is not built |
+|---|---|
+| hand over only once every member has voted | no change could finish while a node that stays is down |
+| let the predecessor's disk prove that the successor's was never used | it changes the recovery quorums, which needs a new safety argument, and does not cover new machines |
+
 ## What failed
 
 | first version | how it showed | change |

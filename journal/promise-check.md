@@ -21,6 +21,75 @@ operators send 250 operations/s, open loop, to random nodes, dead ones included.
 
 `check.py` replays the final listing through its own brute-force serial rule, and compares every observation with that replay.
 
+## Online changes, and the last check of 0.2.0
+
+The checks below were added from the documents, by someone who wrote none of the product except the fix b4ff00b3. Product code was read only after a failure.
+
+### Promises of the changes
+
+| Promise | Check |
+|---|---|
+| A plan is judged under the version of its position; the later change decides from its own start | the serial rule with capacities and retirements for each slot, in verdicts, cores, dry runs and occupancy |
+| A change is excluded exactly if its base is old or active plans break it | the same replay. Two administrators race, each about every 1.5 s, with starts near the newest windows |
+| An acknowledged change survives; a version is the same everywhere; a latest read includes it | every answer, exit code and read of `/v1/configuration` |
+| Suspension gives 403; a revoked token or key gives 401; other tokens stay valid; a refusal saves nothing | plans sent between two equal readings of a node's version |
+| A quota limits the request rate | a burst at each node |
+| Counts and listings omit changes, and the digest covers them | the existing checks |
+| A chain of incremental backups holds everything | backups throughout the faults; the restore must print the final digest |
+| A layout change keeps ids, positions and verdicts, also while nodes fail | all checks across five changes. During each, one region gets SIGKILL or SIGTERM, or all remaining nodes get SIGKILL |
+| An archived plan gets no second verdict; lasting constraints and their cancellations stay | `regressions.py --group archive`: a region is down, all nodes are killed 5 s after the change, and a disk is erased |
+
+### Results on f8f52c88
+
+Recorded runs are secure, with HTTP/2 and 150 operations/s. Each had its own virtual machine of 8 cores.
+**No acknowledged plan or change was lost, and no verdict or read was wrong. One check and ten simulator seeds fail.**
+
+| Regions × shards | Run | Result |
+|---|---|---|
+| 3 × 2, on six machines | changes and seven repartitionings; **power loss** of all machines four times, and of one three times | 16,849 plans and 249 versions, no violation |
+| 3 × 1 | changes, 19 faults | 21,736 plans, no violation |
+| 3 × 2 | changes, 19 faults, divided among five runs | 21,075 plans, no violation |
+| 3 × 1 | changes, five layout changes, empty disks | 11,049 plans, **one API opened early** |
+| 3 × 2 | changes, five layout changes | 10,238 plans, no violation |
+| 5 × 1 | upgrade after SIGTERM, 19 faults | 20,139 plans, no violation |
+| 3 × 2 | upgrade after SIGKILL, 3 faults | 4,858 plans, no violation |
+| 3 × 1 | changes, 3 faults | 4,050 plans, no violation; all 35 planted errors reported |
+| | `regressions.py`, `edges.py`, `memory.py` | 335 of 335, 212 of 212, 152 of 152 |
+| | simulator, 102,000 seeds from 20100000 | **10 fail, all by `NO_PROGRESS`** |
+
+| Failure on that commit | Evidence |
+|---|---|
+| After a handover, a node of the new generation stays `COPYING` until the timeout | Seeds 20113645, 20126565, 20127161, 20133937, 20160925, 20172481 and 20198189. The old generation has ended. Seed 20126565 has one region, so that shard has no active node. |
+| A shard refuses plans after clock faults, without a layout change | Seed 20125754. Its positions are 13,551 s ahead of its clock and of the other shard. The cause is unknown. |
+| A new group waits for recovery | Seeds 20123193 and 20134517 report that too few disks hold data. In the similar seed 20028025, one of three disks was never used and another was erased, so waiting is right. |
+| A node that a layout change added, restarted with an empty disk, answers 503 for about 3 s instead of keeping its ports closed | Its cluster directory still describes the pending change, so it takes itself for a new node. The check is unchanged. |
+
+Eight attempts aborted, and were repeated with the same seeds:
+
+- In three, a node could not bind a port, because the default ports lay in those machines' ephemeral range.
+- The power-loss recorder gave up after three layout commands within one outage. It now waits between them.
+- The repeated 3 × 2 layout run could not reuse a removed node's directory, which was an error of the recorder.
+- `edges.py` and `memory.py` got 503 and 504 on a shared machine with a load average above 100. A further run of `edges.py` lacked grpcurl.
+
+### Earlier findings
+
+| Run | Finding | Outcome |
+|---|---|---|
+| 10,200 seeds on 6be4f141 | 7 seeds: a large read at a discarded position stopped the node | 573c9170, which was made independently |
+| | 1: a successor answered 400 while its predecessor could still save the plan | c5e398ee |
+| 40,000 seeds on 0dfdec3b | 7: a rule change's dry run at a position hours old missed evicted flights | b4ff00b3 answers 503. `ReadScheduleTest` fails without it |
+| | 3: wrong refusals during layout changes; 1: seed 20028025, above | two pass on later commits; f8f52c88 is for the third |
+| 19 faults with changes, at a load average of 45 | one 503 after a fault, and one for a read on a minority, whose other node took 0.38 s for a local read | probably CPU starvation |
+
+The check itself had five wrong expectations. A second reader confirmed each correction: a change's start rounds up to a slot; a quota counts a small
+plan as less than one flight; an emergency does not pass a cell capacity of 0; a plan's own freeze does not deny its clearance; and a denial that cannot change needs no majority.
+
+### Still not checked
+
+- Outside issuers, memory and zone quotas, `operator plans --withdraw`, the end of a suspended operator's feed, `layout abort` and `--rebalance`.
+- On real processes: network partitions during a layout change, an archive of more than 15 plans, the space that it frees, and power loss while archiving.
+- Twelve regions, overload, full disks, gRPC under faults, and the default warm-up and compiler.
+
 ## Release 0.2.0
 
 The checker was updated from the documents alone. Product code was read only after a failure. The later sections describe 0.1.0.

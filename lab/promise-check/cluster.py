@@ -113,7 +113,8 @@ class Cluster:
     def connect_clients(self):
         tls_context = ssl.create_default_context(cafile=self.directory / "cluster/ca.crt") if self.is_secure else None
         for name, node in self.nodes.items():
-            self.clients.setdefault(name, self.client_type(node["api_port"], tls_context, node["host"]))
+            if name not in self.clients or self.clients[name].port != node["api_port"]:
+                self.clients[name] = self.client_type(node["api_port"], tls_context, node["host"])
 
     def issue_token(self, operator, scope, hours=24):
         options = [f"--cluster={self.directory / 'cluster'}", f"--operator={operator}", f"--scope={scope}"]

@@ -9,6 +9,7 @@ from airspace import ADDED_NETWORK, create_airspace_json
 from faults import Faults
 
 MAX_ATTEMPT_COUNT = 3
+RETRY_DELAY_SECONDS = 10  # The command fails at once while all nodes are down.
 LAYOUT_SCENARIOS = ["add_corridors", "add_shard", "add_region", "remove_shard", "remove_region"]
 
 
@@ -16,6 +17,7 @@ async def run_layout_change(changes, option):
     for _ in range(MAX_ATTEMPT_COUNT):
         if (exit_code := await changes.run_command("layout", "change", option)) == 0:
             return
+        await asyncio.sleep(RETRY_DELAY_SECONDS)
     raise RuntimeError(f"layout change {option} exited with {exit_code} in attempt {MAX_ATTEMPT_COUNT}")
 
 
@@ -60,6 +62,8 @@ class LayoutFaults(Faults):
         for name in cluster.nodes.keys() - nodes:
             await asyncio.to_thread(cluster.processes[name].wait, 60)
             del cluster.processes[name]
+            shutil.rmtree(cluster.directory / f"cluster-{name}")
+            (cluster.directory / f"cluster/nodes/{name}/node.crt").unlink(missing_ok=True)
         cluster.nodes, self.all_nodes = nodes, list(nodes)
         cluster.connect_clients()
 

@@ -62,10 +62,24 @@ Seed 20028025, one of 40,000, makes no progress. A new group of three started wh
 the first had voted. A disk that was never used looks like an erased one, so two of three were empty, and recovery waits for an operator. In this seed the first member had lost
 its old disk too, but a crash alone has the same effect. The simulator allows this schedule because it counts only replaced disks as damaged.
 
+Seeds 20123193, 20134517 and 30000257 have the same cause. The predecessor has ended in each, so the waiting group's area has no service.
+Of the last fifth of their submissions, 31 of 527, 0 of 938 (one shard) and 43 of 868 got a verdict.
+
 | option | why it is not built |
 |---|---|
 | hand over only once every member has voted | no change could finish while a node that stays is down |
 | let the predecessor's disk prove that the successor's was never used | it changes the recovery quorums, which needs a new safety argument, and does not cover new machines |
+
+## Stalls after a time skip
+
+Nine of about 102,000 seeds on f8f52c88 made no progress. Two are the open failure above. The other seven pass with these changes.
+
+| seeds | cause | verdicts in the last fifth of the submissions | change |
+|---|---|---|---|
+| 20113645, 20126565, 20127161, 20160925, 20172481, 20198189 | `CopyPacer` counted a time skip of 160 to 6,136 s as a page's work, and delayed the next page by 276 to 18,410 s. One new shard thus had not copied the handover when the predecessor ended | 5 to 27% | a page is delayed by at most 1 s |
+| 20125754, without a layout change | after a time skip of 13,592 s, one member of four logged positions at the new time, and all nodes crashed. Another member voted first, with a clock from its older log, and the others adopted it. The recovered positions then closed every stream 3.8 hours ahead of the clock, so that shard decided no plan | 22% | the position clock follows the lowest watermark once that leads it by more than the 5-minute budget, but never past the service time |
+
+The threshold keeps future stamps, which lead by seconds, from advancing the clock.
 
 ## What failed
 

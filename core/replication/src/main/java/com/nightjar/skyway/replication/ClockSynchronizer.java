@@ -99,11 +99,17 @@ final class ClockSynchronizer {
                   clock.getServiceMicros());
     }
     // Watermarks follow the clock, so one below the decided plans would decide nothing more.
-    long closedPosition =
-        streams.stream().mapToLong(StreamReplica::getWatermark).min().orElseThrow();
     long decidedMicros =
-        Positions.getMicros(Math.max(closedPosition, peers.findHighestStoredPosition()));
+        Positions.getMicros(Math.max(findClosedPosition(), peers.findHighestStoredPosition()));
     clock.position.startClock(now, Math.max(startMicros, decidedMicros) - now);
+  }
+
+  private long findClosedPosition() {
+    long position = Long.MAX_VALUE;
+    for (StreamReplica stream : streams) {
+      position = Math.min(position, stream.getWatermark());
+    }
+    return position;
   }
 
   /** A member in a new region learns the predecessor's clock only from its peers. */
@@ -117,6 +123,11 @@ final class ClockSynchronizer {
 
   private void followPeers(long now) {
     long reachedOffset = Math.max(reachedMicros, predecessorMicros) - now;
+    // No stamp leads its clock by the budget, so a clock from before a restart closed the streams.
+    long closedOffset = Positions.getMicros(findClosedPosition()) - now;
+    if (closedOffset - clock.position.getOffsetMicros(now) > PositionClock.MAX_BUDGET_MICROS) {
+      reachedOffset = Math.max(reachedOffset, closedOffset);
+    }
     long minServiceOffset = clock.service.getOffsetMicros();
     long maxServiceOffset = minServiceOffset;
     for (PeerLink link : peers.getLinks()) {

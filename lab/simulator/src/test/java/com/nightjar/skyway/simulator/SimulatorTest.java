@@ -25,6 +25,12 @@ final class SimulatorTest {
   }
 
   @Test
+  void raisesPositionClockToRecoveredWatermarks() {
+    SimulationConfig config = SimulationConfig.createRandom(20_125_754, PlantedBug.NONE);
+    assertThatCode(() -> Simulator.runSimulation(config)).doesNotThrowAnyException();
+  }
+
+  @Test
   void replaysEachSeedExactly() {
     for (long seed = 1; seed <= 10; seed++) {
       SimulationConfig config = SimulationConfig.createRandom(seed, PlantedBug.NONE);

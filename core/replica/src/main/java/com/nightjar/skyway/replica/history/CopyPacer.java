@@ -10,6 +10,9 @@ final class CopyPacer {
   private static final int MIN_SPEEDUP = 3;
   private static final long UNKNOWN_MICROS = -1;
 
+  /** Bounds the delay of a page, because {@code workMicros} includes any pause or outage. */
+  private static final long MAX_DELAY_MICROS = 1_000_000;
+
   private long postMicros;
   private long spanMicros;
   private long workMicros;
@@ -27,6 +30,7 @@ final class CopyPacer {
     if (workMicros == UNKNOWN_MICROS) {
       workMicros = elapsedMicros;
     }
-    return elapsedMicros >= Math.min(MAX_SLOWDOWN * workMicros, spanMicros / MIN_SPEEDUP);
+    return elapsedMicros >= workMicros + MAX_DELAY_MICROS
+        || elapsedMicros >= Math.min(MAX_SLOWDOWN * workMicros, spanMicros / MIN_SPEEDUP);
   }
 }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,5 +16,15 @@ class CopyPacerTest {
     pacer.recordPage(0, historyMicros);
     assertThat(LongStream.range(workMicros, 10_000).filter(pacer::pollPermission).findFirst())
         .hasValue(expectedMicros);
+  }
+
+  @Test
+  void delaysPageByAtMostOneSecondAfterPause() {
+    long pauseMicros = 160_000_000;
+    CopyPacer pacer = new CopyPacer();
+    pacer.recordPage(0, 100 * pauseMicros);
+
+    assertThat(pacer.pollPermission(pauseMicros)).isFalse();
+    assertThat(pacer.pollPermission(pauseMicros + 1_000_000)).isTrue();
   }
 }

@@ -42,13 +42,14 @@ The checks below were added from the documents, by someone who wrote none of the
 ### Results on f8f52c88
 
 Recorded runs are secure, with HTTP/2 and 150 operations/s. Each had its own virtual machine of 8 cores.
-**No acknowledged plan or change was lost, and no verdict or read was wrong. One check and ten simulator seeds fail.**
+**No acknowledged plan or change was lost, and no verdict was wrong. Two checks and ten simulator seeds fail.**
 
 | Regions × shards | Run | Result |
 |---|---|---|
 | 3 × 2, on six machines | changes and seven repartitionings; **power loss** of all machines four times, and of one three times | 16,849 plans and 249 versions, no violation |
 | 3 × 1 | changes, 19 faults | 21,736 plans, no violation |
 | 3 × 2 | changes, 19 faults, divided among five runs | 21,075 plans, no violation |
+| 3 × 2 | the same 19 faults in one run | 18,453 plans, **one clearance differs** |
 | 3 × 1 | changes, five layout changes, empty disks | 11,049 plans, **one API opened early** |
 | 3 × 2 | changes, five layout changes | 10,238 plans, no violation |
 | 5 × 1 | upgrade after SIGTERM, 19 faults | 20,139 plans, no violation |
@@ -62,6 +63,7 @@ Recorded runs are secure, with HTTP/2 and 150 operations/s. Each had its own vir
 | After a handover, a node of the new generation stays `COPYING` until the timeout | Seeds 20113645, 20126565, 20127161, 20133937, 20160925, 20172481 and 20198189. The old generation has ended. Seed 20126565 has one region, so that shard has no active node. |
 | A shard refuses plans after clock faults, without a layout change | Seed 20125754. Its positions are 13,551 s ahead of its clock and of the other shard. The cause is unknown. |
 | A new group waits for recovery | Seeds 20123193 and 20134517 report that too few disks hold data. In the similar seed 20028025, one of three disks was never used and another was erased, so waiting is right. |
+| One of 1,062 clearances was denied as `ended`, where the check expected `cleared` | The node compares the exact end, and the check the end of its slot. That probably explains it, but the record was not kept. The check is unchanged. |
 | A node that a layout change added, restarted with an empty disk, answers 503 for about 3 s instead of keeping its ports closed | Its cluster directory still describes the pending change, so it takes itself for a new node. The check is unchanged. |
 
 Eight attempts aborted, and were repeated with the same seeds:

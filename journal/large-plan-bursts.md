@@ -91,3 +91,6 @@ Beside other operators, the rate now stays at 8,500 until the demand has lasted 
 |---|---|---|---|
 | follows the idle time | 161 to 392 | 2,769 | 11,891 |
 | **fixed for a burst** (a prototype that told bursts by a 9.5 s timer) | 106 to 127 | 4,920 | 0 |
+
+**Both changes (4cc59616) were reverted.** With them, `QuotaScheduleTest` failed: after a restart, a node that one operator had filled to its quota refused even a cancellation.
+We infer that the rebuilt index was larger than the one before the restart, but did not find where.

@@ -103,3 +103,15 @@ Its gain was not measured alone.
 
 Only 3% of the deciding threads' samples were in interpreted or C1 code, and default inlining limits changed their time by 2% in a paired run. So compilation does not explain
 14 µs a plan against 7 in the engine alone. We suspect that the machine's virtual CPUs share physical cores.
+
+## Against cd7baca on a busy host
+
+Alternating, checked runs of 22 s of the rush at 40,000/s, with 3fd8526e. The host withheld up to 8 cores, and the new node suffered more from that. Its first second is better.
+
+| build | steal, cores | p99 | p99 of the first second | cores |
+|---|---|---|---|---|
+| cd7baca | 6.4; 5.2; 2.1 | 250; 103; 99 | 492; 966; 555 | 16 |
+| 3fd8526e | 7.8; 0.4; 4.4 | 924; 109; 180 | 367; 97; 99 | 18 to 19 |
+
+The old node moved a waiting thread to another CPU. The new one's slow seconds also came mostly after the twelfth, and in other runs its memory grew to 4.3 GB, beyond the heap that it had touched.
+Neither cause was tested.

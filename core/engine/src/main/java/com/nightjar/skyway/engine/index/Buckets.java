@@ -266,9 +266,6 @@ final class Buckets {
   }
 
   private static int getSmallCapacity(int minCapacity) {
-    if (minCapacity > 0 && minCapacity <= WordArena.MIN_RUN_SIZE) {
-      return WordArena.MIN_RUN_SIZE;
-    }
     int step = Math.max(WordArena.SIZE_STEP, Integer.highestOneBit(minCapacity) >>> GROWTH_BITS);
     return (minCapacity + step - 1) & -step;
   }

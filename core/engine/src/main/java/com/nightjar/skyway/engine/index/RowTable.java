@@ -15,8 +15,8 @@ final class RowTable {
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final int MIN_SLOT_COUNT = 8;
 
-  private static final int LOWEST_MAX_LOAD_PERCENT = 58;
-  private static final int MAX_LOAD_PERCENT_MASK = 15;
+  private static final int LOWEST_MAX_LOAD_PERCENT = 40;
+  private static final int MAX_LOAD_PERCENT_MASK = 31;
 
   /** It differs between tables, so that those that fill alike do not all double at once. */
   private final int maxLoadPercent;

@@ -52,11 +52,8 @@ public final class WordArena {
   private static final long[] NO_CHUNK = {};
   private static final int MIN_CHUNK_SIZE = 1024;
 
-  /** Every run's size is a multiple of it, or is {@link #MIN_RUN_SIZE}. */
+  /** Every run's size is a multiple of it. */
   static final int SIZE_STEP = 8;
-
-  /** Two such runs are cut together, which keeps longer ones aligned to cache lines. */
-  static final int MIN_RUN_SIZE = SIZE_STEP / 2;
 
   static final int MAX_RUN_SIZE = 4096;
 
@@ -64,8 +61,7 @@ public final class WordArena {
   private static final int PREFETCH_BATCH_SIZE = 512;
 
   /** By size, the addresses of the free runs. A list through the runs would miss the cache. */
-  private final @Nullable IntArrayList[] freeRuns =
-      new IntArrayList[MAX_RUN_SIZE / MIN_RUN_SIZE + 1];
+  private final @Nullable IntArrayList[] freeRuns = new IntArrayList[MAX_RUN_SIZE / SIZE_STEP + 1];
 
   private final int[] prefetchAddresses = new int[PREFETCH_BATCH_SIZE];
   private int prefetchCount;
@@ -135,7 +131,7 @@ public final class WordArena {
       }
     }
     for (int sizeClass = 0; sizeClass < freeRuns.length; sizeClass++) {
-      int size = sizeClass * MIN_RUN_SIZE;
+      int size = sizeClass * SIZE_STEP;
       for (int address = part.reuseRun(size); address != NULL; address = part.reuseRun(size)) {
         freeRun(Runs.createRun(address, 0, size));
       }
@@ -161,7 +157,7 @@ public final class WordArena {
 
   /** Returns the address of a free run of {@code size} words, or {@link #NULL}. */
   int reuseRun(int size) {
-    IntArrayList addresses = freeRuns[size / MIN_RUN_SIZE];
+    IntArrayList addresses = freeRuns[size / SIZE_STEP];
     if (addresses == null || addresses.isEmpty()) {
       return NULL;
     }
@@ -173,11 +169,6 @@ public final class WordArena {
   int allocateRun(int size) {
     int address = reuseRun(size);
     if (address != NULL) {
-      return address;
-    }
-    if (size == MIN_RUN_SIZE) {
-      address = allocateRun(SIZE_STEP);
-      freeRun(Runs.createRun(address + size, 0, size));
       return address;
     }
     if (size > recycledCount && size <= maxFreeBlockSize) {
@@ -218,7 +209,7 @@ public final class WordArena {
 
   /** Makes a run available again. Its words keep their values until then. */
   void freeRun(long run) {
-    int sizeClass = Runs.getCapacity(run) / MIN_RUN_SIZE;
+    int sizeClass = Runs.getCapacity(run) / SIZE_STEP;
     if (sizeClass > 0) {
       IntArrayList addresses = freeRuns[sizeClass];
       if (addresses == null) {

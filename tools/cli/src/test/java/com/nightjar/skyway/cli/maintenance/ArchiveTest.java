@@ -105,7 +105,8 @@ class ArchiveTest {
       assertThat(runInquiry(1, 98)).contains("only in the archive");
       assertThat(runInquiry(0, 45)).contains("boundary");
       assertThat(runInquiry(0, 98, "--archive=" + archive, "--held")).contains("flown");
-      assertThat(runInquiry(0, 60, "--archive=" + archive)).contains("booking", "replaced at");
+      assertThat(runInquiry(0, 60, "--archive=" + archive))
+          .contains("booking", "cancelled by acme/cancel at");
       assertThat(runInquiry(0, 60, "--archive=" + archive, "--held")).doesNotContain("booking");
 
       assertThat(runArchive(0, 10)).contains("Archived 3 plans");

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** A node's data directory, locked against other processes and checked against its identity. */
 public final class DataDirectory implements Closeable {
   /** Rises with each change to any file in the directory that older versions cannot read. */
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";
 

@@ -23,10 +23,14 @@ import org.locationtech.jts.operation.distance.IndexedFacetDistance;
  * Finds every cell that a shape may touch, by a breadth-first search from one of its points.
  *
  * <p>Distances are measured in a projection that never overstates them, so an error can only add a
- * cell. One instance has one budget of cells, which bounds the time that a file can take.
+ * cell. One instance limits the distinct cells of all its shapes, and their sum, which bounds the
+ * time that a file can take.
  */
 final class CellCover {
   static final int MAX_CELL_COUNT = 500_000;
+
+  private static final int MAX_MEAN_OVERLAP = 4;
+  private static final int MIN_SUMMED_CELL_LIMIT = 100_000;
 
   /** The shortest degree of latitude on the WGS84 ellipsoid. */
   private static final double MIN_METERS_PER_DEGREE = 110_570;
@@ -39,12 +43,14 @@ final class CellCover {
   private final int resolution;
   private final double edgeMeters;
   private final int maxCellCount;
-  private long remainingCellCount;
+  private final long maxSummedCellCount;
+  private final Set<Long> coveredCells = new HashSet<>();
+  private long summedCellCount;
 
   CellCover(int resolution, int maxCellCount) {
     this.resolution = resolution;
     this.maxCellCount = maxCellCount;
-    remainingCellCount = maxCellCount;
+    maxSummedCellCount = Math.max(MIN_SUMMED_CELL_LIMIT, (long) MAX_MEAN_OVERLAP * maxCellCount);
     edgeMeters = Cells.H3.getHexagonEdgeLengthAvg(resolution, LengthUnit.m);
   }
 
@@ -109,15 +115,29 @@ final class CellCover {
         }
       }
     }
-    remainingCellCount -= cover.size();
+    summedCellCount += cover.size();
+    coveredCells.addAll(cover);
+    if (coveredCells.size() > maxCellCount) {
+      throw createLimitError();
+    }
     return cover;
   }
 
-  /** Raises {@link RequestException} unless {@code cellCount} more cells are within the limit. */
+  /** Raises {@link RequestException} unless a shape of {@code cellCount} cells can be covered. */
   void requireBudget(long cellCount) {
-    if (cellCount > remainingCellCount) {
+    if (cellCount > maxCellCount) {
       throw createLimitError();
     }
+    if (summedCellCount + cellCount > maxSummedCellCount) {
+      throw RequestException.createLimitExceeded(
+          "the legs and volumes sum to more than the limit of %d (shape, cell) pairs; use fewer points or a smaller margin, or split the input",
+          maxSummedCellCount);
+    }
+  }
+
+  /** Returns whether the cell of {@code location} belongs to any cover so far. */
+  boolean hasCoveredLocation(LatLng location) {
+    return coveredCells.contains(Cells.H3.latLngToCell(location.lat, location.lng, resolution));
   }
 
   RequestException createLimitError() {

@@ -89,6 +89,8 @@ public final class CoordinateConverter {
   }
 
   private static String renameOptions(String message) {
-    return OPTION_NAME.matcher(message).replaceAll(match -> match.group(1).replace('-', '_'));
+    return OPTION_NAME
+        .matcher(message.replace(FreeFormAttributes.OPTION_HINT, ""))
+        .replaceAll(match -> match.group(1).replace('-', '_'));
   }
 }

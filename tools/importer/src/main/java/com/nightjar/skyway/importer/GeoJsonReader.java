@@ -2,18 +2,24 @@ package com.nightjar.skyway.importer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.model.RequestException;
+import com.uber.h3core.util.LatLng;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads RFC 7946 GeoJSON. Zones go to {@link GeozoneReader}. */
 final class GeoJsonReader {
   private static final AllowList GEOMETRY_FIELDS =
-      AllowList.parseNames("type coordinates geometries bbox crs properties");
+      AllowList.parseNames("type coordinates bbox crs properties");
+  private static final AllowList COLLECTION_FIELDS =
+      AllowList.parseNames("type geometries bbox crs properties");
   private static final AllowList FEATURE_FIELDS =
       AllowList.parseNames("type features geometry properties bbox crs metadata");
   private static final AllowList ROUTE_PROPERTIES = AllowList.parseNames("start_time end_time");
@@ -25,6 +31,8 @@ final class GeoJsonReader {
 
   private final ImportContext context;
   private final List<Feature> features = new ArrayList<>();
+  private final Set<String> checkedRoutePaths = new HashSet<>();
+  private boolean hasClosures;
 
   GeoJsonReader(ImportContext context) {
     this.context = context;
@@ -39,61 +47,207 @@ final class GeoJsonReader {
         throw new JsonField("crs", crs).createError("WGS84 longitude and latitude (EPSG:4326)");
       }
     }
-    switch (root.getField("type").readText()) {
-      case "FeatureCollection" ->
-          root.getField("features").listElements().forEach(this::readFeature);
-      case "Feature" -> readFeature(root);
-      default -> readGeometry(root, root.getField("properties"));
+    if (root.getField("type").readText().equals("FeatureCollection")
+        && !root.hasField("features")) {
+      throw root.getField("features").createError("an array");
+    }
+    List<GeoJsonFeature> members = GeoJsonFeature.listFeatures(root);
+    hasClosures =
+        context.options().polygonRole() == AreaRole.CLOSURE
+            || members.stream().anyMatch(this::isClosure);
+    for (GeoJsonFeature member : members) {
+      boolean isFlight =
+          (hasType(member, "LineString") && ClosureGeometry.hasRouteOptions(context.options()))
+              || (context.options().polygonRole() == AreaRole.RESERVATION && !isClosure(member));
+      context.readFeature(
+          member.readName("area"), hasClosures && !isFlight, () -> readFeature(member));
+    }
+    if (hasClosures) {
+      rejectForeignGeometry(root);
     }
     return features;
   }
 
-  private void readFeature(JsonField feature) {
-    JsonField geometry = feature.getField("geometry");
-    checkAttributes(feature, FEATURE_FIELDS, Set.of());
+  private boolean isClosure(GeoJsonFeature feature) {
+    return GeozoneReader.isZone(feature)
+        || (context.options().polygonRole() == null && hasType(feature, "Polygon"));
+  }
+
+  private static boolean hasType(GeoJsonFeature feature, String typeSuffix) {
+    return feature.getGeometry().node().findValuesAsText("type").stream()
+        .anyMatch(type -> type.endsWith(typeSuffix));
+  }
+
+  /** Reports each polygon in a member of a feature or collection that RFC 7946 does not define. */
+  private void rejectForeignGeometry(JsonField value) {
+    if (value.node().isArray()) {
+      value.listElements().forEach(this::rejectForeignGeometry);
+    }
+    for (String name : value.listFieldNames()) {
+      JsonField member = value.getField(name);
+      if (name.equals("features")) {
+        rejectForeignGeometry(member);
+      } else if (!FEATURE_FIELDS.containsName(name)
+          && (!name.equals("geometries") || value.hasField("geometry"))
+          && !context.options().ignoredAttributes().contains(name)
+          && member.node().findValuesAsText("type").stream()
+              .anyMatch(type -> type.endsWith("Polygon"))) {
+        context.rejectZone(name, member.createError("polygons only in the geometry of a feature"));
+      }
+    }
+  }
+
+  private void readFeature(GeoJsonFeature feature) {
+    JsonField geometry = feature.getGeometry();
+    if (!feature.isBareGeometry()) {
+      checkAttributes(feature.object(), FEATURE_FIELDS, Set.of());
+    }
     if (GeozoneReader.isZone(feature)) {
+      checkInheritedSize(feature);
       new GeozoneReader(context).readFeature(feature).ifPresent(features::add);
     } else if (geometry.isPresent()) {
-      readGeometry(geometry, feature.getField("properties"));
+      readGeometry(feature);
+    } else if (hasClosures) {
+      throw geometry.createError("a polygon");
     } else {
       context.addWarning(geometry.path() + " is missing, so the feature is skipped");
     }
   }
 
   /** The lines of one feature are flown in order, and its polygons form one area. */
-  private void readGeometry(JsonField geometry, JsonField properties) {
+  private void readGeometry(GeoJsonFeature feature) {
     List<JsonField> lines = new ArrayList<>();
     List<JsonField> polygons = new ArrayList<>();
-    collectMembers(geometry, lines, polygons);
-    if (!lines.isEmpty()) {
-      addRoute(
-          listParts(lines).stream().flatMap(line -> line.listElements().stream()).toList(),
-          properties);
+    List<JsonField> points = new ArrayList<>();
+    for (JsonField geometry : streamGeometries(feature.getGeometry()).toList()) {
+      switch (geometry.getField("type").readText()) {
+        case "LineString", "MultiLineString" -> lines.add(geometry);
+        case "Polygon", "MultiPolygon" -> polygons.add(geometry);
+        case "Point", "MultiPoint" -> points.add(geometry);
+        case "GeometryCollection" -> checkAttributes(geometry, COLLECTION_FIELDS, Set.of());
+        default -> throw geometry.getField("type").createError("a GeoJSON type");
+      }
     }
-    if (!polygons.isEmpty()) {
-      addArea(polygons, properties);
+    if (hasClosures && lines.isEmpty() && polygons.isEmpty() && points.isEmpty()) {
+      throw feature.getGeometry().createError("a polygon");
     }
-    if (lines.isEmpty() && polygons.isEmpty() && properties.hasField("radius")) {
-      context.rejectZone(
-          properties.getField("name").readName("point"),
-          properties
-              .getField("radius")
-              .createError("a polygon or an ED-318 extent, because GeoJSON has no circles"));
+    List<JsonField> outlines = lines.isEmpty() ? List.of() : readLines(feature, listParts(lines));
+    Optional<Feature.Area> area =
+        polygons.isEmpty() && outlines.isEmpty()
+            ? Optional.empty()
+            : readArea(feature, polygons, outlines);
+    area.ifPresent(features::add);
+    if (!points.isEmpty()) {
+      readPoints(feature, points, area.map(Feature.Area::volumes).orElse(List.of()));
     }
   }
 
-  private void collectMembers(JsonField geometry, List<JsonField> lines, List<JsonField> polygons) {
-    switch (geometry.getField("type").readText()) {
-      case "LineString", "MultiLineString" -> lines.add(geometry);
-      case "Polygon", "MultiPolygon" -> polygons.add(geometry);
-      case "GeometryCollection" ->
-          geometry
-              .getField("geometries")
-              .listElements()
-              .forEach(member -> collectMembers(member, lines, polygons));
-      case "Point", "MultiPoint" ->
-          context.addWarning("points are skipped: they are neither routes nor areas");
-      default -> throw geometry.getField("type").createError("a GeoJSON type");
+  /** Returns {@code geometry} and, if it is a collection, its members at any depth. */
+  private static Stream<JsonField> streamGeometries(JsonField geometry) {
+    List<JsonField> geometries = new ArrayList<>(List.of(geometry));
+    for (int index = 0; index < geometries.size(); index++) {
+      JsonField member = geometries.get(index);
+      if (member.getField("type").readName("").equals("GeometryCollection")) {
+        geometries.addAll(index + 1, member.getField("geometries").listElements());
+      }
+    }
+    return geometries.stream();
+  }
+
+  /** Returns {@code lines} if they are outlines, and otherwise adds them as a route. */
+  private List<JsonField> readLines(GeoJsonFeature feature, List<JsonField> lines) {
+    List<JsonField> positions =
+        lines.stream().flatMap(line -> line.listElements().stream()).toList();
+    // Map editors write a third coordinate of 0 for a line that has no heights.
+    boolean hasHeights =
+        positions.stream().anyMatch(position -> position.getElement(2).readNumber(0) != 0);
+    if (hasClosures
+        && ClosureGeometry.areOutlines(
+            lines.getFirst().path(),
+            lines.stream().map(JsonField::readPositions).toList(),
+            hasHeights,
+            context)) {
+      return lines;
+    }
+    addRoute(feature, positions, hasHeights);
+    return List.of();
+  }
+
+  /** GeoJSON has no circles, so publishers give a point an attribute of their own choice. */
+  private void readPoints(GeoJsonFeature feature, List<JsonField> points, List<Volume> volumes) {
+    JsonField properties = feature.getProperties();
+    if (volumes.isEmpty() && (hasClosures || context.options().polygonRole() != null)) {
+      checkInheritedSize(feature);
+      for (JsonField attributes :
+          Stream.concat(points.stream(), listOwnAttributes(feature).stream()).toList()) {
+        List<String> names =
+            attributes.listAttributeNames(GEOMETRY_FIELDS).stream()
+                .flatMap(name ->
+                    Stream.concat(
+                        Stream.of(name),
+                        attributes.getField(name).listFieldNames().stream()
+                            .map(child -> "%.80s.%s".formatted(name, child))))
+                .toList();
+        FreeFormAttributes.checkPointNames(attributes.path(), names, context);
+      }
+    } else {
+      context.readFeature(
+          feature.readName("point"),
+          context.options().polygonRole() != AreaRole.RESERVATION,
+          () -> {
+            Set<FreeFormAttributes.Quantity> quantities =
+                FreeFormAttributes.listQuantitiesExceptSize();
+            checkAttributes(properties, AREA_PROPERTIES, quantities);
+            points.forEach(point -> checkAttributes(point, GEOMETRY_FIELDS, quantities));
+          });
+    }
+    if (!hasClosures) {
+      context.addWarning("points are skipped: they are neither routes nor areas");
+      return;
+    }
+    for (JsonField point : points) {
+      JsonField coordinates = point.getField("coordinates");
+      List<LatLng> locations =
+          point.getField("type").readText().equals("Point")
+              ? List.of(coordinates.readPosition())
+              : coordinates.readPositions();
+      ClosureGeometry.addMarkers(feature.readName("point"), locations, volumes, context);
+    }
+  }
+
+  /** Returns the objects in which a feature and its geometries can have free-form attributes. */
+  private static List<JsonField> listOwnAttributes(GeoJsonFeature feature) {
+    return Stream.concat(
+            Stream.of(feature.getProperties(), feature.object().getField("metadata")),
+            streamGeometries(feature.getGeometry()).map(member -> member.getField("properties")))
+        .toList();
+  }
+
+  /** A collection's height or time could only reduce an area, so only its size is refused. */
+  private void checkInheritedSize(GeoJsonFeature feature) {
+    for (JsonField attributes : feature.listInheritedAttributes()) {
+      checkAttributes(attributes, FEATURE_FIELDS, FreeFormAttributes.listQuantitiesExceptSize());
+    }
+  }
+
+  private void checkRouteAttributes(GeoJsonFeature feature) {
+    Set<FreeFormAttributes.Quantity> quantities =
+        FreeFormAttributes.listRouteQuantities(context.options());
+    for (JsonField attributes : listOwnAttributes(feature)) {
+      AllowList knownFields =
+          attributes.path().equals(feature.getProperties().path())
+              ? ROUTE_PROPERTIES
+              : FEATURE_FIELDS;
+      FreeFormAttributes.checkRouteNames(
+          attributes.path(), attributes.listAttributeNames(knownFields), quantities, context);
+    }
+    // The time of a collection is usually that of its export, and a route must have its own.
+    quantities.add(FreeFormAttributes.Quantity.TIME);
+    for (JsonField attributes : feature.listInheritedAttributes()) {
+      if (checkedRoutePaths.add(attributes.path())) {
+        FreeFormAttributes.checkRouteNames(
+            attributes.path(), attributes.listAttributeNames(FEATURE_FIELDS), quantities, context);
+      }
     }
   }
 
@@ -119,24 +273,18 @@ final class GeoJsonReader {
       AllowList knownFields,
       Set<FreeFormAttributes.Quantity> determinedQuantities) {
     FreeFormAttributes.checkNames(
-        object.path().isEmpty() ? "the feature" : object.path(),
-        object.listFieldNames().stream().filter(name -> !knownFields.containsName(name)).toList(),
-        determinedQuantities,
-        context);
+        object.path(), object.listAttributeNames(knownFields), determinedQuantities, context);
   }
 
-  private void addRoute(List<JsonField> positions, JsonField properties) {
-    checkAttributes(
-        properties, ROUTE_PROPERTIES, FreeFormAttributes.listRouteQuantities(context.options()));
+  private void addRoute(GeoJsonFeature feature, List<JsonField> positions, boolean hasHeights) {
+    checkRouteAttributes(feature);
+    JsonField properties = feature.getProperties();
     for (JsonField position : positions) {
       if (position.getElement(3).isPresent()) {
         throw position.createError(
             "at most 3 coordinates, because a fourth has no standard meaning");
       }
     }
-    // Map editors write a third coordinate of 0 for a line that has no heights.
-    boolean hasHeights =
-        positions.stream().anyMatch(position -> position.getElement(2).readNumber(0) != 0);
     List<Waypoint> waypoints =
         positions.stream()
             .map(position ->
@@ -156,8 +304,11 @@ final class GeoJsonReader {
             period.end()));
   }
 
-  private void addArea(List<JsonField> polygons, JsonField properties) {
-    String name = properties.getField("name").readName("area");
+  /** {@code outlines} has the coordinates of closed lines. */
+  private Optional<Feature.Area> readArea(
+      GeoJsonFeature feature, List<JsonField> polygons, List<JsonField> outlines) {
+    JsonField properties = feature.getProperties();
+    String name = feature.readName("area");
     if (context.options().polygonRole() == null) {
       context.addWarning(
           "polygons are read as closures; pass --polygons reservation to fly in them");
@@ -167,22 +318,35 @@ final class GeoJsonReader {
           "\"%s\" takes all layers: GeoJSON gives lower_limit and upper_limit no unit or reference"
               .formatted(name));
     }
-    context
-        .readArea(
-            name,
-            Objects.requireNonNullElse(context.options().polygonRole(), AreaRole.CLOSURE),
-            () -> {
-              checkAttributes(properties, AREA_PROPERTIES, Set.of());
-              List<Period> periods =
-                  List.of(
-                      properties.getFirstField("startDateTime", "endDateTime").isPresent()
-                          ? ApplicabilityReader.readPeriod(name, properties, context)
-                          : readPeriod(properties));
-              return listParts(polygons).stream()
-                  .map(polygon -> new Volume(polygon.readPolygon(context), null, null, periods))
-                  .toList();
-            })
-        .ifPresent(features::add);
+    return context.readArea(
+        name,
+        Objects.requireNonNullElse(context.options().polygonRole(), AreaRole.CLOSURE),
+        () -> {
+          checkAttributes(properties, AREA_PROPERTIES, Set.of());
+          for (JsonField attributes : listOwnAttributes(feature)) {
+            checkAttributes(
+                attributes, AREA_PROPERTIES, FreeFormAttributes.listQuantitiesExceptSize());
+          }
+          checkInheritedSize(feature);
+          List<Period> periods = List.of(readAreaPeriod(name, properties));
+          return Stream.concat(
+                  listParts(polygons).stream().map(polygon -> polygon.readPolygon(context)),
+                  outlines.stream()
+                      .map(ring ->
+                          Polygons.createPolygon(
+                              ring.path(), List.of(ring.readPositions()), context)))
+              .map(shape -> new Volume(shape, null, null, periods))
+              .toList();
+        });
+  }
+
+  private Period readAreaPeriod(String name, JsonField properties) {
+    if (context.isFootprintOnly()) {
+      return Period.PERMANENT;
+    }
+    return properties.getFirstField("startDateTime", "endDateTime").isPresent()
+        ? ApplicabilityReader.readPeriod(name, properties, context)
+        : readPeriod(properties);
   }
 
   /** These properties are a convention and not part of the format, so the options override them. */

@@ -40,6 +40,8 @@ final class GeozoneReader {
       AllowList.parseNames(
           "PROHIBITED REQ_AUTHORISATION REQ_AUTHORIZATION CONDITIONAL NO_RESTRICTION USPACE");
 
+  private static final String[] UNIT_NAMES = {"uomDimensions", "uom", "UOM"};
+
   /** Vertical limits. A null height is unbounded. */
   private record Limits(@Nullable Height lower, @Nullable Height upper) {}
 
@@ -50,11 +52,11 @@ final class GeozoneReader {
   }
 
   /** Returns whether a GeoJSON feature has an attribute that only the zone standards define. */
-  static boolean isZone(JsonField feature) {
-    JsonField geometry = feature.getField("geometry");
-    JsonField properties = feature.getField("properties");
+  static boolean isZone(GeoJsonFeature feature) {
+    JsonField geometry = feature.getGeometry();
+    JsonField properties = feature.getProperties();
     return geometry.node().findValue("layer") != null
-        || geometry.hasField("extent")
+        || geometry.node().findValue("extent") != null
         || properties
             .getFirstField(
                 "zoneAuthority",
@@ -72,7 +74,10 @@ final class GeozoneReader {
   }
 
   List<Feature> readEd269Zones(JsonField root) {
-    return root.findObjectsWithField(List.of("geometry", "restriction")).stream()
+    return root
+        .findObjectsWithField(
+            List.of("geometry", "restriction", "horizontalProjection", "coordinates", "volume"))
+        .stream()
         .flatMap(zone ->
             readZone(
                 zone,
@@ -85,12 +90,21 @@ final class GeozoneReader {
   }
 
   /** Returns nothing for a zone that forbids nothing or is invalid. */
-  Optional<Feature> readFeature(JsonField feature) {
-    JsonField properties = feature.getField("properties");
+  Optional<Feature> readFeature(GeoJsonFeature feature) {
+    JsonField properties = feature.getProperties();
+    JsonField unit =
+        Stream.concat(
+                listAttributeObjects(properties).stream(),
+                feature.listInheritedAttributes().stream())
+            .map(attributes -> attributes.getFirstField(UNIT_NAMES))
+            .filter(JsonField::isPresent)
+            .findFirst()
+            .orElse(properties.getFirstField(UNIT_NAMES));
     return readZone(
         properties,
         periods ->
-            readVolumes(feature.getField("geometry"), readPropertyLimits(properties), periods));
+            readVolumes(
+                feature.getGeometry(), readPropertyLimits(properties, unit), unit, periods));
   }
 
   private Optional<Feature> readZone(
@@ -104,7 +118,8 @@ final class GeozoneReader {
               if (!isRestricted(name, findAttribute(zone, "restriction", "type"))) {
                 return List.of();
               }
-              List<Period> periods = readPeriods(name, zone);
+              List<Period> periods =
+                  context.isFootprintOnly() ? List.of() : readPeriods(name, zone);
               List<Volume> volumes =
                   volumeReader.apply(periods.isEmpty() ? List.of(Period.PERMANENT) : periods);
               if (volumes.isEmpty()) {
@@ -190,7 +205,7 @@ final class GeozoneReader {
         .stream().map(period -> ApplicabilityReader.readPeriod(name, period, context)).toList();
   }
 
-  private static List<Limits> readPropertyLimits(JsonField properties) {
+  private List<Limits> readPropertyLimits(JsonField properties, JsonField inheritedUnit) {
     List<JsonField> nested =
         listNestedObjects(properties, VOLUME_FIELDS, "verticalLayer", "layer", "geometry");
     if (nested.stream()
@@ -204,11 +219,14 @@ final class GeozoneReader {
     }
     List<Limits> limits =
         (nested.isEmpty() ? listFlatObjects(properties, LIMIT_FIELDS) : nested)
-            .stream().map(GeozoneReader::readLimits).toList();
+            .stream().map(object -> readLimits(object, inheritedUnit)).toList();
     return limits.isEmpty() ? List.of(new Limits(null, null)) : limits;
   }
 
   boolean isRestricted(String name, JsonField restriction) {
+    if (context.isFootprintOnly()) {
+      return true;
+    }
     String keyword = restriction.readKeyword();
     switch (keyword) {
       case "PROHIBITED" -> {}
@@ -241,19 +259,27 @@ final class GeozoneReader {
           case "POLYGON" -> projection.getField("coordinates").readPolygon(context);
           default -> throw projection.getField("type").createError("Circle or Polygon");
         };
-    Limits limits = readLimits(volume);
+    Limits limits = readLimits(volume, volume.getField("uomDimensions"));
     return new Volume(shape, limits.lower(), limits.upper(), periods);
   }
 
   private List<Volume> readVolumes(
-      JsonField geometry, List<Limits> inheritedLimits, List<Period> periods) {
+      JsonField geometry,
+      List<Limits> inheritedLimits,
+      JsonField inheritedUnit,
+      List<Period> periods) {
     geometry.requireKnownFields(GEOMETRY_FIELDS);
     JsonField layer = geometry.getField("layer");
     layer.requireKnownFields(LIMIT_FIELDS);
-    List<Limits> limits = layer.isPresent() ? List.of(readLimits(layer)) : inheritedLimits;
+    List<Limits> limits =
+        layer.isPresent() ? List.of(readLimits(layer, inheritedUnit)) : inheritedLimits;
     if (geometry.hasField("geometries")) {
+      if (geometry.hasField("coordinates")) {
+        throw geometry.createError("only one of coordinates and geometries");
+      }
+      JsonField unit = findUnit(layer, inheritedUnit);
       return geometry.getField("geometries").listElements().stream()
-          .flatMap(member -> readVolumes(member, limits, periods).stream())
+          .flatMap(member -> readVolumes(member, limits, unit, periods).stream())
           .toList();
     }
     return readShapes(geometry).stream()
@@ -284,9 +310,17 @@ final class GeozoneReader {
     };
   }
 
+  private static JsonField findUnit(JsonField limits, JsonField inheritedUnit) {
+    JsonField unit = limits.getFirstField(UNIT_NAMES);
+    return unit.isPresent() || !inheritedUnit.isPresent() ? unit : inheritedUnit;
+  }
+
   /** ED-318's unit defaults to metres. ED-269's has no default. */
-  private static Limits readLimits(JsonField limits) {
-    JsonField unit = limits.getFirstField("uomDimensions", "uom", "UOM");
+  private Limits readLimits(JsonField limits, JsonField inheritedUnit) {
+    if (context.isFootprintOnly()) {
+      return new Limits(null, null);
+    }
+    JsonField unit = findUnit(limits, inheritedUnit);
     double unitMeters =
         unit.isPresent() || limits.getFirstField("lowerLimit", "upperLimit").isPresent()
             ? readUnitMeters(unit)

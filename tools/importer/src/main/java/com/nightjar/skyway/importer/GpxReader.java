@@ -1,6 +1,7 @@
 package com.nightjar.skyway.importer;
 
 import com.nightjar.skyway.model.RequestException;
+import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -56,6 +57,17 @@ final class GpxReader {
   }
 
   private Feature readRoute(XmlElement route, List<XmlElement> points) {
+    if (context.isFootprintOnly()) {
+      List<List<LatLng>> rings = List.of(points.stream().map(GpxReader::readLocation).toList());
+      ClosureGeometry.requireClosedLines(route.path(), rings);
+      Volume volume =
+          new Volume(
+              Polygons.createPolygon(route.path(), rings, context),
+              null,
+              null,
+              List.of(Period.PERMANENT));
+      return new Feature.Area(route.readName("area"), AreaRole.CLOSURE, List.of(volume), "");
+    }
     ImportOptions options = context.options();
     points.forEach(point -> point.requireKnownChildren(POINT_CHILDREN));
     List<TextField> times = points.stream().map(point -> point.getField("time")).toList();
@@ -64,7 +76,7 @@ final class GpxReader {
       quantities.addAll(
           List.of(FreeFormAttributes.Quantity.TIME, FreeFormAttributes.Quantity.SPEED));
     }
-    FreeFormAttributes.checkNames(
+    FreeFormAttributes.checkRouteNames(
         route.path(),
         route
             .streamDescendants()
@@ -80,10 +92,7 @@ final class GpxReader {
         points.stream()
             .map(point ->
                 new Waypoint(
-                    Shape.createLocation(
-                        point.path(),
-                        point.getAttribute("lat").readNumber(),
-                        point.getAttribute("lon").readNumber()),
+                    readLocation(point),
                     hasHeights
                         ? new Height(point.getField("ele").readNumber(), Height.Reference.SEA_LEVEL)
                         : null))
@@ -93,6 +102,13 @@ final class GpxReader {
         waypoints,
         times,
         new Period(options.start(), options.end(), List.of()));
+  }
+
+  private static LatLng readLocation(XmlElement point) {
+    return Shape.createLocation(
+        point.path(),
+        point.getAttribute("lat").readNumber(),
+        point.getAttribute("lon").readNumber());
   }
 
   /** Recorders write the aircraft's elevation and planners the terrain's, so the options decide. */

@@ -9,14 +9,26 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** The inputs that all stages of one import share, and the problems that they report. */
+/**
+ * The inputs that all stages of one import share, and the problems that they report.
+ *
+ * @param isFootprintOnly whether heights, times and restrictions are left unread
+ * @param markers the points of a file that has closures
+ */
 record ImportContext(
     Airspace airspace,
     ImportOptions options,
+    boolean isFootprintOnly,
     Set<String> warnings,
-    List<RequestException> zoneErrors) {
+    List<RequestException> zoneErrors,
+    List<ClosureGeometry.Marker> markers) {
   ImportContext(Airspace airspace, ImportOptions options) {
-    this(airspace, options, new LinkedHashSet<>(), new ArrayList<>());
+    this(airspace, options, false, new LinkedHashSet<>(), new ArrayList<>(), new ArrayList<>());
+  }
+
+  /** Returns a context that reads only footprints, and reports to this one. */
+  ImportContext createFootprintContext() {
+    return new ImportContext(airspace, options, true, warnings, zoneErrors, markers);
   }
 
   void addWarning(String warning) {
@@ -36,6 +48,20 @@ record ImportContext(
       }
       rejectZone(name, error);
       return Optional.empty();
+    }
+  }
+
+  /**
+   * Runs {@code reader}. If {@code mayBeZone}, its failure rejects only the feature {@code name}.
+   */
+  void readFeature(String name, boolean mayBeZone, Runnable reader) {
+    try {
+      reader.run();
+    } catch (RequestException error) {
+      if (!mayBeZone) {
+        throw error;
+      }
+      rejectZone(name, error);
     }
   }
 

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
+import com.uber.h3core.util.LatLng;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
@@ -51,14 +52,24 @@ public final class Importer {
     List<Feature> features = FeatureReader.readFeatures(input, context);
     List<Plan> plans = new ArrayList<>();
     Map<String, Integer> countByName = new HashMap<>();
+    // A line that is no valid flight may be meant as a zone, and must not keep the others open.
+    boolean mayLinesBeZones =
+        !ClosureGeometry.hasRouteOptions(context.options())
+            && features.stream().anyMatch(Importer::isClosure);
     for (Feature feature : features) {
       String name =
-          PlanSplitter.appendSuffix(Objects.requireNonNullElse(reference, feature.name()), "");
+          PlanSplitter.appendSuffix(
+              Objects.requireNonNullElse(reference, feature.name().replaceAll("\\p{Cs}", "?")), "");
       // Two flights with the same label and triples would be one plan, and count once.
       int count = countByName.merge(name, 1, Integer::sum);
       try {
-        plans.addAll(
-            convertFeature(feature, operator, count == 1 ? name : "#" + count + " " + name));
+        context.readFeature(
+            feature.name(),
+            mayLinesBeZones && feature instanceof Feature.Route,
+            () ->
+                plans.addAll(
+                    convertFeature(
+                        feature, operator, count == 1 ? name : "#" + count + " " + name)));
       } catch (RequestException error) {
         throw ImportContext.prefixError(feature.name(), error);
       }
@@ -66,6 +77,9 @@ public final class Importer {
         throw RequestException.createLimitExceeded(
             "the file needs more than the limit of %d plans; split it", MAX_PLAN_COUNT);
       }
+    }
+    if (!context.markers().isEmpty()) {
+      rejectUncoveredMarkers(features);
     }
     if (plans.isEmpty()) {
       requireValidZones();
@@ -86,19 +100,29 @@ public final class Importer {
     return !context.zoneErrors().isEmpty();
   }
 
-  /** Returns the cells of all polygons and circles of a file, whatever their heights and times. */
+  /**
+   * Returns the cells of all geometries of a file, whatever their heights, times and restrictions.
+   * A geometry whose area is undetermined fails the file.
+   */
   public CellSet coverAreas(InputStream input) throws IOException {
-    long[] cells =
-        FeatureReader.readFeatures(input, context).stream()
-            .flatMap(feature ->
-                feature instanceof Feature.Area area ? area.volumes().stream() : Stream.empty())
-            .flatMapToLong(volume -> cellCover.coverShape(volume.shape()).stream())
-            .toArray();
+    List<Shape> shapes = new ArrayList<>();
+    for (Feature feature : FeatureReader.readFeatures(input, context.createFootprintContext())) {
+      if (!(feature instanceof Feature.Area area)) {
+        throw RequestException.createInvalid(
+            "\"%.128s\" is a route, expected a polygon or circle", feature.name());
+      }
+      area.volumes().forEach(volume -> shapes.add(volume.shape()));
+    }
     requireValidZones();
-    if (cells.length == 0) {
+    if (shapes.isEmpty()) {
       throw RequestException.createInvalid("the file has no polygon or circle");
     }
-    return CellSet.of(cells);
+    for (ClosureGeometry.Marker marker : context.markers()) {
+      context.addWarning("a point has no radius, so it adds only its own cell");
+      shapes.add(Shape.createCircle(marker.location(), 0));
+    }
+    return CellSet.of(
+        shapes.stream().flatMapToLong(shape -> cellCover.coverShape(shape).stream()).toArray());
   }
 
   /** Returns the cells that a circle touches. */
@@ -116,6 +140,33 @@ public final class Importer {
    */
   public List<String> listWarnings() {
     return List.copyOf(context.warnings());
+  }
+
+  private static boolean isClosure(Feature feature) {
+    return feature instanceof Feature.Area area && area.role() == AreaRole.CLOSURE;
+  }
+
+  /** A zone that is not in force has no cells, but can have a label too. */
+  private void rejectUncoveredMarkers(List<Feature> features) {
+    List<Shape> shapes =
+        features.stream()
+            .flatMap(feature ->
+                feature instanceof Feature.Area area ? area.volumes().stream() : Stream.empty())
+            .map(Volume::shape)
+            .toList();
+    for (ClosureGeometry.Marker marker : context.markers()) {
+      LatLng location = marker.location();
+      if (!cellCover.hasCoveredLocation(location)
+          && shapes.stream().noneMatch(shape -> shape.containsLocation(location))) {
+        context.rejectZone(
+            marker.name(),
+            RequestException.createInvalid(
+                "the point %s, %s is outside every area; draw a polygon around it, or remove it",
+                location.lat, location.lng));
+      } else {
+        context.addWarning("points inside an area or on a route are skipped as labels");
+      }
+    }
   }
 
   private void requireValidZones() {

@@ -31,6 +31,10 @@ record JsonField(String path, JsonNode node) {
     return node.propertyStream().map(Map.Entry::getKey).filter(this::hasField).toList();
   }
 
+  List<String> listAttributeNames(AllowList knownFields) {
+    return listFieldNames().stream().filter(name -> !knownFields.containsName(name)).toList();
+  }
+
   /** Requires an absent value, or an object whose fields are all in {@code knownFields}. */
   void requireKnownFields(AllowList knownFields) {
     if (isPresent() && !node.isObject()) {
@@ -150,14 +154,14 @@ record JsonField(String path, JsonNode node) {
     return Shape.createLocation(path, getElement(1).readNumber(), getElement(0).readNumber());
   }
 
+  List<LatLng> readPositions() {
+    return listElements().stream().map(JsonField::readPosition).toList();
+  }
+
   /** Reads the coordinates of a GeoJSON polygon. */
   Shape readPolygon(ImportContext context) {
     return Polygons.createPolygon(
-        path,
-        listElements().stream()
-            .map(ring -> ring.listElements().stream().map(JsonField::readPosition).toList())
-            .toList(),
-        context);
+        path, listElements().stream().map(JsonField::readPositions).toList(), context);
   }
 
   RequestException createError(String expected) {

@@ -1,10 +1,12 @@
 package com.nightjar.skyway.importer;
 
+import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,12 @@ final class KmlReader {
       AllowList.parseNames(GEOMETRY_NAMES + "outerBoundaryIs innerBoundaryIs");
   private static final AllowList DATA_CHILDREN = AllowList.parseNames("Data SchemaData");
 
+  private static final AllowList DATA_ELEMENTS =
+      AllowList.parseNames("Data SchemaData SimpleData SimpleArrayData displayName value");
+
+  /** The names in one ExtendedData element that have a value. */
+  private record Attributes(String path, List<String> names) {}
+
   /** A geometry, and the altitude mode that it has or inherits. */
   private record Member(XmlElement geometry, TextField altitudeMode) {}
 
@@ -44,62 +52,135 @@ final class KmlReader {
   }
 
   List<Feature> readFeatures(XmlElement root) {
-    readContainer(root, null);
+    readContainer(root, null, List.of());
     return features;
   }
 
-  private void readContainer(XmlElement container, @Nullable XmlElement inheritedTime) {
+  private void readContainer(
+      XmlElement container, @Nullable XmlElement inheritedTime, List<Attributes> inheritedData) {
     container.requireKnownChildren(CONTAINER_CHILDREN);
     XmlElement time = findTime(container, inheritedTime);
+    List<Attributes> data =
+        Stream.concat(inheritedData.stream(), listAttributes(container).stream()).toList();
     for (XmlElement child : container.listChildren()) {
       switch (child.getName()) {
-        case "Document", "Folder" -> readContainer(child, time);
-        case "Placemark" -> readPlacemark(child, findTime(child, time));
+        case "Document", "Folder" -> readContainer(child, time, data);
+        case "Placemark" -> {
+          boolean isFlight =
+              ClosureGeometry.hasRouteOptions(context.options())
+                  && (child.hasDescendant("LineString") || child.hasDescendant("Track"));
+          context.readFeature(
+              child.readName("area"),
+              hasClosures() && !isFlight,
+              () -> readPlacemark(child, findTime(child, time), data));
+        }
+        case "GroundOverlay" -> context.addWarning("ground overlays are skipped: they are images");
         default -> {}
       }
     }
   }
 
-  private void readPlacemark(XmlElement placemark, @Nullable XmlElement time) {
+  private boolean hasClosures() {
+    return context.options().polygonRole() == AreaRole.CLOSURE;
+  }
+
+  private void readPlacemark(
+      XmlElement placemark, @Nullable XmlElement time, List<Attributes> inheritedData) {
     List<Member> lines = new ArrayList<>();
     List<Member> polygons = new ArrayList<>();
+    List<Member> points = new ArrayList<>();
     for (Member member :
         listMembers(placemark, PLACEMARK_METADATA, placemark.getField("altitudeMode"))) {
       switch (member.geometry().getName()) {
         case "LineString", "Track" -> lines.add(member);
         case "Polygon", "LinearRing" -> polygons.add(member);
-        case "Point", "Model" ->
-            context.addWarning("points are skipped: they are neither routes nor areas");
+        case "Point", "Model" -> points.add(member);
         default ->
             PLACEMARK_METADATA.requireName(member.geometry().getName(), member.geometry().path());
       }
     }
-    if (!lines.isEmpty()) {
-      checkExtendedData(placemark, FreeFormAttributes.listRouteQuantities(context.options()));
+    if (!lines.isEmpty() && hasClosures() && areOutlines(placemark, lines)) {
+      polygons.addAll(lines);
+    } else if (!lines.isEmpty()) {
+      checkRouteAttributes(placemark, inheritedData);
       features.add(readRoute(placemark.readName("route"), lines, time));
     }
-    if (polygons.isEmpty()) {
-      return;
+    if (!points.isEmpty() && !hasClosures()) {
+      context.addWarning("points are skipped: they are neither routes nor areas");
     }
     AreaRole role = context.options().polygonRole();
     if (role == null) {
-      context.addWarning("KML polygons are skipped as annotations; pass --polygons to read them");
+      if (!polygons.isEmpty()) {
+        context.addWarning("KML polygons are skipped as annotations; pass --polygons to read them");
+      }
       return;
     }
-    context
-        .readArea(
-            placemark.readName("area"),
-            role,
-            () -> {
-              checkExtendedData(placemark, Set.of());
-              if (time != null && time.getField("when").isPresent()) {
-                throw time.getText().createError("a TimeSpan, because an area needs a duration");
-              }
-              return polygons.stream()
-                  .map(polygon -> readVolume(polygon, readPeriod(time)))
-                  .toList();
-            })
-        .ifPresent(features::add);
+    checkAreaAttributes(inheritedData, FreeFormAttributes.listQuantitiesExceptSize());
+    Optional<Feature.Area> area =
+        polygons.isEmpty() ? Optional.empty() : readArea(placemark, role, polygons, time);
+    area.ifPresent(features::add);
+    if (!points.isEmpty()) {
+      readMarkers(placemark, points, area.map(Feature.Area::volumes).orElse(List.of()));
+    }
+  }
+
+  private boolean areOutlines(XmlElement placemark, List<Member> lines) {
+    List<List<Waypoint>> vertices =
+        lines.stream().map(line -> readPoints(line.geometry(), line.altitudeMode())).toList();
+    return ClosureGeometry.areOutlines(
+        placemark.path(),
+        listLocations(vertices),
+        vertices.stream().flatMap(List::stream).anyMatch(vertex -> vertex.height() != null),
+        context);
+  }
+
+  private void readMarkers(XmlElement placemark, List<Member> points, List<Volume> volumes) {
+    if (volumes.isEmpty()) {
+      listAttributes(placemark)
+          .forEach(data -> FreeFormAttributes.checkPointNames(data.path(), data.names(), context));
+    }
+    if (hasClosures()) {
+      ClosureGeometry.addMarkers(
+          placemark.readName("point"),
+          points.stream().map(point -> readLocation(point.geometry())).toList(),
+          volumes,
+          context);
+    }
+  }
+
+  private static LatLng readLocation(XmlElement point) {
+    if (point.getName().equals("Model")) {
+      XmlElement location = point.getChild("Location");
+      return Shape.createLocation(
+          location.path(),
+          location.getField("latitude").readNumber(),
+          location.getField("longitude").readNumber());
+    }
+    double[] tuple = point.getField("coordinates").readTuple(",");
+    return Shape.createLocation(point.path(), tuple[1], tuple[0]);
+  }
+
+  private Optional<Feature.Area> readArea(
+      XmlElement placemark, AreaRole role, List<Member> polygons, @Nullable XmlElement time) {
+    return context.readArea(
+        placemark.readName("area"),
+        role,
+        () -> {
+          requireKnownData(placemark);
+          checkAreaAttributes(listAttributes(placemark), Set.of());
+          Period period = readAreaPeriod(time);
+          return polygons.stream().map(polygon -> readVolume(polygon, period)).toList();
+        });
+  }
+
+  private Period readAreaPeriod(@Nullable XmlElement time) {
+    if (time == null || context.isFootprintOnly()) {
+      return Period.PERMANENT;
+    }
+    if (time.getField("when").isPresent()) {
+      throw time.getText().createError("a TimeSpan, because an area needs a duration");
+    }
+    return readPeriod(time);
   }
 
   private static List<Member> listMembers(
@@ -119,20 +200,46 @@ final class KmlReader {
     return members;
   }
 
-  private void checkExtendedData(
-      XmlElement placemark, Set<FreeFormAttributes.Quantity> determinedQuantities) {
-    for (XmlElement data : placemark.listChildren("ExtendedData")) {
-      data.requireKnownChildren(DATA_CHILDREN);
-      FreeFormAttributes.checkNames(
-          data.path(),
-          data.streamDescendants()
-              .filter(entry -> entry.getText().isPresent())
-              .map(entry -> entry.getAttribute("name"))
-              .filter(TextField::isPresent)
-              .map(TextField::text)
-              .toList(),
-          determinedQuantities,
-          context);
+  private void requireKnownData(XmlElement placemark) {
+    placemark
+        .listChildren("ExtendedData")
+        .forEach(data -> data.requireKnownChildren(DATA_CHILDREN));
+  }
+
+  private static List<Attributes> listAttributes(XmlElement feature) {
+    return feature.listChildren("ExtendedData").stream()
+        .map(data ->
+            new Attributes(
+                data.path(),
+                data.streamDescendants()
+                    .filter(entry -> entry.getText().isPresent())
+                    .map(entry ->
+                        DATA_ELEMENTS.containsName(entry.getName())
+                            ? entry.getAttribute("name").text()
+                            : entry.getName())
+                    .filter(name -> !name.isEmpty())
+                    .toList()))
+        .toList();
+  }
+
+  private void checkAreaAttributes(
+      List<Attributes> attributes, Set<FreeFormAttributes.Quantity> determinedQuantities) {
+    for (Attributes data : attributes) {
+      FreeFormAttributes.checkNames(data.path(), data.names(), determinedQuantities, context);
+    }
+  }
+
+  private void checkRouteAttributes(XmlElement placemark, List<Attributes> inheritedData) {
+    requireKnownData(placemark);
+    Set<FreeFormAttributes.Quantity> quantities =
+        FreeFormAttributes.listRouteQuantities(context.options());
+    for (Attributes data : listAttributes(placemark)) {
+      FreeFormAttributes.checkRouteNames(data.path(), data.names(), quantities, context);
+    }
+    // The time of a container is usually that of its export, and a route must have its own.
+    quantities.add(FreeFormAttributes.Quantity.TIME);
+    for (Attributes data : inheritedData) {
+      FreeFormAttributes.checkRouteNames(data.path(), data.names(), quantities, context);
     }
   }
 
@@ -185,13 +292,14 @@ final class KmlReader {
       upper = null;
     }
     return new Volume(
-        Polygons.createPolygon(
-            polygon.path(),
-            vertices.stream().map(ring -> ring.stream().map(Waypoint::location).toList()).toList(),
-            context),
+        Polygons.createPolygon(polygon.path(), listLocations(vertices), context),
         null,
         upper,
         List.of(period));
+  }
+
+  private static List<List<LatLng>> listLocations(List<List<Waypoint>> lines) {
+    return lines.stream().map(line -> line.stream().map(Waypoint::location).toList()).toList();
   }
 
   private static List<Waypoint> readPoints(XmlElement line, TextField mode) {

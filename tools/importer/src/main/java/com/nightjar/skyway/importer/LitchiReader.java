@@ -25,6 +25,7 @@ final class LitchiReader {
 
   private final ImportContext context;
   private final List<String> header;
+  private final List<String> originalHeader;
   private final List<TableRow> rows;
   private final boolean hasDecimalCommas;
 
@@ -38,6 +39,7 @@ final class LitchiReader {
           "the CSV has no waypoint below a header with the column latitude");
     }
     header = listColumnNames(body.getFirst());
+    originalHeader = body.getFirst().values();
     rows = body.subList(1, body.size());
     hasDecimalCommas =
         rows.stream()
@@ -80,10 +82,14 @@ final class LitchiReader {
         throw RequestException.createInvalid("the column \"%s\" repeats an earlier column", column);
       }
     }
-    FreeFormAttributes.checkNames(
+    FreeFormAttributes.checkRouteNames(
         "the header of the Litchi CSV",
-        header.stream()
-            .filter(column -> !column.isEmpty() && !COLUMNS.containsName(column))
+        IntStream.range(0, header.size())
+            .filter(index ->
+                !header.get(index).isEmpty()
+                    && !COLUMNS.containsName(header.get(index))
+                    && !context.options().ignoredAttributes().contains(header.get(index)))
+            .mapToObj(originalHeader::get)
             .toList(),
         Set.of(),
         context);

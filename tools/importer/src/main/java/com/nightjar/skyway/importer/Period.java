@@ -35,11 +35,18 @@ record Period(@Nullable Instant start, @Nullable Instant end, List<DailyInterval
 
   /** An interval that begins on each of {@code days}, in the offset of {@code start}. */
   record DailyInterval(Set<DayOfWeek> days, OffsetTime start, OffsetTime end) {
-    /** An end at or before the start belongs to the next day. */
+    /**
+     * An end at or before the start, as a local time or as an instant, belongs to a later day. With
+     * two offsets, the result can exceed a day.
+     */
     Duration getDuration() {
-      long dayNanos = Duration.ofDays(1).toNanos();
-      return Duration.ofNanos(
-          Math.floorMod(Duration.between(start, end).toNanos() - 1, dayNanos) + 1);
+      Duration duration =
+          Duration.between(start, end)
+              .plusDays(end.toLocalTime().isAfter(start.toLocalTime()) ? 0 : 1);
+      while (!duration.isPositive()) {
+        duration = duration.plusDays(1);
+      }
+      return duration;
     }
 
     List<WeeklySchedule.Period> listWeeklyPeriods() {
@@ -49,13 +56,15 @@ record Period(@Nullable Instant start, @Nullable Instant end, List<DailyInterval
               start.toLocalTime().toNanoOfDay() + getDuration().toNanos(), Window.NANOS_PER_SECOND);
       List<WeeklySchedule.Period> periods = new ArrayList<>();
       for (DayOfWeek day : days) {
-        periods.add(
-            new WeeklySchedule.Period(
-                day, startSecond, (int) Math.min(endSecond, WeeklySchedule.DAY_SECONDS)));
-        if (endSecond > WeeklySchedule.DAY_SECONDS) {
+        for (long index = 0; index * WeeklySchedule.DAY_SECONDS < endSecond; index++) {
           periods.add(
               new WeeklySchedule.Period(
-                  day.plus(1), 0, (int) (endSecond - WeeklySchedule.DAY_SECONDS)));
+                  day.plus(index),
+                  index == 0 ? startSecond : 0,
+                  (int)
+                      Math.min(
+                          endSecond - index * WeeklySchedule.DAY_SECONDS,
+                          WeeklySchedule.DAY_SECONDS)));
         }
       }
       return periods;
@@ -113,7 +122,7 @@ record Period(@Nullable Instant start, @Nullable Instant end, List<DailyInterval
     List<Window> windows = new ArrayList<>();
     for (DailyInterval interval : schedule) {
       LocalDate previousDate =
-          LocalDate.ofInstant(first, interval.start().getOffset()).minusDays(1);
+          LocalDate.ofInstant(first.minus(interval.getDuration()), interval.start().getOffset());
       for (OffsetDateTime time = interval.start().atDate(previousDate);
           time.toInstant().isBefore(last);
           time = time.plusDays(1)) {

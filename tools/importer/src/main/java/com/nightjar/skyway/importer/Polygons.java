@@ -4,20 +4,28 @@ import com.nightjar.skyway.model.RequestException;
 import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.locationtech.jts.algorithm.LineIntersector;
 import org.locationtech.jts.algorithm.RobustLineIntersector;
 import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.geom.Dimension;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.LinearRing;
+import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.util.GeometryFixer;
+import org.locationtech.jts.index.quadtree.Quadtree;
 import org.locationtech.jts.noding.MCIndexNoder;
 import org.locationtech.jts.noding.SegmentIntersector;
 import org.locationtech.jts.noding.SegmentString;
 import org.locationtech.jts.noding.SegmentStringUtil;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import org.locationtech.jts.operation.relateng.RelateNG;
 
 /** Converts rings of vertices to shapes, and repairs invalid ones. */
 final class Polygons {
@@ -29,11 +37,14 @@ final class Polygons {
   /** An edge that is farther than this from its great circle gets a polygon instead of a margin. */
   private static final double MAX_MARGIN_METERS = 5;
 
+  /** A DE-9IM pattern. */
+  private static final String INTERIORS_INTERSECT = "T********";
+
   private Polygons() {}
 
   /**
    * Returns the polygon whose outline is the first ring and whose holes are the others. Rings may
-   * be open or closed, and of either winding. A ring outside the outline is a further area.
+   * be open or closed, and of either winding. A ring that is no hole is a further area.
    */
   static Shape createPolygon(String fieldName, List<List<LatLng>> rings, ImportContext context) {
     long vertexCount = rings.stream().mapToLong(List::size).sum();
@@ -70,11 +81,44 @@ final class Polygons {
   private static List<Geometry> repairPolygon(String fieldName, Polygon polygon) {
     new MCIndexNoder(new CrossingLimit(fieldName))
         .computeNodes(SegmentStringUtil.extractSegmentStrings(polygon));
-    Geometry repaired = GeometryFixer.fix(polygon);
-    return IntStream.range(0, repaired.getNumGeometries())
-        .mapToObj(repaired::getGeometryN)
+    Geometry outline = fillRing(polygon.getExteriorRing());
+    RelateNG outlineRelation = RelateNG.prepare(outline);
+    List<Geometry> areas = new ArrayList<>();
+    List<Geometry> holes = new ArrayList<>();
+    Quadtree holeIndex = new Quadtree();
+    // In descending order of size, so that an island follows the hole that contains it.
+    for (Geometry ring :
+        IntStream.range(0, polygon.getNumInteriorRing())
+            .mapToObj(index -> fillRing(polygon.getInteriorRingN(index)))
+            .sorted(Comparator.comparingDouble(Geometry::getArea).reversed())
+            .toList()) {
+      List<?> nearbyHoles = holeIndex.query(ring.getEnvelopeInternal());
+      if (isInsideOutline(outlineRelation.evaluate(ring))
+          && nearbyHoles.stream()
+              .noneMatch(hole -> RelateNG.relate(ring, (Geometry) hole, INTERIORS_INTERSECT))) {
+        holes.add(ring);
+        holeIndex.insert(ring.getEnvelopeInternal(), ring);
+      } else {
+        areas.add(ring);
+      }
+    }
+    areas.add(
+        holes.isEmpty()
+            ? outline
+            : OverlayNGRobust.overlay(outline, OverlayNGRobust.union(holes), OverlayNG.DIFFERENCE));
+    return areas.stream()
+        .flatMap(area -> IntStream.range(0, area.getNumGeometries()).mapToObj(area::getGeometryN))
         .filter(component -> !component.isEmpty())
         .toList();
+  }
+
+  private static Geometry fillRing(LinearRing ring) {
+    return GeometryFixer.fix(Shape.FACTORY.createPolygon(ring));
+  }
+
+  /** A ring that shares an edge with the outline may be another version of it. */
+  private static boolean isInsideOutline(IntersectionMatrix relation) {
+    return relation.isCovers() && relation.get(Location.BOUNDARY, Location.BOUNDARY) < Dimension.L;
   }
 
   /** Adds the area between each long edge and its great circle, and returns the remaining error. */

@@ -67,6 +67,14 @@ record Shape(Geometry geometry, double marginMeters) {
         / (8 * EARTH_RADIUS_METERS);
   }
 
+  /** Returns whether this circle, or this polygon without its margin, contains {@code location}. */
+  boolean containsLocation(LatLng location) {
+    Coordinate origin = geometry.getCoordinate();
+    return geometry.getDimension() == 0
+        ? measureMeters(new LatLng(origin.y, origin.x), location) <= marginMeters
+        : geometry.intersects(createCircle(location, 0).geometry());
+  }
+
   /** Returns the longitude of the same meridian that is nearest to {@code referenceLongitude}. */
   static double unwrapLongitude(double longitude, double referenceLongitude) {
     return referenceLongitude + Math.IEEEremainder(longitude - referenceLongitude, 360);

@@ -20,6 +20,9 @@ final class Volume4dReader {
   private static final List<String> VOLUME_LISTS =
       List.of("volumes", "off_nominal_volumes", "extents");
 
+  private static final List<String> GEOMETRY_NAMES =
+      List.of("volume", "outline_polygon", "outline_circle", "horizontalProjection", "coordinates");
+
   private final ImportContext context;
 
   Volume4dReader(ImportContext context) {
@@ -49,8 +52,12 @@ final class Volume4dReader {
     return features;
   }
 
+  /** Also returns each other object that has a geometry, so that it is refused. */
   private static List<JsonField> findVolumes(JsonField root) {
-    return root.findObjectsWithField(List.of("volume"));
+    return root.findObjectsWithField(GEOMETRY_NAMES).stream()
+        .filter(object ->
+            !object.getField("type").readName("").equals("Point") || object.hasField("extent"))
+        .toList();
   }
 
   private Optional<Feature.Area> readArea(JsonField owner, List<JsonField> volumes) {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CoordinateConverterTest {
@@ -66,6 +67,17 @@ class CoordinateConverterTest {
         .hasMessageContaining("limit of 10000");
     assertThatThrownBy(() -> convertToTriples(ZoneImportTest.ED_318, 45))
         .hasMessageContaining("no zone");
+  }
+
+  @Test
+  void countsACellOnceHoweverManyLegsTouchIt() throws IOException {
+    List<List<Double>> positions =
+        IntStream.range(0, 2000).mapToObj(index -> List.of(8.5 + index / 4e4, 47.4)).toList();
+    assertThat(
+            convertDocument(
+                "{\"type\":\"LineString\",\"coordinates\":" + positions + "}",
+                new ImportOptions(NOW, null, 45.0, 20.0, null, null, new Margins(150, 10, 5))))
+        .isNotEmpty();
   }
 
   private static Set<ImportFixture.Triple> convertToTriples(String document, double altitudeMeters)

@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli.user;
 import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
+import com.nightjar.skyway.importer.Margins;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.PlanValidator;
@@ -12,9 +13,11 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -36,11 +39,19 @@ final class AreaOptions {
   @Option(
       names = "--area",
       paramLabel = "FILE",
-      description = "A file with polygons or circles, in any format of 'skyway import'.")
+      description =
+          "A file with polygons, circles or closed lines, in any format of 'skyway import'.")
   private @Nullable Path areaFile;
 
   @Option(names = "--cells", split = ",", paramLabel = "CELL", description = "H3 cells.")
   private @Nullable List<String> cells;
+
+  @Option(
+      names = "--ignore-attributes",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Non-standard attributes in --area that do not affect its size.")
+  private Set<String> ignoredAttributes = new HashSet<>();
 
   boolean isPresent() {
     return Stream.of(center, radiusMeters, areaFile, cells).anyMatch(Objects::nonNull);
@@ -75,7 +86,10 @@ final class AreaOptions {
     }
     Importer importer =
         new Importer(
-            airspace, new ImportOptions(start, end, null, null, null, AreaRole.CLOSURE), start);
+            airspace,
+            new ImportOptions(
+                start, end, null, null, null, AreaRole.CLOSURE, Margins.DEFAULT, ignoredAttributes),
+            start);
     try (InputStream input = InputFiles.openFile(Objects.requireNonNull(areaFile))) {
       return importer.coverAreas(input);
     } finally {

@@ -72,12 +72,8 @@ final class AdmissionPolicy {
     }
   }
 
-  /** The authority's large plans are urgent, so their excess is free. */
   void chargeOperator(String operator, double cost, boolean isAuthority) {
-    queue.chargeOperator(operator, cost);
-    if (!isAuthority) {
-      queue.chargeExcess(operator, cost);
-    }
+    queue.chargeOperator(operator, cost, isAuthority);
   }
 
   void finishParsing(String operator, int byteCount) {
@@ -101,6 +97,9 @@ final class AdmissionPolicy {
     FairQueue.Usage usage = queue.finishInterval();
     controller.updateRates(usage, nowMicros - intervalStartMicros, delayMicros, load.utilization());
     queue.setRates(controller.getRates());
+    if (controller.isDelayBelowTarget()) {
+      queue.cancelNodeDebt(nowMicros);
+    }
     pacer.updateRate(!usage.isNodeLimited() && delayMicros < SPARE_CAPACITY_DELAY_MICROS);
     if (load.groupDelayMicros() > GROUP_CONGESTION_MICROS) {
       groupCongestionEndMicros = nowMicros + GROUP_CONGESTION_TIMEOUT_MICROS;

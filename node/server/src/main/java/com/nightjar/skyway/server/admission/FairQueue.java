@@ -39,8 +39,10 @@ final class FairQueue<T> {
    */
   private static final double EXCESS_RATE = 2_000;
 
-  /** Also the longest time for which one plan delays its operator's later requests. */
   private static final double EXCESS_BURST_SECONDS = 0.25;
+
+  /** The longest time for which one plan delays later requests on a node without congestion. */
+  private static final double MAX_DEBT_SECONDS = 0.25;
 
   /**
    * The cost that started in an interval, whether each rate delayed a request, and whether one
@@ -85,6 +87,17 @@ final class FairQueue<T> {
       return isAnonymous
           || (excessBucket.hasTokens(EXCESS_RATE, nowMicros)
               && (quotaRate == null || quotaBucket.hasTokens(quotaRate, nowMicros)));
+    }
+
+    void chargeCost(double cost) {
+      bucket.removeTokens(cost);
+      bucket.limitDebt(rates.operatorRate() * MAX_DEBT_SECONDS);
+      if (quotaRate != null) {
+        quotaBucket.removeTokens(cost);
+        // A quota below 4 requests a second still charges a usual plan in full.
+        quotaBucket.limitDebt(Math.max(1, quotaRate * MAX_DEBT_SECONDS));
+      }
+      finishTag = Math.max(finishTag, virtualTime) + cost;
     }
   }
 
@@ -163,16 +176,28 @@ final class FairQueue<T> {
     return true;
   }
 
-  /** Adds to the cost of a request that has started. */
-  void chargeOperator(String operator, double cost) {
-    chargeAccount(getAccount(operator), cost);
+  /**
+   * Adds to the cost of a request that has started. The authority's large plans are urgent, so only
+   * the node is charged for their excess.
+   */
+  void chargeOperator(String operator, double cost, boolean isAuthority) {
+    Account account = getAccount(operator);
+    double excess = RequestCost.getExcess(cost);
+    chargeNode(account, cost);
+    if (isAuthority) {
+      account.chargeCost(cost - excess);
+    } else {
+      account.chargeCost(cost);
+      account.excessBucket.removeTokens(Math.min(excess, EXCESS_RATE * MAX_DEBT_SECONDS));
+    }
   }
 
-  /** Charges the excess in the {@code cost} of a parsed plan. */
-  void chargeExcess(String operator, double cost) {
-    getAccount(operator)
-        .excessBucket
-        .removeTokens(Math.min(RequestCost.getExcess(cost), EXCESS_RATE * EXCESS_BURST_SECONDS));
+  /**
+   * Cancels the node's debt once it is older than the feedback of the queueing delay. Call it only
+   * while that delay is below its target, which shows that the cost was overestimated.
+   */
+  void cancelNodeDebt(long nowMicros) {
+    nodeBucket.cancelDebt(nowMicros - (long) (MAX_DEBT_SECONDS * 1e6));
   }
 
   /** Refunds the excess that was assumed when a request with {@code bodyBytes} started. */
@@ -272,12 +297,12 @@ final class FairQueue<T> {
   }
 
   private void chargeAccount(Account account, double cost) {
-    account.bucket.removeTokens(cost);
-    if (account.quotaRate != null) {
-      account.quotaBucket.removeTokens(cost);
-    }
+    account.chargeCost(cost);
+    chargeNode(account, cost);
+  }
+
+  private void chargeNode(Account account, double cost) {
     nodeBucket.removeTokens(cost);
-    account.finishTag = Math.max(account.finishTag, virtualTime) + cost;
     account.intervalCost =
         cost + (account.intervalIndex == intervalIndex ? account.intervalCost : 0);
     account.intervalIndex = intervalIndex;

@@ -84,6 +84,11 @@ final class RateController {
     return limitedIntervalCount >= OVERLOAD_INTERVAL_COUNT;
   }
 
+  /** Returns whether the last queueing delay was shorter than the node rate's target. */
+  boolean isDelayBelowTarget() {
+    return previousDelaySeconds < getTargetSeconds(nodeRate);
+  }
+
   /** {@code utilization} is the busiest thread's, from 0 to 1. */
   void updateRates(
       FairQueue.Usage usage, long elapsedMicros, long delayMicros, double utilization) {

@@ -5,6 +5,7 @@ final class TokenBucket {
   private final double burstSeconds;
   private double balance = Double.MAX_VALUE;
   private long refillMicros;
+  private long lastPositiveMicros;
 
   TokenBucket(double burstSeconds) {
     this.burstSeconds = burstSeconds;
@@ -17,10 +18,24 @@ final class TokenBucket {
             ratePerSecond * burstSeconds,
             balance + ratePerSecond * (nowMicros - refillMicros) / 1e6);
     refillMicros = nowMicros;
+    if (balance > 0) {
+      lastPositiveMicros = nowMicros;
+    }
     return balance > 0;
   }
 
   void removeTokens(double cost) {
     balance -= cost;
+  }
+
+  void limitDebt(double maxDebt) {
+    balance = Math.max(balance, -maxDebt);
+  }
+
+  /** Cancels a debt that began before {@code cutoffMicros}. */
+  void cancelDebt(long cutoffMicros) {
+    if (lastPositiveMicros < cutoffMicros) {
+      limitDebt(0);
+    }
   }
 }

@@ -234,6 +234,67 @@ final class AdmissionPolicyTest {
         .allMatch(request -> request.error == ErrorCode.UNAVAILABLE && request.isRefusalSent);
   }
 
+  @ParameterizedTest
+  @CsvSource({"authority, 25000", "costly, 25000", "costly, 410000"})
+  void recoversFromOverestimatedPlanInOverload(String operator, int estimatedCost) {
+    runLoad(
+        9_000,
+        millis -> {
+          sendRush(millis <= 4_000 ? 80 : 1);
+          if (millis == 4_000) {
+            policy.chargeOperator(operator, estimatedCost, operator.equals("authority"));
+          }
+        });
+    assertThat(requests.stream().filter(request -> request.arrivalMillis > 5_000))
+        .allMatch(request -> request.isStarted() && request.latencyMillis < 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"authority, 0", "city, 250", "limited, 250", "one-per-second, 1001"})
+  void boundsDelayOfOperatorAfterCostlyPlan(String operator, int maxDelayMillis) {
+    policy.setQuotaRates(Map.of("limited", 200L, "one-per-second", 1L));
+    runLoad(
+        3_000,
+        millis -> {
+          if (millis == 1_000) {
+            sendRequest(operator, 1);
+            policy.chargeOperator(operator, 126_000, operator.equals("authority"));
+          } else if (millis == 1_001) {
+            sendRequest(operator, 1);
+          }
+        });
+    assertThat(requests.getLast().startMillis).isBetween(1_001, 1_001 + maxDelayMillis);
+  }
+
+  @Test
+  void startsAuthorityRequestsAfterItsCostlyPlanInLastingOverload() {
+    runLoad(
+        9_000,
+        millis -> {
+          sendRush(80);
+          if (millis == 4_000) {
+            policy.chargeOperator("authority", 25_000, true);
+          } else if (millis >= 6_000 && millis < 8_000 && millis % 100 == 0) {
+            sendRequest("authority", 1);
+          }
+        });
+    assertThat(requests)
+        .filteredOn(request -> request.operator.equals("authority"))
+        .allMatch(Request::isStarted);
+  }
+
+  @Test
+  void boundsBacklogOfPlansThatEachTakeOneSecond() {
+    runLoad(
+        60_000,
+        millis -> {
+          if (millis % 100 == 0) {
+            sendRequest("costly", 1_000 * CAPACITY_PER_MILLI);
+          }
+        });
+    assertThat(delaysMicros).allMatch(delayMicros -> delayMicros < 8_000_000);
+  }
+
   private void runLoad(int durationMillis, IntConsumer sender) {
     for (nowMillis = 1; nowMillis <= durationMillis; nowMillis++) {
       sender.accept(nowMillis);

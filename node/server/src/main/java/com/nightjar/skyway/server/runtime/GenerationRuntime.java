@@ -8,6 +8,7 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.ReplicationStatus;
+import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.PeerTransport;
@@ -59,6 +60,7 @@ final class GenerationRuntime {
     this.config = config;
     transport = new PeerTransport(configs.createTransportConfig(layout, config), listener);
     replica = LoadedReplica.load(config, dataDirectory, transport, failure);
+    transport.setLatePeerPredicate(this::isPeerLate);
     ClusterOrigin origin = configs.getOrigin(layout);
     for (Map.Entry<Integer, DiskPlanStore> entry : replica.storesByPartition().entrySet()) {
       origin.checkStore(entry.getKey(), entry.getValue());
@@ -81,6 +83,13 @@ final class GenerationRuntime {
             Duration.ofSeconds(30)));
     stallDetectors.add(protocolLoop.getThread().createStallDetector());
     stallDetectors.addAll(workers.createStallDetectors());
+  }
+
+  private boolean isPeerLate(int node) {
+    List<StreamStatus> streams = getRegistry().getReport().replication().streams();
+    return config.topology().getShard(node) == config.getShard()
+        && !streams.isEmpty()
+        && !streams.get(config.topology().getRegion(node)).isOwnerTimely();
   }
 
   Layout getLayout() {

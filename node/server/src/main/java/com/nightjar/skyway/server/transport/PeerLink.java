@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A lost packet stalls a TCP connection for at least a round trip. While a live link sees
  * losses, it therefore sends each frame over {@link #PATH_COUNT} connections, and the receiver
- * delivers the first copy. See journal/peer-transport.md.
+ * delivers the first copy, unless {@link RedundancyBackoff} finds a link congested. See
+ * journal/peer-transport.md.
  */
 final class PeerLink {
   static final int PATH_COUNT = 3;
@@ -20,6 +21,7 @@ final class PeerLink {
   private final TrafficEndpoint endpoint;
   private final int peerNode;
   private final CommonLossDetector commonLoss;
+  private final RedundancyBackoff redundancyBackoff;
   private final long sendDelayMicros;
   private final PeerPath[] paths = new PeerPath[PATH_COUNT];
   private final LossDetector lossDetector = new LossDetector();
@@ -27,10 +29,15 @@ final class PeerLink {
   private long delayedBytes;
   private boolean isLossy;
 
-  PeerLink(TrafficEndpoint endpoint, int peerNode, CommonLossDetector commonLoss) {
+  PeerLink(
+      TrafficEndpoint endpoint,
+      int peerNode,
+      CommonLossDetector commonLoss,
+      RedundancyBackoff redundancyBackoff) {
     this.endpoint = endpoint;
     this.peerNode = peerNode;
     this.commonLoss = commonLoss;
+    this.redundancyBackoff = redundancyBackoff;
     this.sendDelayMicros =
         endpoint.getContext().getConfig().peers().get(peerNode).sendDelayMicros();
     for (int pathIndex = 0; pathIndex < PATH_COUNT; pathIndex++) {
@@ -93,8 +100,14 @@ final class PeerLink {
     boolean isLossCostly = paths[0].isLossCostly();
     if (lossDetector.addSample(nowNanos, paths[0].getRepairedSegmentCount()) && isLossCostly) {
       commonLoss.recordLoss(peerNode, nowNanos);
+      redundancyBackoff.recordLoss(peerNode);
     }
-    isLossy = isLossCostly && (lossDetector.isLossy(nowNanos) || commonLoss.isLossy(nowNanos));
+    redundancyBackoff.addSample(
+        peerNode, isLossy && endpoint.getContext().isPeerLate(peerNode), nowNanos);
+    isLossy =
+        isLossCostly
+            && !redundancyBackoff.isSuspended(nowNanos)
+            && (lossDetector.isLossy(nowNanos) || commonLoss.isLossy(nowNanos));
     paths[0].setPaced(isLossy);
     for (int pathIndex = 1; isLossCostly && pathIndex < PATH_COUNT; pathIndex++) {
       // Opening a connection takes three round trips, and an unused one sends nothing.

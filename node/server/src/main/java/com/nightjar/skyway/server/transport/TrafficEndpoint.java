@@ -33,6 +33,7 @@ final class TrafficEndpoint {
   private final MessageHandler handler;
   private final @Nullable PeerLink[] links;
   private final CommonLossDetector commonLoss = new CommonLossDetector();
+  private final RedundancyBackoff redundancyBackoff;
   private final List<Channel> unflushedChannels = new ArrayList<>();
   private final Runnable flushTask = this::flushChannels;
   private final AtomicLongArray lastSequences;
@@ -48,6 +49,7 @@ final class TrafficEndpoint {
     this.eventLoop = eventLoop;
     this.handler = handler;
     this.links = new PeerLink[context.getConfig().peers().size()];
+    this.redundancyBackoff = new RedundancyBackoff(links.length);
     this.lastSequences = new AtomicLongArray(links.length);
   }
 
@@ -94,7 +96,7 @@ final class TrafficEndpoint {
   PeerLink getLink(int peerNode) {
     PeerLink link = links[peerNode];
     if (link == null) {
-      link = new PeerLink(this, peerNode, commonLoss);
+      link = new PeerLink(this, peerNode, commonLoss, redundancyBackoff);
       links[peerNode] = link;
     }
     return link;

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /** The state that all traffic classes share. Thread-safe. */
 final class TransportContext {
@@ -18,6 +19,7 @@ final class TransportContext {
   private final TransportMonitor monitor;
   private final Map<Integer, ChannelGroup> channelsByPeer = new ConcurrentHashMap<>();
   private volatile IntConsumer refusalListener = _ -> {};
+  private volatile IntPredicate latePeerPredicate = _ -> false;
 
   TransportContext(TransportConfig config, TransportMonitor monitor) {
     this.config = config;
@@ -61,6 +63,14 @@ final class TransportContext {
 
   void setRefusalListener(IntConsumer listener) {
     refusalListener = listener;
+  }
+
+  void setLatePeerPredicate(IntPredicate predicate) {
+    latePeerPredicate = predicate;
+  }
+
+  boolean isPeerLate(int peerNode) {
+    return latePeerPredicate.test(peerNode);
   }
 
   void reportRefusal(int peerNode) {

@@ -56,7 +56,8 @@ class MaintainedFixtureTest {
                   "--cells=" + Long.toHexString(getCells(0).getCell(0)),
                   "--start=2026-09-01T00:00:00Z",
                   "--end=2026-12-01T00:00:00Z"))
-          .contains("archived-admitted", "cancelled by acme/cancel");
+          .contains(
+              "archived-admitted", "replaced by 81abac06584d9600aefc699fb795e96e4ce0cc842dc7276f");
     }
   }
 
@@ -177,7 +178,7 @@ class MaintainedFixtureTest {
 
   private static List<ListedPlan> listRetainedPlans(SkywayClient client) {
     return client
-        .readJson("/v1/plans?retained=true&consistency=latest", ListingAnswer.class)
+        .readJson("/v1/plans?retained=true&include=plan&consistency=latest", ListingAnswer.class)
         .plans();
   }
 

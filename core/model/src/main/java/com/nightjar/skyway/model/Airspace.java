@@ -146,6 +146,10 @@ public final class Airspace {
     }
   }
 
+  public boolean hasCorridor(String name) {
+    return corridorByName.containsKey(name);
+  }
+
   /** Returns the corridor named {@code name}, or raises {@link RequestException}. */
   public CorridorIndex getCorridor(String name) {
     CorridorIndex corridor = corridorByName.get(name);

@@ -93,7 +93,12 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
             .flatMap(target ->
                 Amendments.clipReservations(target.reservations(), airspace.alignWindow(window))
                     .stream())
-            .filter(reservation -> reservation.cells().stream().anyMatch(cells::contains))
+            .map(reservation ->
+                new Reservation(
+                    CellSet.of(reservation.cells().stream().filter(cells::contains).toArray()),
+                    reservation.layerMask(),
+                    reservation.window()))
+            .filter(reservation -> reservation.cells().size() > 0)
             .toList();
     ReservedTriples.visitTriples(
         held, airspace, triple -> !newTriples.remove(triple) || !newTriples.isEmpty());

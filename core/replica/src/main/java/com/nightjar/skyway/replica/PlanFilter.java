@@ -28,16 +28,23 @@ public sealed interface PlanFilter {
           positions.cells().size() == 0
               ? null
               : PlanParts.listAreaZones(positions.cells(), airspace);
-      case OnCorridors filter ->
-          filter.corridors().stream()
-              .mapToInt(name -> Zones.getNetworkZone(airspace.getCorridor(name).networkIndex()))
-              .sorted()
-              .distinct()
-              .toArray();
+      case OnCorridors filter -> findNetworkZones(filter.corridors(), airspace);
       case ByIds(List<PlanId> ids) -> listHomeZones(ids);
       case ByInactiveTarget(List<PlanId> targets) -> listHomeZones(targets);
       case ByFields _, ByLabel _, Notices _, EndingAfter _ -> null;
     };
+  }
+
+  /** No plan constrains a corridor that only a later generation's airspace has. */
+  private static int @Nullable [] findNetworkZones(List<String> corridors, Airspace airspace) {
+    int[] zones =
+        corridors.stream()
+            .filter(airspace::hasCorridor)
+            .mapToInt(name -> Zones.getNetworkZone(airspace.getCorridor(name).networkIndex()))
+            .sorted()
+            .distinct()
+            .toArray();
+    return zones.length == 0 ? null : zones;
   }
 
   private static int[] listHomeZones(List<PlanId> ids) {

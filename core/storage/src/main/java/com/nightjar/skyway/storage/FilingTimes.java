@@ -50,6 +50,15 @@ public final class FilingTimes {
     return merged;
   }
 
+  /**
+   * Returns a time, in Unix seconds, after which no plan at or below {@code position} was filed.
+   */
+  public long getLatestSeconds(long position) {
+    return Math.ceilDiv(Positions.getMicros(position), SECOND_MICROS)
+        + 1
+        + rangeByOffsetSeconds.keySet().stream().reduce(0L, Math::max);
+  }
+
   void addPlan(DecidedPlan plan) {
     long offsetMicros = plan.plan().clockOffsetMicros();
     if (offsetMicros != 0) {

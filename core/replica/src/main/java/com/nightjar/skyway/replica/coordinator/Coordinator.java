@@ -1,5 +1,13 @@
 package com.nightjar.skyway.replica.coordinator;
 
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -13,6 +21,7 @@ import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import java.util.stream.Stream;
 
 /**
  * Carries one worker's requests to partitions on the same thread, on another, or on another node.
@@ -21,6 +30,8 @@ public final class Coordinator implements PartitionService {
   private final int worker;
   private final WorkerLayout layout;
   private final ShardMap shardMap;
+  private final Airspace airspace;
+  private final WorkerResources resources;
   private final NodeEnvironment environment;
   private final PartitionService ownPartitions;
   private final RemoteCalls remoteCalls;
@@ -43,21 +54,72 @@ public final class Coordinator implements PartitionService {
     layout = registry.getLayout();
     shardMap = config.shardMap();
     remoteCalls = new RemoteCalls(config, worker, registry, directory, outbox);
-    checker = new SubmissionChecker(config, registry, this);
-    planRouter = new PlanRouter(config, registry, this, checker);
-    queryRouter = new QueryRouter(config, registry, this);
+    airspace = config.airspace();
+    resources = new WorkerResources(registry::getMonotonicMicros, environment::reportDefect);
+    checker = new SubmissionChecker(config, registry, this, resources);
+    planRouter = new PlanRouter(config, registry, this, checker, resources);
+    queryRouter = new QueryRouter(config, registry, this, resources);
   }
 
   public void submitPlan(WorkerMessage.SubmitPlan request) {
+    if (refuseIfOverloaded(request.handler())) {
+      return;
+    }
     Submission submission = request.submission();
     planRouter.submitPlan(
         submission,
         submission.mayReplaceAnyPlan()
             ? request.handler()
-            : new CoreInspector(shardMap, this, submission.operator(), request.handler()));
+            : new CoreInspector(
+                shardMap, this, resources, submission.operator(), request.handler()));
   }
 
   public <T> void runQuery(WorkerMessage.RunQuery<T> request) {
+    if (!refuseIfOverloaded(request.handler())) {
+      resources
+          .guard()
+          .runComputation(
+              () -> requireKnownCorridors(request), this::startQuery, request.handler());
+    }
+  }
+
+  private boolean refuseIfOverloaded(ResponseHandler<?> handler) {
+    boolean isOverloaded = resources.tasks().isFull();
+    if (isOverloaded) {
+      handler.onError(
+          new RequestException(
+              ErrorCode.OVERLOADED, "too many requests wait for the plans that they name"));
+    }
+    return isOverloaded;
+  }
+
+  /**
+   * In a handover, the API validates with the successor's airspace, which may have more corridors.
+   */
+  private <T> WorkerMessage.RunQuery<T> requireKnownCorridors(WorkerMessage.RunQuery<T> request) {
+    EncodedPlan encoded =
+        switch (request.query()) {
+          case Query.DryRun dryRun -> dryRun.plan();
+          case Query.Violations violations -> violations.plan();
+          default -> null;
+        };
+    if (encoded != null && !streamCorridors(encoded.decodePlan()).allMatch(airspace::hasCorridor)) {
+      throw new RequestException(ErrorCode.UNAVAILABLE, "the corridors are changing");
+    }
+    return request;
+  }
+
+  private static Stream<String> streamCorridors(Plan plan) {
+    return plan.options().change() instanceof ConfigurationChange(long _, RuleEdit edit)
+        ? Stream.concat(edit.retiredCorridors().stream(), edit.reinstatedCorridors().stream())
+        : plan.constraints().stream()
+            .flatMap(constraint ->
+                constraint instanceof Constraint.CorridorConstraint clause
+                    ? clause.corridors().stream()
+                    : Stream.empty());
+  }
+
+  private <T> void startQuery(WorkerMessage.RunQuery<T> request) {
     Runnable runQuery =
         () -> queryRouter.runQuery(request.query(), request.bound(), request.handler());
     if (request.query() instanceof Query.DryRun dryRun) {
@@ -73,7 +135,10 @@ public final class Coordinator implements PartitionService {
     if (!layout.isLocal(partition)) {
       remoteCalls.callPartition(partition, request, handler);
     } else if (request.getWorker(partition, layout) == worker) {
-      ownPartitions.callPartition(partition, request, handler);
+      // The partition may answer at once, and the handler may make the next call.
+      resources
+          .tasks()
+          .runNestedTask(() -> ownPartitions.callPartition(partition, request, handler));
     } else {
       environment.postToWorker(
           request.getWorker(partition, layout),
@@ -87,10 +152,16 @@ public final class Coordinator implements PartitionService {
 
   public void runTimers(long nowMicros) {
     remoteCalls.runTimers(nowMicros);
+    resources.tasks().runTasks();
   }
 
-  /** Returns the number of requests that wait for other nodes. */
+  /** Returns whether {@link #runTimers} should be called again without a wait. */
+  public boolean hasDeferredWork() {
+    return resources.tasks().hasDueTask();
+  }
+
+  /** Returns the number of requests that wait for other nodes or a later step. */
   public int getWaitingCount() {
-    return remoteCalls.getWaitingCount();
+    return remoteCalls.getWaitingCount() + resources.tasks().getCount();
   }
 }

@@ -13,6 +13,7 @@ import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.message.PartitionRequest;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -22,16 +23,19 @@ import java.util.Optional;
 final class CoreInspector implements ResponseHandler<Acknowledgement> {
   private final ShardMap shardMap;
   private final PartitionService calls;
+  private final WorkerResources resources;
   private final String operator;
   private final ResponseHandler<Acknowledgement> handler;
 
   CoreInspector(
       ShardMap shardMap,
       PartitionService calls,
+      WorkerResources resources,
       String operator,
       ResponseHandler<Acknowledgement> handler) {
     this.shardMap = shardMap;
     this.calls = calls;
+    this.resources = resources;
     this.operator = operator;
     this.handler = handler;
   }
@@ -43,9 +47,8 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
       handler.onResult(answer);
       return;
     }
-    ResponseHandler<Optional<PlanId>> memberHandler =
-        ResponseHandlers.createJoiningHandler(
-            conflict.core().size(),
+    ResponseHandler<List<Optional<PlanId>>> coreHandler =
+        ResponseHandlers.createHandler(
             members ->
                 handler.onResult(
                     new Acknowledgement(
@@ -59,7 +62,12 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
             _ ->
                 handler.onResult(
                     new Acknowledgement(answer.id(), answer.session(), Positions.ORIGIN, null)));
-    conflict.core().forEach(id -> readMember(id, ReadBound.NONE, answer.position(), memberHandler));
+    new BatchedLookup<PlanId, Optional<PlanId>>(
+            resources.tasks(),
+            conflict.core(),
+            (id, memberHandler) -> readMember(id, ReadBound.NONE, answer.position(), memberHandler),
+            coreHandler)
+        .startNextBatch();
   }
 
   @Override
@@ -83,7 +91,12 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
             result -> {
               DecidedPlan member = result.value().decided();
               if (member != null) {
-                memberHandler.onResult(isRivalFlight(member) ? Optional.of(id) : Optional.empty());
+                resources
+                    .guard()
+                    .runComputation(
+                        () -> Optional.of(id).filter(_ -> isRivalFlight(member)),
+                        memberHandler::onResult,
+                        memberHandler);
               } else if (result.through() < excludedPosition) {
                 readMember(
                     id, ReadBound.ofSession(excludedPosition), excludedPosition, memberHandler);

@@ -15,22 +15,35 @@ import com.nightjar.skyway.replica.status.StatusRegistry;
 
 /** Reads the decided plans that a submission names, from their home partitions. */
 final class PlanFinder {
-  /** How far each read of a pending plan moves its position. */
-  private static final long POLL_MICROS = 5_000;
 
   private static final long TIMEOUT_MICROS = 5_000_000;
 
   private final StatusRegistry registry;
   private final QueryRouter queries;
+  private final TaskQueue tasks;
 
-  PlanFinder(ReplicaConfig config, StatusRegistry registry, PartitionService calls) {
+  PlanFinder(
+      ReplicaConfig config,
+      StatusRegistry registry,
+      PartitionService calls,
+      WorkerResources resources) {
     this.registry = registry;
-    queries = new QueryRouter(config, registry, calls);
+    queries = new QueryRouter(config, registry, calls, resources);
+    tasks = resources.tasks();
   }
 
-  /** Passes on the state of a decided plan. {@code fieldName} is for the error message. */
+  /**
+   * Passes on a decided plan, whose replacement may be missing. {@code fieldName} is for the error
+   * message.
+   */
   void findPlan(String fieldName, PlanId id, long session, ResponseHandler<PlanState> handler) {
     new Lookup(fieldName, id, session, handler).readPlan(Positions.ORIGIN);
+  }
+
+  /** Passes on a decided plan, with any replacement at or below {@code session}. */
+  void findPlanAtSession(
+      String fieldName, PlanId id, long session, ResponseHandler<PlanState> handler) {
+    new Lookup(fieldName, id, session, handler).readPlan(session);
   }
 
   /** Reads one plan: first without waiting, then at the session, then until it is decided. */
@@ -68,7 +81,8 @@ final class PlanFinder {
       } else if (!result.value().isPending()) {
         rejectUnknownPlan();
       } else if (registry.getMonotonicMicros() < deadlineMicros) {
-        readPlan(result.through() + Positions.createPosition(POLL_MICROS, 0));
+        // Behind a deferred attempt a read does not wait, so only a timer can pace the polls.
+        tasks.addDelayedTask(() -> readPlan(session));
       } else {
         rejectPlan(ErrorCode.UNAVAILABLE, "which has no verdict yet");
       }

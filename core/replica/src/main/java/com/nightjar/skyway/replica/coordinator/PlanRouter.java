@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadOnlyGuard;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
@@ -34,38 +35,55 @@ final class PlanRouter {
   private final PartitionService calls;
   private final SubmissionChecker checker;
   private final QueryRouter queries;
+  private final ReadOnlyGuard guard;
 
   PlanRouter(
       ReplicaConfig config,
       StatusRegistry registry,
       PartitionService calls,
-      SubmissionChecker checker) {
+      SubmissionChecker checker,
+      WorkerResources resources) {
     this.checker = checker;
     this.config = config;
     this.registry = registry;
     this.calls = calls;
-    queries = new QueryRouter(config, registry, calls);
+    queries = new QueryRouter(config, registry, calls, resources);
+    guard = resources.guard();
   }
 
   void submitPlan(Submission request, ResponseHandler<Acknowledgement> handler) {
+    ByteBudget.Lease lease = checker.createLease(request);
+    guard.runComputation(
+        () -> convertSubmission(request),
+        submission ->
+            checkSubmission(
+                submission,
+                lease,
+                submission.replaces().isEmpty() ? handler : lease.releaseBefore(handler)),
+        handler);
+  }
+
+  private Submission convertSubmission(Submission request) {
     Submission submission = request.convertTo(config.airspace());
     if (submission == null) {
-      handler.onError(
-          new RequestException(
-              ErrorCode.UNAVAILABLE, "the corridors are changing; the plan is not saved"));
-      return;
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "the corridors are changing; the plan is not saved");
     }
     if (Positions.getMicros(submission.session())
         > registry.getClockMicros() + MAX_SESSION_LEAD_MICROS) {
-      handler.onError(
-          new RequestException(
-              ErrorCode.UNAVAILABLE,
-              "Skyway-Session is %s, more than 5 s ahead of this node's clock"
-                  .formatted(Positions.formatPosition(submission.session()))));
-      return;
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "Skyway-Session is %s, more than 5 s ahead of this node's clock"
+              .formatted(Positions.formatPosition(submission.session())));
     }
+    return submission;
+  }
+
+  private void checkSubmission(
+      Submission submission, ByteBudget.Lease lease, ResponseHandler<Acknowledgement> handler) {
     checker.checkSubmission(
         submission,
+        lease,
         ResponseHandlers.createHandler(
             result -> submitToPartition(submission, result.targets(), result.deadline(), handler),
             error -> {
@@ -117,26 +135,36 @@ final class PlanRouter {
       after = Math.max(after, target.position());
       targetPlans.add(target.plan());
     }
-    int[] zones =
-        EntryPayload.selectZones(
-            Zones.mergeTargetZones(submission.zones(), targetPlans, config.airspace()),
-            config.shardMap());
-    try {
-      EntryPayload.validateSize(plan, zones);
-    } catch (RequestException error) {
-      handler.onError(error);
-      return;
-    }
-    callHomePartition(
-        new PartitionRequest.Submit(
-            plan,
-            zones,
-            after,
-            until,
-            deadline.unixMicros(),
-            Math.min(submission.waitMillis(), MAX_WAIT_MILLIS)),
-        () -> handleExpiry(submission, targets, deadline, handler),
+    long minPosition = after;
+    long maxPosition = until;
+    checker.computeFromTargets(
+        submission,
+        targets,
+        () -> selectZones(submission, targetPlans),
+        zones ->
+            callHomePartition(
+                new PartitionRequest.Submit(
+                    plan,
+                    zones,
+                    minPosition,
+                    maxPosition,
+                    deadline.unixMicros(),
+                    Math.min(submission.waitMillis(), MAX_WAIT_MILLIS)),
+                () -> handleExpiry(submission, targets, deadline, handler),
+                handler),
         handler);
+  }
+
+  /** Takes one target at a time, because all together can have millions of zones. */
+  private int[] selectZones(Submission submission, List<EncodedPlan> targets) {
+    int[] zones = EntryPayload.selectZones(submission.zones(), config.shardMap());
+    for (EncodedPlan target : targets) {
+      zones =
+          EntryPayload.selectZones(
+              Zones.mergeTargetZones(zones, List.of(target), config.airspace()), config.shardMap());
+    }
+    EntryPayload.validateSize(submission.encodedPlan(), zones);
+    return zones;
   }
 
   private ArchivedRange getArchivedRange() {
@@ -166,13 +194,26 @@ final class PlanRouter {
       List<DecidedPlan> targets,
       FilingDeadline deadline,
       ResponseHandler<Acknowledgement> handler) {
-    FilingDeadline exact =
-        targets.isEmpty() || !deadline.equals(submission.deadline())
-            ? deadline
-            : FilingDeadline.of(
-                submission.encodedPlan().decodePlan(),
-                targets.stream().map(target -> target.plan().decodePlan()).toList(),
-                config.airspace());
+    checker.computeFromTargets(
+        submission,
+        targets,
+        () ->
+            targets.isEmpty() || !deadline.equals(submission.deadline())
+                ? deadline
+                : FilingDeadline.of(
+                    submission.encodedPlan().decodePlan(),
+                    targets.stream().map(target -> target.plan().decodePlan()).toList(),
+                    config.airspace()),
+        exact -> resubmitOrRefuse(submission, targets, deadline, exact, handler),
+        handler);
+  }
+
+  private void resubmitOrRefuse(
+      Submission submission,
+      List<DecidedPlan> targets,
+      FilingDeadline deadline,
+      FilingDeadline exact,
+      ResponseHandler<Acknowledgement> handler) {
     if (exact.unixMicros() > deadline.unixMicros()) {
       submitToPartition(submission, targets, exact, handler);
     } else if (getArchivedRange().mayIncludePlan(submission.deadline())) {

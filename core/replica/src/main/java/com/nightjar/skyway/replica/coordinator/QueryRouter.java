@@ -34,25 +34,37 @@ final class QueryRouter {
   private final ReplicaConfig config;
   private final StatusRegistry registry;
   private final PartitionService calls;
+  private final WorkerResources resources;
 
-  QueryRouter(ReplicaConfig config, StatusRegistry registry, PartitionService calls) {
+  QueryRouter(
+      ReplicaConfig config,
+      StatusRegistry registry,
+      PartitionService calls,
+      WorkerResources resources) {
     this.config = config;
     this.registry = registry;
     this.calls = calls;
+    this.resources = resources;
   }
 
   <T> void runQuery(Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
-    try {
-      registry.requireServing();
-      validateAge(query);
-    } catch (RequestException error) {
-      handler.onError(error);
-      return;
-    }
-    routeQuery(
-        query,
-        bound,
-        StoredAreaRead.canAnswer(query, bound) ? addStoreFallback(query, bound, handler) : handler);
+    resources
+        .guard()
+        .runComputation(
+            () -> {
+              registry.requireServing();
+              validateAge(query);
+              return listPartitions(query, config);
+            },
+            partitions ->
+                routeQuery(
+                    query,
+                    partitions,
+                    bound,
+                    StoredAreaRead.canAnswer(query, bound)
+                        ? addStoreFallback(query, bound, handler)
+                        : handler),
+            handler);
   }
 
   private <T> ResponseHandler<ReadResult<T>> addStoreFallback(
@@ -61,7 +73,8 @@ final class QueryRouter {
         handler::onResult,
         error -> {
           if (error.getCode() == ErrorCode.UNAVAILABLE) {
-            StoredAreaRead.runQuery(this, config.airspace(), registry, query, bound, handler);
+            StoredAreaRead.runQuery(
+                this, resources, config.airspace(), registry, query, bound, handler);
           } else {
             handler.onError(error);
           }
@@ -69,8 +82,7 @@ final class QueryRouter {
   }
 
   private <T> void routeQuery(
-      Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
-    int[] partitions = listPartitions(query, config);
+      Query<T> query, int[] partitions, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
     switch (bound.mode()) {
       case AT_LEAST -> readAtLeast(query, partitions, bound.position(), handler);
       case EXACT -> readSnapshot(query, partitions, bound, handler);
@@ -185,16 +197,13 @@ final class QueryRouter {
     readPartitions(
         partitions,
         new PartitionRequest.Read<>(divideQuery(query, partitions.length), bound),
-        results -> {
-          ReadResult<T> merged;
-          try {
-            merged = QueryCodec.getResultType(query).mergeResults(results);
-          } catch (RequestException error) {
-            handler.onError(error);
-            return;
-          }
-          handler.onResult(merged);
-        },
+        results ->
+            resources
+                .guard()
+                .runComputation(
+                    () -> QueryCodec.getResultType(query).mergeResults(results),
+                    handler::onResult,
+                    handler),
         handler);
   }
 

@@ -22,8 +22,12 @@ import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers an area query from the stores, page by page. While a shard has no majority, the highest
@@ -31,27 +35,56 @@ import java.util.function.ObjLongConsumer;
  * few seconds. The result is always stale.
  */
 final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
-  /** A page is summed on a worker's thread, which may also decide plans. */
   private static final int PAGE_SIZE = 128;
 
+  /** The plans, or the entries of the answer, that one task of the worker handles. */
+  private static final int SLICE_SIZE = 16;
+
+  private static final long TIMEOUT_MICROS = 60_000_000;
+
+  /** The replica does not know who reads, so all reads share one account. No operator is empty. */
+  private static final String ACCOUNT = "";
+
+  private static final long EXEMPT_BYTES = 2 << 20;
+  private static final long POSITION_BYTES = 24;
+
+  /** Builds an answer from the active plans of the area. */
+  private interface Accumulator<T> {
+    void addPlan(Plan plan, long position);
+
+    long estimateBytes();
+
+    /**
+     * Builds a part of the answer at {@code through}, and returns the answer once it is complete.
+     */
+    Optional<T> buildSlice(long through);
+  }
+
   private final QueryRouter router;
+  private final WorkerResources resources;
+  private final StatusRegistry registry;
   private final PlanFilter.InArea area;
-  private final ObjLongConsumer<Plan> addActivePlan;
-  private final LongFunction<T> getValue;
+  private final Accumulator<T> accumulator;
+  private final ByteBudget.Lease lease;
   private final ResponseHandler<ReadResult<T>> handler;
+  private final long deadlineMicros;
   private long costMicros;
 
   private StoredAreaRead(
       QueryRouter router,
+      WorkerResources resources,
+      StatusRegistry registry,
       PlanFilter.InArea area,
-      ObjLongConsumer<Plan> addActivePlan,
-      LongFunction<T> getValue,
+      Accumulator<T> accumulator,
       ResponseHandler<ReadResult<T>> handler) {
     this.router = router;
+    this.resources = resources;
+    this.registry = registry;
     this.area = area;
-    this.addActivePlan = addActivePlan;
-    this.getValue = getValue;
-    this.handler = handler;
+    this.accumulator = accumulator;
+    lease = resources.memory().createLease(ACCOUNT, EXEMPT_BYTES);
+    this.handler = lease.releaseBefore(handler);
+    deadlineMicros = registry.getMonotonicMicros() + TIMEOUT_MICROS;
   }
 
   /** A read with a session is left to another region, which may have a current answer. */
@@ -63,6 +96,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
   @SuppressWarnings("unchecked") // Each case has the type argument of its query.
   static <T> void runQuery(
       QueryRouter router,
+      WorkerResources resources,
       Airspace airspace,
       StatusRegistry registry,
       Query<T> query,
@@ -74,25 +108,26 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
             var counter = new OccupancyCounter(occupancy.cells(), occupancy.window(), airspace);
             yield new StoredAreaRead<>(
                 router,
+                resources,
+                registry,
                 new PlanFilter.InArea(occupancy.cells(), occupancy.window()),
-                (plan, _) -> counter.addPlan(plan),
-                through -> (T) createLoad(counter, getRules(airspace, registry, through), through),
+                (Accumulator<T>)
+                    new LoadAccumulator(counter, through -> getRules(airspace, registry, through)),
                 handler);
           }
           case Query.ActivePlans active -> {
             var area = new PlanFilter.InArea(active.cells(), active.window());
-            List<Long> positions = new ArrayList<>();
+            Predicate<Plan> isSelected =
+                plan ->
+                    active.requiresConstraint()
+                        ? area.isConstrainedBy(plan, airspace)
+                        : touchesCells(plan, area, airspace);
             yield new StoredAreaRead<>(
                 router,
+                resources,
+                registry,
                 area,
-                (plan, position) -> {
-                  if (active.requiresConstraint()
-                      ? area.isConstrainedBy(plan, airspace)
-                      : touchesCells(plan, area, airspace)) {
-                    positions.add(position);
-                  }
-                },
-                _ -> (T) positions,
+                (Accumulator<T>) new PositionAccumulator(isSelected, new ArrayList<>()),
                 handler);
           }
           default -> throw new IllegalArgumentException(query + " is not an area query");
@@ -103,29 +138,71 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
   @Override
   public void onResult(ReadResult<PlanPage> page) {
     costMicros += page.costMicros();
-    T value;
-    try {
-      for (PlanRecord record : page.value().records()) {
-        if (record.isActive()) {
-          addActivePlan.accept(record.decided().plan().decodePlan(), record.getPosition());
-        }
-      }
-      value =
-          page.value().completeThrough() < page.through() ? null : getValue.apply(page.through());
-    } catch (RequestException error) {
-      handler.onError(error);
-      return;
-    }
-    if (value == null) {
-      readPage(page.value().completeThrough(), ReadBound.ofExact(page.through()));
-    } else {
-      handler.onResult(new ReadResult<>(page.through(), value, /* isStale= */ true, costMicros));
-    }
+    resources.tasks().addTask(() -> addRecords(page, 0));
   }
 
   @Override
   public void onError(RequestException error) {
     handler.onError(error);
+  }
+
+  private void addRecords(ReadResult<PlanPage> page, int startIndex) {
+    List<PlanRecord> records = page.value().records();
+    runSlice(
+        () -> addActivePlans(records, startIndex),
+        endIndex -> {
+          if (endIndex < records.size()) {
+            resources.tasks().addTask(() -> addRecords(page, endIndex));
+          } else if (page.value().completeThrough() < page.through()) {
+            readPage(page.value().completeThrough(), ReadBound.ofExact(page.through()));
+          } else {
+            buildAnswer(page.through());
+          }
+        });
+  }
+
+  /** Adds one slice of {@code records}, and returns the index after it. */
+  private int addActivePlans(List<PlanRecord> records, int startIndex) {
+    int endIndex = Math.min(records.size(), startIndex + SLICE_SIZE);
+    long previousBytes = accumulator.estimateBytes();
+    for (PlanRecord record : records.subList(startIndex, endIndex)) {
+      if (record.isActive()) {
+        accumulator.addPlan(record.decided().plan().decodePlan(), record.getPosition());
+      }
+    }
+    lease.addBytes(accumulator.estimateBytes() - previousBytes);
+    return endIndex;
+  }
+
+  private void buildAnswer(long through) {
+    runSlice(
+        () -> accumulator.buildSlice(through),
+        answer ->
+            answer.ifPresentOrElse(
+                value ->
+                    handler.onResult(
+                        new ReadResult<>(through, value, /* isStale= */ true, costMicros)),
+                () -> resources.tasks().addTask(() -> buildAnswer(through))));
+  }
+
+  private <R> void runSlice(Supplier<R> slice, Consumer<R> onResult) {
+    resources
+        .guard()
+        .runComputation(
+            () -> {
+              long startMicros = registry.getMonotonicMicros();
+              if (startMicros > deadlineMicros) {
+                throw new RequestException(
+                    ErrorCode.UNAVAILABLE,
+                    "the node did not read the area from its stores within %d s"
+                        .formatted(TIMEOUT_MICROS / 1_000_000));
+              }
+              R result = slice.get();
+              costMicros += registry.getMonotonicMicros() - startMicros;
+              return result;
+            },
+            onResult,
+            handler);
   }
 
   private void readPage(long after, ReadBound bound) {
@@ -138,12 +215,6 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
           ErrorCode.UNAVAILABLE, "the node does not know the capacities at the read's position");
     }
     return new AirspaceRules(airspace, registry.getConfiguration().listVersions());
-  }
-
-  private static AreaLoad createLoad(OccupancyCounter counter, AirspaceRules rules, long through) {
-    List<OccupancyEntry> entries = new PackedEntries();
-    counter.visitEntries(rules, through, entries::add);
-    return new AreaLoad(entries, /* mayBeClosed= */ true);
   }
 
   private static boolean touchesCells(Plan plan, PlanFilter.InArea area, Airspace airspace) {
@@ -159,5 +230,62 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
         plan.reservations(),
         plan.constraints().stream().filter(Constraint.CellConstraint.class::isInstance).toList(),
         List.of());
+  }
+
+  private record PositionAccumulator(Predicate<Plan> isSelected, List<Long> positions)
+      implements Accumulator<List<Long>> {
+    @Override
+    public void addPlan(Plan plan, long position) {
+      if (isSelected.test(plan)) {
+        positions.add(position);
+      }
+    }
+
+    @Override
+    public long estimateBytes() {
+      return positions.size() * POSITION_BYTES;
+    }
+
+    @Override
+    public Optional<List<Long>> buildSlice(long through) {
+      return Optional.of(positions);
+    }
+  }
+
+  private static final class LoadAccumulator implements Accumulator<AreaLoad> {
+    private final OccupancyCounter counter;
+    private final LongFunction<AirspaceRules> getRules;
+    private final List<OccupancyEntry> entries = new PackedEntries();
+    private @Nullable AirspaceRules rules;
+
+    LoadAccumulator(OccupancyCounter counter, LongFunction<AirspaceRules> getRules) {
+      this.counter = counter;
+      this.getRules = getRules;
+    }
+
+    @Override
+    public void addPlan(Plan plan, long position) {
+      counter.addPlan(plan);
+    }
+
+    @Override
+    public long estimateBytes() {
+      return counter.estimateBytes();
+    }
+
+    @Override
+    public Optional<AreaLoad> buildSlice(long through) {
+      if (rules == null) {
+        rules = getRules.apply(through);
+      }
+      for (int count = 0; count < SLICE_SIZE; count++) {
+        OccupancyEntry entry = counter.pollEntry(rules, through);
+        if (entry == null) {
+          return Optional.of(new AreaLoad(entries, /* mayBeClosed= */ true));
+        }
+        entries.add(entry);
+      }
+      return Optional.empty();
+    }
   }
 }

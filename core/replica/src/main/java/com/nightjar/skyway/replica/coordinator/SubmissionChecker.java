@@ -20,12 +20,13 @@ import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.status.StatusRegistry;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Checks the limits of a submission that depend on the time and on the plans that it names. */
 final class SubmissionChecker {
@@ -52,17 +53,55 @@ final class SubmissionChecker {
   /** A later deadline does not matter, so it is not extended by what the targets hold. */
   private static final long DEADLINE_MARGIN_MICROS = 30_000_000;
 
+  /** Up to this many targets of up to this many bytes in all take a few milliseconds at most. */
+  private static final int MAX_INLINE_TARGET_COUNT = 4;
+
+  private static final long MAX_INLINE_TARGET_BYTES = 32 << 10;
+
   private final Airspace airspace;
   private final StatusRegistry registry;
   private final PlanFinder finder;
+  private final WorkerResources resources;
 
-  SubmissionChecker(ReplicaConfig config, StatusRegistry registry, PartitionService calls) {
+  SubmissionChecker(
+      ReplicaConfig config,
+      StatusRegistry registry,
+      PartitionService calls,
+      WorkerResources resources) {
     airspace = config.airspace();
     this.registry = registry;
-    finder = new PlanFinder(config, registry, calls);
+    finder = new PlanFinder(config, registry, calls, resources);
+    this.resources = resources;
   }
 
-  void checkSubmission(Submission submission, ResponseHandler<Result> handler) {
+  /**
+   * Returns a lease for the targets, which the caller releases once it drops the {@link Result}.
+   */
+  ByteBudget.Lease createLease(Submission submission) {
+    return resources.memory().createLease(submission.operator(), MAX_INLINE_TARGET_BYTES);
+  }
+
+  /** Runs a read-only {@code computation} whose cost follows the size of {@code targets}. */
+  <T> void computeFromTargets(
+      Submission submission,
+      List<DecidedPlan> targets,
+      Supplier<T> computation,
+      Consumer<T> onResult,
+      ResponseHandler<?> errorHandler) {
+    long byteCount = 0;
+    for (DecidedPlan target : targets) {
+      byteCount += target.plan().content().length;
+    }
+    Runnable task = () -> resources.guard().runComputation(computation, onResult, errorHandler);
+    if (targets.size() <= MAX_INLINE_TARGET_COUNT && byteCount <= MAX_INLINE_TARGET_BYTES) {
+      task.run();
+    } else {
+      resources.tasks().runLongTask(submission.operator(), task, errorHandler);
+    }
+  }
+
+  void checkSubmission(
+      Submission submission, ByteBudget.Lease lease, ResponseHandler<Result> handler) {
     try {
       registry.requireServing();
     } catch (RequestException error) {
@@ -76,37 +115,67 @@ final class SubmissionChecker {
       return;
     }
     PlanId flightId = submission.options().contingencyFor();
-    ResponseHandler<List<PlanState>> targetsHandler =
+    Consumer<Result> onValid =
+        flightId == null
+            ? handler::onResult
+            : result -> checkContingency(submission, flightId, result, handler);
+    new BatchedLookup<PlanId, DecidedPlan>(
+            resources.tasks(),
+            submission.replaces(),
+            (id, targetHandler) -> findTarget(id, submission.session(), lease, targetHandler),
+            ResponseHandlers.createHandler(
+                targets ->
+                    computeFromTargets(
+                        submission,
+                        targets,
+                        () -> checkTargets(submission, targets),
+                        onValid,
+                        handler),
+                handler::onError))
+        .startNextBatch();
+  }
+
+  private void findTarget(
+      PlanId id, long session, ByteBudget.Lease lease, ResponseHandler<DecidedPlan> handler) {
+    finder.findPlan(
+        "replaces",
+        id,
+        session,
         createCheck(
-            targets -> checkTargets(submission, targets),
-            flightId == null
-                ? handler::onResult
-                : result -> checkContingency(submission, flightId, result, handler),
-            handler);
-    if (submission.replaces().isEmpty()) {
-      targetsHandler.onResult(List.of());
-    }
-    ResponseHandler<PlanState> targetHandler =
-        ResponseHandlers.createJoiningHandler(
-            submission.replaces().size(), targetsHandler::onResult, handler::onError);
-    submission
-        .replaces()
-        .forEach(id -> finder.findPlan("replaces", id, submission.session(), targetHandler));
+            state -> {
+              DecidedPlan target = Objects.requireNonNull(state.decided());
+              lease.addBytes(target.plan().content().length);
+              return target;
+            },
+            handler::onResult,
+            handler));
   }
 
   /** Runs {@code onValid} if a new plan with this content could be filed now. */
   void checkDryRun(EncodedPlan plan, long session, Runnable onValid, ResponseHandler<?> handler) {
+    resources
+        .guard()
+        .runComputation(
+            () -> Submission.create(plan.decodePlan(), plan, airspace, session, 0, true),
+            submission -> checkDeadline(submission, onValid, handler),
+            handler);
+  }
+
+  private void checkDeadline(Submission submission, Runnable onValid, ResponseHandler<?> handler) {
+    ByteBudget.Lease lease = createLease(submission);
     checkSubmission(
-        Submission.create(plan.decodePlan(), plan, airspace, session, 0, true),
-        ResponseHandlers.createHandler(
-            result -> {
-              if (getNowMicros() > result.deadline().unixMicros()) {
-                handler.onError(result.deadline().createError());
-              } else {
-                onValid.run();
-              }
-            },
-            handler::onError));
+        submission,
+        lease,
+        lease.releaseBefore(
+            ResponseHandlers.createHandler(
+                result -> {
+                  if (getNowMicros() > result.deadline().unixMicros()) {
+                    handler.onError(result.deadline().createError());
+                  } else {
+                    onValid.run();
+                  }
+                },
+                handler::onError)));
   }
 
   private Result checkWindowEnd(Submission submission) {
@@ -117,18 +186,15 @@ final class SubmissionChecker {
         : result.addCheck(() -> PlanValidator.validateWindowEnd(window, getNowMicros()));
   }
 
-  private Result checkTargets(Submission submission, List<PlanState> states) {
-    List<DecidedPlan> targets = new ArrayList<>(states.size());
+  private Result checkTargets(Submission submission, List<DecidedPlan> targets) {
     boolean needsContents =
         !submission.options().equals(Plan.Options.DEFAULT)
             || submission.deadline().unixMicros() < getNowMicros() + DEADLINE_MARGIN_MICROS;
-    for (PlanState state : states) {
-      DecidedPlan target = Objects.requireNonNull(state.decided());
+    for (DecidedPlan target : targets) {
       if (!submission.mayReplaceAnyPlan()) {
         requireOwner("replaces", submission, target);
       }
       needsContents |= PlanCodec.decodeOptions(target.plan().content()).exit() != null;
-      targets.add(target);
     }
     if (!needsContents) {
       return new Result(targets, submission.deadline());
@@ -148,13 +214,8 @@ final class SubmissionChecker {
       PlanId flightId,
       Result targetResult,
       ResponseHandler<Result> handler) {
-    Consumer<PlanState> checkReplacement =
-        flight -> {
-          Plan content = Objects.requireNonNull(flight.decided()).plan().decodePlan();
-          Result result =
-              targetResult.addCheck(() ->
-                  Contingencies.validateFlight(
-                      submission.encodedPlan().decodePlan(), content, getNowNanos()));
+    BiConsumer<PlanState, Result> checkReplacement =
+        (flight, result) -> {
           PlanId replacementId = flight.replacedBy();
           if (replacementId == null) {
             handler.onResult(result);
@@ -176,14 +237,22 @@ final class SubmissionChecker {
                   handler::onResult,
                   handler));
         };
-    finder.findPlan(
+    finder.findPlanAtSession(
         "contingency_for",
         flightId,
         submission.session(),
-        createCheck(flight -> checkFlight(submission, flight), checkReplacement, handler));
+        ResponseHandlers.createHandler(
+            flight ->
+                resources
+                    .guard()
+                    .runComputation(
+                        () -> checkFlight(submission, flight, targetResult),
+                        result -> checkReplacement.accept(flight, result),
+                        handler),
+            handler::onError));
   }
 
-  private PlanState checkFlight(Submission submission, PlanState state) {
+  private Result checkFlight(Submission submission, PlanState state, Result targetResult) {
     DecidedPlan flight = Objects.requireNonNull(state.decided());
     requireOwner("contingency_for", submission, flight);
     if (flight.verdict().status() != Status.ADMITTED) {
@@ -191,7 +260,9 @@ final class SubmissionChecker {
           "contingency_for has %s, which was not admitted", flight.getId());
     }
 
-    return state;
+    return targetResult.addCheck(() ->
+        Contingencies.validateFlight(
+            submission.encodedPlan().decodePlan(), flight.plan().decodePlan(), getNowNanos()));
   }
 
   private long getNowNanos() {
@@ -206,19 +277,10 @@ final class SubmissionChecker {
    * Returns a handler that passes on what {@code check} returns, and its refusal to {@code
    * errorHandler}.
    */
-  private static <T, R> ResponseHandler<T> createCheck(
+  private <T, R> ResponseHandler<T> createCheck(
       Function<T, R> check, Consumer<R> onValid, ResponseHandler<?> errorHandler) {
     return ResponseHandlers.createHandler(
-        value -> {
-          R result;
-          try {
-            result = check.apply(value);
-          } catch (RequestException error) {
-            errorHandler.onError(error);
-            return;
-          }
-          onValid.accept(result);
-        },
+        value -> resources.guard().runComputation(() -> check.apply(value), onValid, errorHandler),
         errorHandler::onError);
   }
 

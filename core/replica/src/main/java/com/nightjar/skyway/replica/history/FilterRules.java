@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What each {@link PlanFilter} selects, and the index terms that find those plans. */
 public final class FilterRules {
+  /** Each term is one seek in the index, for every page. */
+  private static final int MAX_AREA_TERM_COUNT = 8192;
+
   private FilterRules() {}
 
   public static boolean matchesPlan(PlanFilter filter, DecidedPlan plan, Airspace airspace) {
@@ -87,13 +91,16 @@ public final class FilterRules {
     };
   }
 
-  /** Returns terms of which each selected plan has one, or none if most plans are selected. */
-  static List<IndexTerm> listTerms(PlanFilter filter, Airspace airspace) {
+  /**
+   * Returns terms of which each selected plan has one, or none if most plans are selected or the
+   * terms would be too many. No plan was filed after {@code filedSeconds}.
+   */
+  static List<IndexTerm> listTerms(PlanFilter filter, long filedSeconds, Airspace airspace) {
     return switch (filter) {
       case PlanFilter.ByFields fields -> listFieldTerms(fields, airspace);
       case PlanFilter.ByLabel label ->
           List.of(IndexTerm.ofLabel(label.operator(), label.reference()));
-      case PlanFilter.InArea area -> listAreaTerms(area, airspace);
+      case PlanFilter.InArea area -> listAreaTerms(area, filedSeconds, airspace);
       case PlanFilter.OnCorridors names ->
           names.corridors().stream().map(IndexTerm::ofConstrainedCorridor).toList();
       case PlanFilter.Notices(String operator) ->
@@ -118,14 +125,37 @@ public final class FilterRules {
             fields.operator(), roundToSlots(fields.flightWindow(), airspace));
   }
 
-  private static List<IndexTerm> listAreaTerms(PlanFilter.InArea area, Airspace airspace) {
+  private static List<IndexTerm> listAreaTerms(
+      PlanFilter.InArea area, long filedSeconds, Airspace airspace) {
+    int[] zones = Zones.listCellZones(area.cells());
+    Window window = roundToSlots(area.window(), airspace);
+    if (hasTooManyTerms(zones.length, window)) {
+      // No flight ends later. The factor allows for the clock of the node that checked its end.
+      long horizonSeconds = filedSeconds + 2 * PlanValidator.MAX_FUTURE_SECONDS;
+      window =
+          Window.ofSeconds(
+              window.getStartSeconds(),
+              Math.clamp(horizonSeconds, window.getStartSeconds(), window.getEndSeconds()));
+    }
+    if (hasTooManyTerms(zones.length, window)) {
+      return List.of();
+    }
     List<IndexTerm> terms = new ArrayList<>();
-    for (int zone : Zones.listCellZones(area.cells())) {
+    for (int zone : zones) {
       terms.add(IndexTerm.ofConstrainedZone(zone));
-      terms.addAll(IndexTerm.listFlightTerms(zone, roundToSlots(area.window(), airspace)));
+      terms.addAll(IndexTerm.listFlightTerms(zone, window));
     }
     area.streamCorridors(airspace).map(IndexTerm::ofConstrainedCorridor).forEach(terms::add);
     return terms;
+  }
+
+  /** A zone has a term for its constraints, and one for each day that {@code window} touches. */
+  private static boolean hasTooManyTerms(int zoneCount, Window window) {
+    long dayCount =
+        TimeUnit.SECONDS.toDays(window.getEndSeconds() - 1)
+            - TimeUnit.SECONDS.toDays(window.getStartSeconds())
+            + 1;
+    return zoneCount * (1 + dayCount) > MAX_AREA_TERM_COUNT;
   }
 
   private static boolean matchesFields(

@@ -8,6 +8,7 @@ import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadOnlyGuard;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
@@ -26,6 +27,7 @@ public final class HistoryReader {
   private final PlanStore store;
   private final StatusRegistry registry;
   private final PageScanner scanner;
+  private final ReadOnlyGuard guard;
   private final WaitingReads waitingReads;
   private final SnapshotSender snapshotSender;
 
@@ -34,19 +36,25 @@ public final class HistoryReader {
       int partition,
       PlanStore store,
       StatusRegistry registry,
-      Outbox outbox) {
+      Outbox outbox,
+      ReadOnlyGuard guard) {
+    this.guard = guard;
     this.partition = partition;
     this.store = store;
     this.registry = registry;
-    scanner = new PageScanner(config, partition, store);
+    scanner = new PageScanner(config, partition, store, registry::getMonotonicMicros);
     waitingReads =
         new WaitingReads(
+            registry::getMonotonicMicros,
             () -> registry.hasLostMajority() || registry.getProgress(partition).isCatchingUp());
     snapshotSender = new SnapshotSender(partition, store, registry, outbox);
   }
 
   public <T> void startRead(PartitionRequest.Read<T> read, ResponseHandler<ReadResult<T>> handler) {
-    waitingReads.startRead(() -> evaluateRead(read), handler, registry.getMonotonicMicros());
+    waitingReads.startRead(
+        () -> guard.<@Nullable ReadResult<T>>computeValue(() -> evaluateRead(read)),
+        handler,
+        registry.getMonotonicMicros());
   }
 
   public void receiveMessage(int senderNode, PartitionMessage message) {

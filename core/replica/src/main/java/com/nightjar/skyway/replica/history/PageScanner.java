@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +30,18 @@ import org.jspecify.annotations.Nullable;
 final class PageScanner {
   private static final int MAX_CANDIDATE_COUNT = 2048;
   private static final int MAX_CANDIDATE_BYTES = 1 << 20;
+  private static final long MAX_MATCHING_MICROS = 50_000;
   private static final long ID_BYTES = 3L * Long.BYTES;
 
   private final ShardMap shardMap;
   private final Airspace airspace;
   private final int partition;
   private final PlanStore store;
+  private final LongSupplier clock;
 
-  PageScanner(ReplicaConfig config, int partition, PlanStore store) {
+  /** {@code clock} gives the monotonic time in microseconds. */
+  PageScanner(ReplicaConfig config, int partition, PlanStore store, LongSupplier clock) {
+    this.clock = clock;
     shardMap = config.shardMap();
     airspace = config.airspace();
     this.partition = partition;
@@ -98,11 +103,16 @@ final class PageScanner {
       case PlanFilter.EndingAfter end ->
           store.scanLastingPlans(end.unixSeconds(), after, through, visitor);
       default -> {
-        List<IndexTerm> terms = FilterRules.listTerms(filter, airspace);
-        if (terms.isEmpty()) {
-          store.scanPlans(after, through, visitor);
-        } else {
+        List<IndexTerm> terms =
+            FilterRules.listTerms(
+                filter, store.getFilingTimes().getLatestSeconds(through), airspace);
+        if (!terms.isEmpty()) {
           store.scanCandidates(terms, after, through, visitor);
+        } else if (filter instanceof PlanFilter.InArea area) {
+          store.scanLastingPlans(
+              airspace.alignWindow(area.window()).getStartSeconds(), after, through, visitor);
+        } else {
+          store.scanPlans(after, through, visitor);
         }
       }
     }
@@ -138,6 +148,7 @@ final class PageScanner {
     private long completeThrough;
     private int candidateCount;
     private long byteCount;
+    private long deadlineMicros;
 
     Collector(Query.Listing listing, long through) {
       this.listing = listing;
@@ -149,7 +160,9 @@ final class PageScanner {
 
     boolean addCandidate(DecidedPlan plan) {
       Conflict conflict = plan.verdict().conflict();
-      candidateCount++;
+      if (candidateCount++ == 0) {
+        deadlineMicros = clock.getAsLong() + MAX_MATCHING_MICROS;
+      }
       byteCount +=
           plan.plan().content().length + (conflict == null ? 0 : ID_BYTES * conflict.core().size());
       if ((!requiresHome || isHomePlan(plan.getId()))
@@ -159,7 +172,10 @@ final class PageScanner {
       boolean hasRoom =
           plans.size() < listing.limit()
               && candidateCount < MAX_CANDIDATE_COUNT
-              && byteCount < MAX_CANDIDATE_BYTES;
+              && byteCount < MAX_CANDIDATE_BYTES
+              // The cost of matching an area grows with both the plan and the area.
+              && (!(listing.filter() instanceof PlanFilter.InArea)
+                  || clock.getAsLong() < deadlineMicros);
       if (!hasRoom) {
         completeThrough = plan.position();
       }

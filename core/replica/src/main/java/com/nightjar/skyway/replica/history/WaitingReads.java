@@ -4,9 +4,9 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ResponseHandler;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +21,24 @@ public final class WaitingReads {
   private static final long SLOW_RETRY_INTERVAL_MICROS = 20_000;
 
   /**
+   * The retries of one step end after this time. The next step continues with the remaining reads.
+   */
+  private static final long MAX_RETRY_MICROS = 20_000;
+
+  /**
    * {@code evaluate} returns null while the read must wait. It may raise {@link RequestException}.
    */
   private record Read<T>(
       Supplier<@Nullable T> evaluate, ResponseHandler<T> handler, long startMicros) {}
 
+  private final LongSupplier clock;
   private final BooleanSupplier hasLongOutage;
   private final IntervalTimer slowRetryTimer = new IntervalTimer(SLOW_RETRY_INTERVAL_MICROS);
-  private List<Read<?>> reads = new ArrayList<>();
+  private final ArrayDeque<Read<?>> reads = new ArrayDeque<>();
 
   /** While {@code hasLongOutage} is true, a read fails instead of waiting. */
-  public WaitingReads(BooleanSupplier hasLongOutage) {
+  public WaitingReads(LongSupplier clock, BooleanSupplier hasLongOutage) {
+    this.clock = clock;
     this.hasLongOutage = hasLongOutage;
   }
 
@@ -45,11 +52,14 @@ public final class WaitingReads {
       return;
     }
     boolean isSlowRetryDue = slowRetryTimer.pollExpiry(nowMicros);
-    List<Read<?>> previousReads = reads;
-    reads = new ArrayList<>();
-    for (Read<?> read : previousReads) {
+    long deadlineMicros = clock.getAsLong() + MAX_RETRY_MICROS;
+    for (int count = reads.size(); count > 0; count--) {
+      Read<?> read = reads.removeFirst();
       if (isSlowRetryDue || nowMicros - read.startMicros() < SLOW_READ_MICROS) {
         attemptRead(read, nowMicros);
+        if (clock.getAsLong() > deadlineMicros) {
+          return;
+        }
       } else {
         reads.add(read);
       }

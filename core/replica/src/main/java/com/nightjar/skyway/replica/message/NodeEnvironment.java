@@ -24,6 +24,11 @@ public interface NodeEnvironment {
   /** Queues {@code message} for a worker. Only a peer's batch may be dropped. */
   void postToWorker(int worker, WorkerMessage message);
 
+  /** Reports a defect that failed one request and changed no state. By default it is raised. */
+  default void reportDefect(RuntimeException defect) {
+    throw defect;
+  }
+
   /** Returns the replica of the preceding generation, while this process runs one. */
   default @Nullable ReplicaService findPredecessor() {
     return null;

@@ -52,7 +52,7 @@ final class GenerationGate {
     this.health = health;
     this.registry = registry;
     range = GenerationRange.createInitial(generation);
-    waitingRequests = new WaitingReads(health::hasLongOutage);
+    waitingRequests = new WaitingReads(health::getMonotonicMicros, health::hasLongOutage);
   }
 
   GenerationRange getRange() {

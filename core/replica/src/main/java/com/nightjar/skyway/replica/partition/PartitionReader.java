@@ -62,7 +62,7 @@ final class PartitionReader {
     this.engine = engine;
     this.health = health;
     this.getProgress = getProgress;
-    waitingReads = new WaitingReads(health::hasLongOutage);
+    waitingReads = new WaitingReads(health::getMonotonicMicros, health::hasLongOutage);
     slicer = new ReadSlicer(airspace, engine);
   }
 

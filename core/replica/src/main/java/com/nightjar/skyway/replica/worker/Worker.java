@@ -6,6 +6,7 @@ import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadOnlyGuard;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
@@ -118,7 +119,14 @@ public final class Worker {
     for (int id : registry.getLayout().listPartitions()) {
       if (index == registry.getLayout().getReadWorker()) {
         historyByPartition.put(
-            id, new HistoryReader(config, id, getStore.apply(id), registry, outbox));
+            id,
+            new HistoryReader(
+                config,
+                id,
+                getStore.apply(id),
+                registry,
+                outbox,
+                new ReadOnlyGuard(environment::reportDefect)));
       } else if (registry.getLayout().getWorker(id) == index) {
         partitionsById.put(
             id,
@@ -216,6 +224,9 @@ public final class Worker {
 
   /** Returns whether another step should follow although no message has arrived. */
   public boolean hasDeferredWork() {
+    if (coordinator.hasDeferredWork()) {
+      return true;
+    }
     for (Partition partition : partitionsById.values()) {
       if (partition.hasDeferredWork()) {
         return true;

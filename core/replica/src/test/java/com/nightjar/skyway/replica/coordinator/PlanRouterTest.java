@@ -99,7 +99,18 @@ final class PlanRouterTest implements PartitionService {
         0,
         new PartitionProgress(
             ROUTER_MICROS, ROUTER_MICROS, 1, 1, 1, 0, 0, "", false, true, true, false, false));
-    new PlanRouter(config, registry, this, new SubmissionChecker(config, registry, this))
+    WorkerResources resources =
+        new WorkerResources(
+            () -> ROUTER_MICROS,
+            defect -> {
+              throw defect;
+            });
+    new PlanRouter(
+            config,
+            registry,
+            this,
+            new SubmissionChecker(config, registry, this, resources),
+            resources)
         .submitPlan(
             Submission.create(
                 plan, PlanCodec.encodePlan(plan, airspace), airspace, Positions.ORIGIN, 0, false),

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.stream.Stream;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The real clocks, network, log and queues of a replica. Posting a message never wakes a thread.
@@ -73,6 +74,11 @@ final class SystemEnvironment implements SequencerEnvironment {
 
   WriteAheadLog getLog() {
     return Objects.requireNonNull(log, "the log is still being replayed");
+  }
+
+  @Override
+  public void reportDefect(RuntimeException defect) {
+    LoggerFactory.getLogger(SystemEnvironment.class).error("A request failed unexpectedly", defect);
   }
 
   @Override

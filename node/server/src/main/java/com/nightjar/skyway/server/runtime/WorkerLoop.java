@@ -26,6 +26,9 @@ final class WorkerLoop {
 
   private static final int MAX_MESSAGES_PER_STEP = 2_048;
 
+  /** A step takes no further message, and then no further request, after this time for each. */
+  private static final long MAX_INPUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final Worker worker;
   private final Queue<WorkerMessage> messages;
   private final MpscArrayQueue<WorkerMessage> requests =
@@ -90,6 +93,7 @@ final class WorkerLoop {
 
   private void processInputs() {
     int eventBatchCount = 0;
+    long startNanos = System.nanoTime();
     for (int count = 0;
         count < MAX_MESSAGES_PER_STEP && eventBatchCount < MAX_EVENT_BATCHES_PER_STEP;
         count++) {
@@ -101,15 +105,29 @@ final class WorkerLoop {
       worker.handleMessage(message);
       // A chunk takes milliseconds. Its acknowledgement, and the other workers' chunks, wait for
       // the end of the step.
-      if (isSnapshotChunk(message)) {
+      if (isSnapshotChunk(message) || System.nanoTime() - startNanos > MAX_INPUT_NANOS) {
         break;
       }
     }
-    requests.drain(worker::handleMessage, MAX_MESSAGES_PER_STEP);
+    processRequests();
     if (worker.decidePlans()) {
       listener.onVerdictsSent();
     }
     worker.flushOutput();
     listener.onStepEnd(this);
+  }
+
+  private void processRequests() {
+    long startNanos = System.nanoTime();
+    for (int count = 0; count < MAX_MESSAGES_PER_STEP; count++) {
+      WorkerMessage request = requests.relaxedPoll();
+      if (request == null) {
+        return;
+      }
+      worker.handleMessage(request);
+      if (System.nanoTime() - startNanos > MAX_INPUT_NANOS) {
+        return;
+      }
+    }
   }
 }

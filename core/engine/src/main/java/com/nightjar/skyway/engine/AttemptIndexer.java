@@ -26,6 +26,7 @@ final class AttemptIndexer {
   static final int BATCH_COST = 1024;
 
   private static final int MAX_BATCH_SIZE = 64;
+  private static final long GUARD_SLICE_COUNT = 4;
 
   /** A larger footprint's buckets are prefetched in parts of this size, and not with its batch. */
   private static final int PREFETCHED_AREA_COUNT = 256;
@@ -38,6 +39,10 @@ final class AttemptIndexer {
   private final LoadGuard guard;
   private final AttemptScheduler scheduler;
   private final FootprintBuilder footprints;
+
+  /** Above it, the rest of an attempt's guard is left to the evaluation, which can be suspended. */
+  private final long maxGuardCost;
+
   private long lastPosition = Positions.ORIGIN;
 
   @SuppressWarnings("UnusedVariable") // The stores keep the compiler from removing the prefetches.
@@ -51,7 +56,9 @@ final class AttemptIndexer {
       FootprintBuilder footprints,
       AttemptQueues queues,
       LoadGuard guard,
-      AttemptScheduler scheduler) {
+      AttemptScheduler scheduler,
+      int sliceCost) {
+    maxGuardCost = GUARD_SLICE_COUNT * sliceCost;
     this.config = config;
     this.resources = resources;
     this.plans = plans;
@@ -163,6 +170,7 @@ final class AttemptIndexer {
   private void addToIndex(TrackedAttempt attempt, TileFootprint footprint) {
     List<Area> areas = footprint.areas();
     quotas.addFootprint(attempt.handle, footprint);
+    long guardCost = 0;
     for (int index = 0; index < areas.size(); index++) {
       if (areas.size() > PREFETCHED_AREA_COUNT && index % PREFETCHED_AREA_COUNT == 0) {
         prefetchBuckets(
@@ -170,8 +178,10 @@ final class AttemptIndexer {
       }
       Area area = areas.get(index);
       long maxUnits = resources.reservations.addEntry(area, attempt.handle, footprint);
-      if (attempt.isUndecided()) {
-        guard.checkArea(attempt, footprint, area, maxUnits);
+      if (guardCost > maxGuardCost) {
+        attempt.candidateRuleMask = Evaluator.ALL_RULES;
+      } else if (attempt.isUndecided()) {
+        guardCost += guard.checkArea(attempt, footprint, area, maxUnits);
       }
     }
     for (int index = 0; index < footprint.constraints().size(); index++) {

@@ -47,6 +47,12 @@ final class CellRuleCheck {
   /** Whether the guard has already reduced the plan's areas to their candidates. */
   private final boolean hasKnownCandidates;
 
+  /**
+   * The cost of finding the present period's candidates. A slice that resumes within the period
+   * repeats that, so a suspension there follows at least as much other work.
+   */
+  private long periodCost;
+
   CellRuleCheck(
       ResourceIndex resources,
       Capacities capacities,
@@ -81,6 +87,7 @@ final class CellRuleCheck {
       if (evaluation.suspendIfDue(rule, Tiles.getStartSlot(period))) {
         return;
       }
+      long startCost = evaluation.getRemainingCost();
       List<CandidateArea> candidateAreas = new ArrayList<>();
       for (; areaIndex < areas.size() && areas.get(areaIndex).getPeriod() == period; areaIndex++) {
         addReservedCandidates(areas.get(areaIndex), candidateAreas);
@@ -90,6 +97,10 @@ final class CellRuleCheck {
         evaluation.addCost(ownCaps.getTileCount());
         ownCaps.visitAreas(
             resources, period, (area, caps) -> addCandidates(area, caps, 0, candidateAreas));
+      }
+      periodCost = startCost - evaluation.getRemainingCost();
+      for (CandidateArea entry : candidateAreas) {
+        periodCost += Evaluation.SCAN_COST + entry.area().getLaneCount();
       }
       checkPeriod(candidateAreas);
     }
@@ -125,7 +136,7 @@ final class CellRuleCheck {
 
   private void addCandidates(
       Area area, List<TileConstraint> constraints, long ownLoad, List<CandidateArea> output) {
-    evaluation.addCost(Evaluation.SCAN_COST);
+    evaluation.addCost(Evaluation.SCAN_COST + LoadGuard.estimateCost(area, constraints));
     if (guard.findCandidates(
         rule,
         area,
@@ -187,6 +198,7 @@ final class CellRuleCheck {
     List<TileConstraint> constraints =
         resources.tileTable.listConstraints(tile, mask, startSlot, endSlot);
     if (!constraints.isEmpty()) {
+      evaluation.addCost(constraints.size());
       constraints.removeIf(other -> other.rule() != rule || other.handle() == evaluation.handle);
     }
     ownCaps.addCaps(tile, constraints);
@@ -208,18 +220,32 @@ final class CellRuleCheck {
           && candidates.get(end).tile() == first.tile()) {
         cellMask |= candidates.get(end++).mask();
       }
+      while (cellMask != 0
+          && evaluation.progress.rule() == rule
+          && evaluation.progress.hasChecked(
+              first.slot(), resources.tiles.getCell(first.tile(), cellMask))) {
+        cellMask &= cellMask - 1;
+      }
       List<TileConstraint> constraints =
           listConstraints(first.tile(), cellMask, first.slot(), first.slot() + 1);
       for (; cellMask != 0; cellMask &= cellMask - 1) {
         if (cellCount++ == maxCellCount
             || evaluation.isComplete()
-            || (stopsAtBlocker && isBlocked())) {
+            || (stopsAtBlocker && isBlocked())
+            || (cellCount > 1 && suspendIfDue(first, cellMask))) {
           return true;
         }
         checkCell(candidates.subList(start, end), Long.lowestOneBit(cellMask), constraints);
       }
     }
     return false;
+  }
+
+  /** May end the slice before the lowest cell of {@code cellMask}, and returns whether it did. */
+  private boolean suspendIfDue(Candidates location, long cellMask) {
+    return evaluation.getRemainingCost() < -2 * periodCost
+        && evaluation.suspendIfDue(
+            rule, location.slot(), resources.tiles.getCell(location.tile(), cellMask));
   }
 
   private List<Candidates> listCandidates(List<CandidateArea> areas) {
@@ -251,7 +277,7 @@ final class CellRuleCheck {
     for (Candidates entry : tileCandidates) {
       if ((entry.mask() & bit) != 0 && entry.layer() != checkedLayer && !evaluation.isComplete()) {
         checkedLayer = entry.layer();
-        evaluation.addCost(Evaluation.SCAN_COST);
+        evaluation.addCost(Evaluation.SCAN_COST + constraints.size());
         resourceCheck.checkResource(
             new ResourceCheck.Resource(entry.slot(), entry.tile(), bit, entry.layer()),
             entry.ownLoad(),
@@ -273,7 +299,7 @@ final class CellRuleCheck {
     Candidates first = tileCandidates.getFirst();
     ResourceCheck.Resource resource =
         new ResourceCheck.Resource(first.slot(), first.tile(), bit, 0);
-    evaluation.addCost(Evaluation.SCAN_COST);
+    evaluation.addCost(Evaluation.SCAN_COST + freezes.size());
     resourceCheck.checkResource(
         resource, first.ownLoad(), exemptions.listBindingFreezes(resource, layers, freezes));
   }

@@ -1,9 +1,10 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.OverloadFinder.Overload;
+import com.nightjar.skyway.engine.index.ClauseIndex;
 import com.nightjar.skyway.engine.index.LayerSlots;
-import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Rule;
@@ -11,12 +12,21 @@ import com.nightjar.skyway.model.RuleChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a change of the configuration: its base version, and then whether the active plans
  * satisfy its rules.
  */
 final class ChangeCheck {
+
+  /** A clause on a retired corridor, and the first slot in which it breaks the new rules. */
+  private record RetiredClause(long slot, int networkIndex, long position, int handle) {}
+
+  private static final Comparator<RetiredClause> CLAUSE_ORDER =
+      Comparator.comparingLong(RetiredClause::slot)
+          .thenComparingInt(RetiredClause::networkIndex)
+          .thenComparingLong(RetiredClause::position);
 
   private static final Comparator<Overload> CELL_ORDER =
       Comparator.comparingLong(Overload::tile)
@@ -29,6 +39,9 @@ final class ChangeCheck {
   private final RuleChange change;
   private final OverloadFinder finder;
   private final ResourceCheck resourceCheck;
+
+  /** The first in {@link #CLAUSE_ORDER} of the clauses that may be active. */
+  private @Nullable RetiredClause firstClause;
 
   private ChangeCheck(
       ResourceIndex resources,
@@ -120,26 +133,41 @@ final class ChangeCheck {
 
   /** Reports the first slot in which an active constraint names a retired corridor. */
   private void checkRetirements() {
-    List<TileConstraint> clauses = finder.listRetiredClauses();
-    clauses.sort(
-        Comparator.comparing(this::createConflict, Conflict.REPORT_ORDER)
-            .thenComparingLong(clause -> evaluation.view.getPosition(clause.handle())));
-    for (int index = 0; index < clauses.size() && !isStopped(); index++) {
-      TileConstraint clause = clauses.get(index);
-      PlanView.Presence presence = evaluation.view.getPresence(clause.handle());
-      if (presence == PlanView.Presence.CERTAIN) {
-        evaluation.reportFailure(() -> createConflict(clause));
-      } else if (presence == PlanView.Presence.POSSIBLE) {
-        evaluation.reportBlocker(evaluation.view.getBlocker());
-      }
+    if (isStopped()) {
+      return;
+    }
+    for (String name : change.getEdit().retiredCorridors()) {
+      Airspace.CorridorIndex corridor = resources.airspace.getCorridor(name);
+      finder.visitRetiredClauses(
+          corridor, address -> recordClause(corridor.networkIndex(), address));
+    }
+    RetiredClause clause = firstClause;
+    if (clause == null) {
+      return;
+    }
+    if (evaluation.view.getPresence(clause.handle()) == PlanView.Presence.CERTAIN) {
+      evaluation.reportFailure(() ->
+          Conflict.createCorridor(
+              clause.slot(),
+              clause.networkIndex(),
+              List.of(evaluation.view.getId(clause.handle()))));
+    } else {
+      evaluation.reportBlocker(evaluation.view.getBlocker());
     }
   }
 
-  private Conflict createConflict(TileConstraint clause) {
-    return Conflict.createCorridor(
-        Math.max(clause.startSlot(), change.getStartSlot()),
-        Tiles.getNetworkIndex(clause.tile()),
-        List.of(evaluation.view.getId(clause.handle())));
+  private void recordClause(int networkIndex, int address) {
+    ClauseIndex clauses = resources.tileTable.getClauses();
+    int handle = clauses.getHandle(address);
+    long slot = Math.max(clauses.getStartSlot(address), change.getStartSlot());
+    if ((firstClause == null || slot <= firstClause.slot())
+        && evaluation.view.getPresence(handle) != PlanView.Presence.ABSENT) {
+      RetiredClause clause =
+          new RetiredClause(slot, networkIndex, evaluation.view.getPosition(handle), handle);
+      if (firstClause == null || CLAUSE_ORDER.compare(clause, firstClause) < 0) {
+        firstClause = clause;
+      }
+    }
   }
 
   private boolean isStopped() {

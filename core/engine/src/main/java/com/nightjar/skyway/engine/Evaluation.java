@@ -24,10 +24,18 @@ final class Evaluation {
    * Where an evaluation resumes. What has passed in the worst case cannot fail later.
    *
    * @param slot the first slot of {@code rule} that remains to be checked
+   * @param cell the first cell of {@code slot} that a rule of cells has still to check, or 0
    * @param search the corridor rule's search in {@code slot}, if the evaluation paused in one
    */
-  record Progress(Rule rule, long slot, @Nullable CoreSearch search, boolean isOverLimit) {
-    static final Progress START = new Progress(Rule.TARGET_INACTIVE, Long.MIN_VALUE, null, false);
+  record Progress(
+      Rule rule, long slot, long cell, @Nullable CoreSearch search, boolean isOverLimit) {
+    static final Progress START =
+        new Progress(Rule.TARGET_INACTIVE, Long.MIN_VALUE, 0, null, false);
+
+    /** Returns whether an earlier slice has checked {@link #rule} at this location. */
+    boolean hasChecked(long otherSlot, long otherCell) {
+      return otherSlot < slot || (otherSlot == slot && otherCell < cell);
+    }
 
     /** Returns whether {@link #search} is for this location, or for a later one in its slot. */
     boolean hasSearched(long otherSlot, int networkIndex) {
@@ -197,15 +205,20 @@ final class Evaluation {
    * complete.
    */
   boolean suspendIfDue(Rule rule, long slot) {
+    return suspendIfDue(rule, slot, 0);
+  }
+
+  /** The same, before {@code cell} of {@code slot}. */
+  boolean suspendIfDue(Rule rule, long slot, long cell) {
     if (remainingCost < 0 && !isComplete()) {
-      suspension = new Progress(rule, slot, null, isOverLimit);
+      suspension = new Progress(rule, slot, cell, null, isOverLimit);
     }
     return isComplete();
   }
 
   /** Ends the evaluation within the corridor rule's search of {@code slot}. */
   void suspendSearch(long slot, CoreSearch search) {
-    suspension = new Progress(Rule.CORRIDOR, slot, search, isOverLimit);
+    suspension = new Progress(Rule.CORRIDOR, slot, 0, search, isOverLimit);
   }
 
   /** Returns where to resume, unless the evaluation has a vote or a blocker. */

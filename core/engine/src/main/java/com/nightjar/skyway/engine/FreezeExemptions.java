@@ -4,30 +4,27 @@ import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.LayerSlots;
 import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
-import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.FreezeExit;
-import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongPredicate;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the freezes that do not bind the evaluated plan because of its layers, targets or exit. */
 final class FreezeExemptions {
   private final ResourceIndex resources;
   private final Evaluation evaluation;
   private final TileFootprint footprint;
-  private final Map<Integer, Footprint> freezingPlanByHandle = new HashMap<>();
+  private final @Nullable ExitFilter exitFilter;
 
   FreezeExemptions(ResourceIndex resources, Evaluation evaluation) {
     this.resources = resources;
     this.evaluation = evaluation;
     footprint = evaluation.footprint;
+    FreezeExit exit = footprint.options().exit();
+    exitFilter = exit == null ? null : new ExitFilter(resources, evaluation, exit);
   }
 
   /**
@@ -36,18 +33,15 @@ final class FreezeExemptions {
   List<TileConstraint> listBindingFreezes(
       ResourceCheck.Resource resource, long reservedLayers, List<TileConstraint> freezes) {
     long heldLayers = findHeldLayers(resource);
-    LongPredicate bindsLayers =
-        layers -> Constraint.Freeze.bindsLayers(layers, reservedLayers, heldLayers);
+    Predicate<TileConstraint> isExempt =
+        freeze ->
+            (freeze.mask() & resource.bit()) == 0
+                || !Constraint.Freeze.bindsLayers(freeze.layerMask(), reservedLayers, heldLayers);
     List<TileConstraint> binding = new ArrayList<>(freezes);
-    binding.removeIf(
-        freeze -> (freeze.mask() & resource.bit()) == 0 || !bindsLayers.test(freeze.layerMask()));
-    FreezeExit exit = footprint.options().exit();
-    if (exit != null) {
-      binding.removeIf(part ->
-          listFreezes(part.handle(), resource)
-              .noneMatch(freeze ->
-                  bindsLayers.test(freeze.layerMask())
-                      && !exit.passesFreeze(freeze, resource.slot(), resources.airspace)));
+    binding.removeIf(isExempt);
+    if (exitFilter != null && exitFilter.coversSlot(resource.slot())) {
+      binding = exitFilter.listRemainingFreezes(resource, binding);
+      binding.removeIf(isExempt);
     }
     return binding;
   }
@@ -89,22 +83,5 @@ final class FreezeExemptions {
       evaluation.reportBlocker(evaluation.view.getBlocker());
     }
     return presence != PlanView.Presence.ABSENT;
-  }
-
-  /** Reads whole freezes from their plan, because an exit may start in another shard's part. */
-  private Stream<Constraint.Freeze> listFreezes(int handle, ResourceCheck.Resource resource) {
-    Footprint plan =
-        freezingPlanByHandle.computeIfAbsent(
-            handle,
-            _ -> {
-              Plan decoded = evaluation.view.readPlan(handle).decodePlan();
-              return new Footprint(
-                  decoded.withEffects(List.of(), decoded.constraints(), List.of()),
-                  resources.airspace);
-            });
-    long cell = resources.tiles.getCell(resource.tile(), resource.bit());
-    return plan.listConstraints(Conflict.createFreeze(resource.slot(), cell, List.of())).stream()
-        .filter(Constraint.Freeze.class::isInstance)
-        .map(Constraint.Freeze.class::cast);
   }
 }

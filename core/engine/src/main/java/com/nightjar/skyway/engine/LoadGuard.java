@@ -63,14 +63,15 @@ final class LoadGuard {
    * Evaluates the guard of every rule on an area of {@code attempt} that was just indexed.
    *
    * @param maxUnits an upper bound on the units in each resource of the area
+   * @return the result of {@link #estimateCost}
    */
-  void checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
+  long checkArea(TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
     if (Tiles.isCorridorTile(area.getTile())) {
       if ((attempt.candidateRuleMask & getRuleBit(Rule.CORRIDOR)) == 0
           && resources.tileTable.getClauses().hasClause(area)) {
         attempt.candidateRuleMask |= getRuleBit(Rule.CORRIDOR);
       }
-      return;
+      return 0;
     }
     boolean isMarked = (resources.reservations.getLastConstrainedMask() & area.getUnionMask()) != 0;
     long safeUnits =
@@ -82,12 +83,19 @@ final class LoadGuard {
       safeUnits = getMinCapacity(area);
     }
     if (safeUnits == TileTable.NO_SAFE_UNITS) {
-      checkRules(attempt, footprint, area, maxUnits);
-    } else if (maxUnits > safeUnits) {
+      return checkRules(attempt, footprint, area, maxUnits);
+    }
+    if (maxUnits > safeUnits) {
       checkCapacities(attempt, area, maxUnits, safeUnits);
     } else {
       attempt.worstCaseUnits = Math.max(attempt.worstCaseUnits, maxUnits);
     }
+    return 0;
+  }
+
+  /** Returns the cost of comparing each lane with each constraint, as in {@link Evaluation}. */
+  static long estimateCost(Area area, List<TileConstraint> constraints) {
+    return (long) area.getLaneCount() * constraints.size();
   }
 
   /** Checks an area without constraints, and reads its tile only above {@code safeUnits}. */
@@ -109,7 +117,7 @@ final class LoadGuard {
     }
   }
 
-  private void checkRules(
+  private long checkRules(
       TrackedAttempt attempt, TileFootprint footprint, Area area, long maxUnits) {
     List<TileConstraint> constraints =
         resources.tileTable.listConstraints(
@@ -137,6 +145,7 @@ final class LoadGuard {
         attempt.candidateRuleMask |= getRuleBit(rule);
       }
     }
+    return estimateCost(area, constraints);
   }
 
   /**

@@ -3,6 +3,7 @@ package com.nightjar.skyway.engine;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.engine.index.SlotSchedule;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.AirspaceConfig;
@@ -31,6 +32,9 @@ final class OperatorQuotas {
 
   /** An operator's large plans may hold this fraction of a zone, over the whole booking horizon. */
   private static final int ZONE_SHARE_DIVISOR = 10;
+
+  /** A schedule counts as one entry for this many of its bytes. */
+  private static final long SCHEDULE_BYTES_PER_ENTRY = 128;
 
   private static final long MIN_ZONE_LIMIT = 1_000_000;
   private static final int CHILD_CELL_COUNT = 7;
@@ -168,8 +172,18 @@ final class OperatorQuotas {
     return null;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Only the tiles of one constraint share the instance.
   private static int countEntries(TileFootprint footprint) {
-    return footprint.areas().size() + footprint.constraints().size();
+    long scheduleBytes = 0;
+    SlotSchedule previous = null;
+    for (int index = 0; index < footprint.constraints().size(); index++) {
+      SlotSchedule schedule = footprint.constraints().get(index).schedule();
+      scheduleBytes += schedule == null || schedule == previous ? 0 : schedule.getByteCount();
+      previous = schedule;
+    }
+    return footprint.areas().size()
+        + footprint.constraints().size()
+        + (int) (scheduleBytes / SCHEDULE_BYTES_PER_ENTRY);
   }
 
   /** Tries an upper bound first, which reads no boxes. */

@@ -3,7 +3,6 @@ package com.nightjar.skyway.engine;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.LoadCounters;
 import com.nightjar.skyway.engine.index.ReservationIndex;
-import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
@@ -11,6 +10,7 @@ import com.nightjar.skyway.model.RuleChange;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Finds where the indexed plans, active or not, would break the rules of a change. */
@@ -94,18 +94,16 @@ final class OverloadFinder {
         : Long.MAX_VALUE;
   }
 
-  /** Returns a new list of the constraints that name a corridor after the change retires it. */
-  List<TileConstraint> listRetiredClauses() {
-    List<TileConstraint> clauses = new ArrayList<>();
-    for (String name : change.getEdit().retiredCorridors()) {
-      Airspace.CorridorIndex corridor = resources.airspace.getCorridor(name);
-      clauses.addAll(
-          resources.tileTable.listConstraints(
-              Tiles.getCorridorTile(corridor.networkIndex(), corridor.corridorIndex()),
-              Tiles.getCorridorBit(corridor.corridorIndex()),
-              change.getStartSlot(),
-              resources.airspace.getEndSlot(Window.OPEN_END_SECONDS)));
-    }
-    return clauses;
+  /** Visits the addresses of the clauses that name {@code corridor} after the change retires it. */
+  void visitRetiredClauses(Airspace.CorridorIndex corridor, IntConsumer visitor) {
+    resources
+        .tileTable
+        .getClauses()
+        .visitAddresses(
+            Tiles.getCorridorTile(corridor.networkIndex(), corridor.corridorIndex()),
+            Tiles.getCorridorBit(corridor.corridorIndex()),
+            change.getStartSlot(),
+            resources.airspace.getEndSlot(Window.OPEN_END_SECONDS),
+            visitor);
   }
 }

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +153,8 @@ final class PlanLoader {
   private final List<BatchLoader> loaders = new ArrayList<>();
 
   /** Constraints are marked in buckets, so they are added after the merge. */
-  private final Map<Integer, List<TileConstraint>> constraintsByHandle = new LinkedHashMap<>();
+  private final SequencedMap<Integer, List<TileConstraint>> constraintsByHandle =
+      new LinkedHashMap<>();
 
   /** Creates a loader that defers the attempts in {@code queues}. */
   PlanLoader(
@@ -198,7 +200,11 @@ final class PlanLoader {
   void finishLoad(long appendPosition) {
     loaders.forEach(BatchLoader::finishLoad);
     resources.reservations.mergeIndexes(parts);
-    constraintsByHandle.forEach(resources::addConstraints);
+    while (!constraintsByHandle.isEmpty()) {
+      // Each list is released at once, so that the heap never holds all constraints twice.
+      Map.Entry<Integer, List<TileConstraint>> entry = constraintsByHandle.pollFirstEntry();
+      resources.addConstraints(entry.getKey(), entry.getValue());
+    }
     retention.markLoaded(appendPosition, Math.min(appendPosition, firstDeferredPosition - 1));
   }
 

@@ -110,6 +110,7 @@ final class ResourceCheck {
     CellDemand certainLimits = addCertainTerms(airspace);
 
     boolean isScanComplete = rule == Rule.FREEZE || addLoads(resource, certainLimits);
+    evaluation.addCost(terms.size());
     if (rule != Rule.CAPACITY || !constraints.isEmpty()) {
       mergeTerms();
     }

@@ -100,10 +100,19 @@ final class ShardEngine implements Engine {
             footprints.copyBuilder(),
             queues,
             guard,
-            scheduler);
+            scheduler,
+            sliceCost);
     applier = new AttemptApplier(directory, positions, queues, scheduler, retention, listener);
     restorer =
-        new SnapshotRestorer(directory, positions, queues, watermarks, scheduler, indexer, applier);
+        new SnapshotRestorer(
+            directory,
+            positions,
+            queues,
+            watermarks,
+            scheduler,
+            indexer,
+            applier,
+            resources.reservations);
     reader =
         new SnapshotReader(
             resources, directory, capacities, footprints, positions, retention, evaluator);
@@ -361,6 +370,8 @@ final class ShardEngine implements Engine {
   }
 
   private long getFreeByteCount() {
-    return directory.plans.getFreeByteCount() + arena.getFreeByteCount();
+    return directory.plans.getFreeByteCount()
+        + arena.getFreeByteCount()
+        + resources.tileTable.getFreeByteCount();
   }
 }

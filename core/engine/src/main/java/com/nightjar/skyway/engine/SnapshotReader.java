@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.ClauseIndex;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.LayerSlots;
@@ -143,11 +144,18 @@ final class SnapshotReader {
     if (requiresConstraint) {
       addCorridorTiles(cells, maskByTile);
     }
-    maskByTile.forEachLong((tile, mask) ->
+    ClauseIndex clauses = resources.tileTable.getClauses();
+    maskByTile.forEachLong((tile, mask) -> {
+      if (Tiles.isCorridorTile(tile)) {
+        clauses.visitAddresses(
+            tile, mask, startSlot, endSlot, address -> handles.add(clauses.getHandle(address)));
+      } else {
         resources
             .tileTable
             .listConstraints(tile, mask, startSlot, endSlot)
-            .forEach(constraint -> handles.add(constraint.handle())));
+            .forEach(constraint -> handles.add(constraint.handle()));
+      }
+    });
     return handles.stream().anyMatch(handle -> delaysListing(view, handle))
         ? null
         : handles.stream()
@@ -158,18 +166,16 @@ final class SnapshotReader {
   }
 
   boolean mayBeClosed(CellSet cells, Window window) {
-    List<TileConstraint> constraints = new ArrayList<>();
-    resources
-        .tiles
-        .groupCells(cells)
-        .forEachLong((tile, mask) ->
-            constraints.addAll(
-                resources.tileTable.listConstraints(
-                    tile,
-                    mask,
-                    resources.airspace.getStartSlot(window),
-                    resources.airspace.getEndSlot(window))));
-    return constraints.stream().anyMatch(constraint -> constraint.limit() == 0);
+    long startSlot = resources.airspace.getStartSlot(window);
+    long endSlot = resources.airspace.getEndSlot(window);
+    Long2LongHashMap maskByTile = resources.tiles.groupCells(cells);
+    return maskByTile.keySet().stream()
+        .flatMap(tile ->
+            resources
+                .tileTable
+                .listConstraints(tile, maskByTile.get((long) tile), startSlot, endSlot)
+                .stream())
+        .anyMatch(constraint -> constraint.limit() == 0);
   }
 
   long findReservedEndSlot(long startSlot, long endSlot) {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
+import com.nightjar.skyway.engine.index.ReservationIndex;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -19,6 +20,7 @@ final class SnapshotRestorer {
   private final AttemptScheduler scheduler;
   private final AttemptIndexer indexer;
   private final AttemptApplier applier;
+  private final ReservationIndex reservations;
 
   SnapshotRestorer(
       PlanDirectory directory,
@@ -27,7 +29,8 @@ final class SnapshotRestorer {
       Watermarks watermarks,
       AttemptScheduler scheduler,
       AttemptIndexer indexer,
-      AttemptApplier applier) {
+      AttemptApplier applier,
+      ReservationIndex reservations) {
     this.directory = directory;
     this.positions = positions;
     this.queues = queues;
@@ -35,6 +38,7 @@ final class SnapshotRestorer {
     this.scheduler = scheduler;
     this.indexer = indexer;
     this.applier = applier;
+    this.reservations = reservations;
   }
 
   boolean restorePlans(List<DecidedPlan> plans) {
@@ -110,8 +114,14 @@ final class SnapshotRestorer {
       }
     }
     watermarks.advanceAllWatermarks(position);
-    positions.indexedPosition =
-        Math.max(positions.indexedPosition, indexer.indexAttempts(position, Long.MAX_VALUE));
-    applier.applyAttempts(position, Integer.MAX_VALUE);
+    // The plans can span days, so memory is reclaimed after each batch.
+    long batchPosition;
+    do {
+      long entryCount = directory.plans.getTotalEntryCount();
+      batchPosition = indexer.indexAttempts(position, AttemptIndexer.BATCH_COST);
+      positions.indexedPosition = Math.max(positions.indexedPosition, batchPosition);
+      reservations.compactForEntries(directory.plans.getTotalEntryCount() - entryCount);
+      applier.applyAttempts(batchPosition, Integer.MAX_VALUE);
+    } while (batchPosition < position);
   }
 }

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.Area;
+import com.nightjar.skyway.engine.index.ClauseIndex;
 import com.nightjar.skyway.engine.index.EntryCursor;
 import com.nightjar.skyway.engine.index.LayerSlots;
-import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RuleChange;
@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.RuleViolations;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.Set;
@@ -30,9 +31,14 @@ public final class ViolationScan {
   private final OverloadFinder finder;
   private final Supplier<PlanView> createView;
   private final PrimitiveIterator.OfLong periods;
+  private final Iterator<String> retiredCorridors;
   private final List<OverloadFinder.Bucket> buckets = new ArrayList<>();
   private final List<OverloadFinder.Overload> overloads = new ArrayList<>();
   private final Set<PlanId> ids = new HashSet<>();
+
+  /** By address. A clause keeps its address while it is present in a readable view. */
+  private final IntHashSet reportedClauses = new IntHashSet();
+
   private long period;
   private long endSlot;
   private long remainingCost;
@@ -44,6 +50,7 @@ public final class ViolationScan {
     this.createView = createView;
     RuleChange change = new RuleChange(edit, createView.get().getEndPosition(), resources.airspace);
     finder = new OverloadFinder(resources, changes, change);
+    retiredCorridors = edit.retiredCorridors().iterator();
     long[] rising = resources.reservations.listPeriods(change.getStartSlot(), Long.MAX_VALUE);
     periods =
         IntStream.rangeClosed(1, rising.length)
@@ -69,12 +76,11 @@ public final class ViolationScan {
         // The latest period is first, so that the end is known once the list is full.
         period = periods.nextLong();
         buckets.addAll(finder.listBuckets(period));
+      } else if (retiredCorridors.hasNext()) {
+        finder.visitRetiredClauses(
+            resources.airspace.getCorridor(retiredCorridors.next()),
+            address -> checkClause(address, view));
       } else {
-        for (TileConstraint clause : finder.listRetiredClauses()) {
-          if (view.getPresence(clause.handle()) != PlanView.Presence.ABSENT) {
-            addViolation(view.getId(clause.handle()), clause.endSlot());
-          }
-        }
         return new RuleViolations(ids.stream().sorted().toList(), endSlot);
       }
     }
@@ -114,14 +120,23 @@ public final class ViolationScan {
     if (units
         > finder.getLoweredCapacity(
             triple.getTile(), triple.getUnionMask(), triple.getStartSlot())) {
-      handles.forEachInt(handle -> addViolation(view.getId(handle), triple.getEndSlot()));
+      handles.forEachInt(handle -> addViolation(view, handle, triple.getEndSlot()));
     }
   }
 
-  private void addViolation(PlanId id, long violationEndSlot) {
+  private void checkClause(int address, PlanView view) {
+    ClauseIndex clauses = resources.tileTable.getClauses();
+    int handle = clauses.getHandle(address);
+    remainingCost--;
+    if (view.getPresence(handle) != PlanView.Presence.ABSENT && reportedClauses.add(address)) {
+      addViolation(view, handle, clauses.getEndSlot(address));
+    }
+  }
+
+  private void addViolation(PlanView view, int handle, long violationEndSlot) {
     endSlot = Math.max(endSlot, violationEndSlot);
     if (!isFull()) {
-      ids.add(id);
+      ids.add(view.getId(handle));
     }
   }
 

@@ -12,6 +12,8 @@ import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneOffsetTransitionRule;
 import java.time.zone.ZoneRules;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A copy of one time zone's rules from 2020 on. It is stored with a plan, so that no verdict
@@ -25,6 +27,12 @@ public record UtcOffsets(ZoneRules rules) {
           ZoneOffsetTransitionRule.TimeDefinition.UTC,
           ZoneOffsetTransitionRule.TimeDefinition.WALL,
           ZoneOffsetTransitionRule.TimeDefinition.STANDARD);
+
+  /**
+   * Decoded rules take up to 13 KB, so all schedules share one instance. Clients cannot state
+   * rules, so the size is bounded by the zones of the nodes' databases. Fixed offsets are left out.
+   */
+  private static final Map<UtcOffsets, UtcOffsets> INTERNED = new ConcurrentHashMap<>();
 
   /** Copies the rules from this process's database, or raises {@link RequestException}. */
   public static UtcOffsets loadOffsets(String timeZone) {
@@ -75,8 +83,9 @@ public record UtcOffsets(ZoneRules rules) {
       List<ZoneOffsetTransitionRule> yearlyRules) {
     ZoneOffset baseOffset =
         transitions.isEmpty() ? earliestOffset : transitions.getFirst().getOffsetBefore();
-    return new UtcOffsets(
-        ZoneRules.of(baseOffset, baseOffset, List.of(), transitions, yearlyRules));
+    UtcOffsets offsets =
+        new UtcOffsets(ZoneRules.of(baseOffset, baseOffset, List.of(), transitions, yearlyRules));
+    return transitions.isEmpty() ? offsets : INTERNED.computeIfAbsent(offsets, _ -> offsets);
   }
 
   private static void writeTransition(ZoneOffsetTransition transition, BinaryWriter writer) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers the live plans of a checkpoint in order, while other threads read and decode ahead. */
 final class LivePlanScanner<T> {
-  private static final int BLOCKS_PER_TASK = 128;
+  private static final int BYTES_PER_TASK = 256 << 10;
   private static final int THREAD_COUNT = 3;
   private static final int MAX_PENDING_TASK_COUNT = 2 * THREAD_COUNT;
 
@@ -60,10 +60,11 @@ final class LivePlanScanner<T> {
       while (blockIndex < blockCount || !readTasks.isEmpty() || !visitTasks.isEmpty()) {
         if (blockIndex < blockCount && readTasks.size() < MAX_PENDING_TASK_COUNT) {
           List<BlockDescriptor> descriptors = new ArrayList<>();
-          while (blockIndex < blockCount && descriptors.size() < BLOCKS_PER_TASK) {
+          for (long byteCount = 0; blockIndex < blockCount && byteCount < BYTES_PER_TASK; ) {
             BlockDescriptor descriptor = blocks.readDescriptor(blockIndex++);
             if (descriptor.latestEndSeconds() >= minEndSeconds) {
               descriptors.add(descriptor);
+              byteCount += descriptor.byteCount();
             }
           }
           readTasks.add(CompletableFuture.supplyAsync(() -> readLivePlans(descriptors), readers));
@@ -102,7 +103,7 @@ final class LivePlanScanner<T> {
       return List.of();
     }
     Map<Long, Replacement> replacementByPosition =
-        index.listReplacements(plans.getFirst().position(), plans.getLast().position());
+        index.findReplacements(plans.stream().mapToLong(DecidedPlan::position).toArray());
     BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
     return plans.stream()
         .map(plan -> mapper.apply(plan, replacementByPosition.get(plan.position())))

@@ -231,17 +231,6 @@ final class PlanIndex implements AutoCloseable {
     return positions;
   }
 
-  /** Returns the replacements of the plans from {@code minPosition} to {@code maxPosition}. */
-  Map<Long, Replacement> listReplacements(long minPosition, long maxPosition) {
-    Map<Long, Replacement> replacementByPosition = new HashMap<>();
-    scanRange(
-        REPLACEMENT_TAG,
-        minPosition,
-        maxPosition,
-        (position, value) -> replacementByPosition.put(position, decodeReplacement(value)));
-    return replacementByPosition;
-  }
-
   /** Returns the replacements of the plans at the rising {@code positions}. */
   Map<Long, Replacement> findReplacements(long[] positions) {
     Map<Long, Replacement> replacementByPosition = new HashMap<>();

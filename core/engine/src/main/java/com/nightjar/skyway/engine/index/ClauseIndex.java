@@ -1,10 +1,10 @@
 package com.nightjar.skyway.engine.index;
 
 import com.nightjar.skyway.engine.corridor.Clause;
-import com.nightjar.skyway.model.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -126,29 +126,22 @@ public final class ClauseIndex {
     return new Clause(corridors, getField(address, IS_CLOSURE) != 0, getField(address, AT_LEAST));
   }
 
-  /** Returns a new list that has each clause once for each of its corridors in {@code mask}. */
-  List<TileConstraint> listConstraints(long tile, long mask, long startSlot, long endSlot) {
-    List<TileConstraint> constraints = new ArrayList<>();
+  /**
+   * Visits the address of each clause in the slots [startSlot, endSlot), once for each of its
+   * corridors in {@code mask}. It changes the selection, and the visitor must make no lookup.
+   */
+  public void visitAddresses(
+      long tile, long mask, long startSlot, long endSlot, IntConsumer visitor) {
     selectSlots(Tiles.getNetworkIndex(tile), startSlot, endSlot);
     for (long rest = mask; rest != 0; rest &= rest - 1) {
-      int corridor = Tiles.getCorridor(tile, rest);
-      for (int address : listAddresses(corridor, startSlot, endSlot)) {
-        constraints.add(
-            new TileConstraint(
-                getHandle(address),
-                Rule.CORRIDOR,
-                tile,
-                -1L,
-                -1L,
-                getStartSlot(address),
-                getEndSlot(address),
-                0,
-                readClause(address),
-                null));
-      }
+      listAddresses(Tiles.getCorridor(tile, rest), startSlot, endSlot)
+          .forEachInt(address -> {
+            if (Math.max(getStartSlot(address), startSlot)
+                < Math.min(getEndSlot(address), endSlot)) {
+              visitor.accept(address);
+            }
+          });
     }
-    constraints.removeIf(constraint -> !constraint.overlapsSlots(startSlot, endSlot));
-    return constraints;
   }
 
   void addClause(TileConstraint constraint) {
@@ -177,6 +170,10 @@ public final class ClauseIndex {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  long getFreeByteCount() {
+    return arena.getFreeByteCount();
   }
 
   private int writeRecord(TileConstraint constraint, Clause clause) {

@@ -25,16 +25,19 @@ final class ConstraintRecords {
   private static final int NEXT_ADDRESS = 7;
 
   private static final int RECORD_SIZE = 8;
+  private static final long MAP_ENTRY_BYTES = 24;
 
   private final WordArena arena = new WordArena();
   private final AddressTable firstAddresses = new AddressTable();
   private final Int2ObjectHashMap<SlotSchedule> scheduleByAddress = new Int2ObjectHashMap<>();
+  private long scheduleByteCount;
 
   /** Returns the address of a new record. */
   int addRecord(TileConstraint constraint) {
     int address = arena.allocateRun(RECORD_SIZE);
     SlotSchedule schedule = constraint.schedule();
     if (schedule != null) {
+      scheduleByteCount += countScheduleBytes(schedule, constraint.handle());
       scheduleByAddress.put(address, schedule);
     }
     long[] words = arena.getChunk(address);
@@ -76,8 +79,26 @@ final class ConstraintRecords {
   void removeFirstRecord(int handle) {
     int address = findAddress(handle);
     firstAddresses.replaceAddress(handle, (int) arena.getWord(address + NEXT_ADDRESS));
-    scheduleByAddress.remove(address);
+    SlotSchedule schedule = scheduleByAddress.remove(address);
+    if (schedule != null) {
+      scheduleByteCount -= countScheduleBytes(schedule, handle);
+    }
     arena.freeRun(Runs.createRun(address, 0, RECORD_SIZE));
+  }
+
+  long getScheduleByteCount() {
+    return scheduleByteCount;
+  }
+
+  long getFreeByteCount() {
+    return arena.getFreeByteCount();
+  }
+
+  /** Returns what a record with {@code schedule} adds to the plan's other records. */
+  @SuppressWarnings("ReferenceEquality") // Only the tiles of one constraint share the instance.
+  private long countScheduleBytes(SlotSchedule schedule, int handle) {
+    boolean isShared = scheduleByAddress.get(findAddress(handle)) == schedule;
+    return MAP_ENTRY_BYTES + (isShared ? 0 : schedule.getByteCount());
   }
 
   private static long joinHalves(int upper, int lower) {

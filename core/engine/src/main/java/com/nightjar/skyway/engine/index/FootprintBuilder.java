@@ -8,7 +8,6 @@ import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.WeeklySchedule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -209,9 +208,7 @@ public final class FootprintBuilder {
         maskByTile = Map.of(Tiles.getCorridorTile(networkIndex, 0), -1L);
       }
     }
-    WeeklySchedule schedule = constraint.terms().schedule();
-    SlotSchedule slotSchedule =
-        schedule == null ? null : new SlotSchedule(schedule, airspace.getConfig().slotSeconds());
+    SlotSchedule slotSchedule = SlotSchedule.findSchedule(constraint, airspace);
     for (Map.Entry<Long, Long> entry : maskByTile.entrySet()) {
       if (isOwnTile(entry.getKey())) {
         output.add(

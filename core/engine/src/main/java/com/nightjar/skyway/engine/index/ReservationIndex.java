@@ -20,6 +20,13 @@ public final class ReservationIndex {
 
   private static final int PREFETCH_BATCH_SIZE = 640;
   private static final int SLOTS_FREED_PER_CALL = 256;
+
+  /** A growing {@link RowTable} has at most this many slots for each bucket. */
+  private static final int SLOTS_FREED_PER_ENTRY = 8;
+
+  /** A call visits about 200 entries, so a pass ends before an eighth of all are copied anew. */
+  private static final int COPIED_ENTRIES_PER_COMPACTION_CALL = 24;
+
   private static final int MAX_MARKED_BUCKET_COUNT = 8;
 
   private final WordArena arena;
@@ -35,6 +42,9 @@ public final class ReservationIndex {
 
   /** The slots of the first evicted period whose buckets are freed. */
   private int freedSlotCount;
+
+  /** The entries and marks since the last {@link #evictBefore}. */
+  private long addedEntryCount;
 
   /** The highest noise energy of any plan so far. */
   private long maxEnergy;
@@ -126,6 +136,7 @@ public final class ReservationIndex {
       return LaneSums.UNBOUNDED;
     }
     maxEnergy = Math.max(maxEnergy, Noise.getEnergy(footprint.noiseDb()));
+    addedEntryCount++;
     RowTable table = periods.getOrCreateValue(area.getPeriod());
 
     int row = table.getOrCreateRow(area.getBucketKey(), area.slotHint);
@@ -156,6 +167,7 @@ public final class ReservationIndex {
       return false;
     }
     for (long period = firstPeriod; period < endPeriod; period++) {
+      addedEntryCount += bandCount;
       RowTable table = periods.getOrCreateValue(period);
       for (int band = 0; band < bandCount; band++) {
         int offset =
@@ -283,22 +295,25 @@ public final class ReservationIndex {
   }
 
   /**
-   * Drops the periods that end at or before {@code slot}. Each call frees a little of their memory.
+   * Drops the periods that end at or before {@code slot}. Each call frees a little of their memory,
+   * and at least as many buckets as the entries since the last call can have created.
    */
   public void evictBefore(long slot) {
     firstLivePeriod = Math.max(firstLivePeriod, Tiles.getPeriod(slot));
     while (periods.getFirstKey() < firstLivePeriod) {
       evictedPeriods.add(periods.removeFirst());
     }
-    RowTable table = evictedPeriods.peekFirst();
-    if (table == null) {
-      return;
-    }
-    int endSlot = Math.min(freedSlotCount + SLOTS_FREED_PER_CALL, table.getSlotCount());
-    table.visitRows(freedSlotCount, endSlot, row -> buckets.freeBucket(table.getWords(), row));
-    freedSlotCount = endSlot % table.getSlotCount();
-    if (freedSlotCount == 0) {
-      evictedPeriods.removeFirst().freeTable();
+    long remainingCount = SLOTS_FREED_PER_CALL + SLOTS_FREED_PER_ENTRY * addedEntryCount;
+    addedEntryCount = 0;
+    while (remainingCount > 0 && !evictedPeriods.isEmpty()) {
+      RowTable table = evictedPeriods.getFirst();
+      int endSlot = (int) Math.min(freedSlotCount + remainingCount, table.getSlotCount());
+      table.visitRows(freedSlotCount, endSlot, row -> buckets.freeBucket(table.getWords(), row));
+      remainingCount -= endSlot - freedSlotCount;
+      freedSlotCount = endSlot % table.getSlotCount();
+      if (freedSlotCount == 0) {
+        evictedPeriods.removeFirst().freeTable();
+      }
     }
   }
 
@@ -310,6 +325,14 @@ public final class ReservationIndex {
   /** Does a little of a started compaction, and returns whether more remains. */
   public boolean continueCompaction() {
     return compactor.continuePass();
+  }
+
+  /** Continues a started compaction far enough to keep up with a copy of {@code entryCount}. */
+  public void compactForEntries(long entryCount) {
+    long remainingCount = entryCount;
+    while (remainingCount > 0 && compactor.continuePass()) {
+      remainingCount -= COPIED_ENTRIES_PER_COMPACTION_CALL;
+    }
   }
 
   private EntryCursor openCursor(Area filter, boolean shouldPurge) {

@@ -90,11 +90,11 @@ public final class TileTable {
     return row == RowTable.MISSING ? defaultCapacity : rows.getWord(row + MIN_CAPACITY);
   }
 
-  /** Returns a new list of the constraints on {@code mask} in the slots [startSlot, endSlot). */
+  /**
+   * Returns a new list of the constraints on the cells of {@code mask} in the slots [startSlot,
+   * endSlot).
+   */
   public List<TileConstraint> listConstraints(long tile, long mask, long startSlot, long endSlot) {
-    if (Tiles.isCorridorTile(tile)) {
-      return clauses.listConstraints(tile, mask, startSlot, endSlot);
-    }
     List<TileConstraint> constraints = new ArrayList<>();
     ConstraintIntervals intervals = intervalsByTile.get(tile);
     if (intervals != null) {
@@ -153,7 +153,14 @@ public final class TileTable {
   public long getByteCount() {
     return TILE_BYTES * intervalsByTile.size()
         + CONSTRAINT_BYTES * constraintCount
-        + clauses.getByteCount();
+        + records.getScheduleByteCount()
+        + clauses.getByteCount()
+        + getFreeByteCount();
+  }
+
+  /** Returns the part of {@link #getByteCount} that is kept for later constraints. */
+  public long getFreeByteCount() {
+    return records.getFreeByteCount() + clauses.getFreeByteCount();
   }
 
   private void removeTile(long tile) {

@@ -33,8 +33,14 @@ class ClauseIndexTest {
       List<TileConstraint> corridorClauses =
           clauses.stream().filter(clause -> hasCorridor(clause, networkIndex, corridor)).toList();
       long tile = Tiles.getCorridorTile(networkIndex, corridor);
-      assertThat(index.listConstraints(tile, Tiles.getCorridorBit(corridor), startSlot, endSlot))
-          .map(TileConstraint::handle)
+      List<Integer> handles = new ArrayList<>();
+      index.visitAddresses(
+          tile,
+          Tiles.getCorridorBit(corridor),
+          startSlot,
+          endSlot,
+          address -> handles.add(index.getHandle(address)));
+      assertThat(handles)
           .containsExactlyInAnyOrderElementsOf(
               corridorClauses.stream()
                   .filter(clause -> clause.overlapsSlots(startSlot, endSlot))

@@ -1,0 +1,88 @@
+package com.nightjar.skyway.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The memory that a read of a {@link DiskPlanStore} takes does not depend on the store's size. */
+class LongStoreTest {
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private static final long NOW_SECONDS = 1_000_000;
+
+  @TempDir private Path root;
+
+  @Test
+  void memoryOfStartStaysFlatWhenHistoryGrowsTenfold() throws IOException {
+    long shortHistoryBytes = measureLoad(5000);
+
+    assertThat(measureLoad(50_000)).isLessThan(shortHistoryBytes * 3 / 2);
+  }
+
+  /** Returns what the scan thread allocates for two live plans with cancelled ones between them. */
+  private long measureLoad(int flightCount) throws IOException {
+    List<PlanId> expectedIds = new ArrayList<>();
+    try (DiskPlanStore store = openStore(flightCount)) {
+      expectedIds.add(appendFlight(store, "standing", 2 * NOW_SECONDS));
+      for (int index = 0; index < flightCount; index++) {
+        appendPlan(
+            store, "cancellation", List.of(), List.of(appendFlight(store, "f" + index, 100)));
+      }
+      expectedIds.add(appendFlight(store, "today", 2 * NOW_SECONDS));
+    }
+    AtomicLong allocatedBytes = new AtomicLong();
+    List<PlanId> liveIds = new ArrayList<>();
+    try (DiskPlanStore store = openStore(flightCount)) {
+      store.<PlanId>scanLivePlans(
+          NOW_SECONDS,
+          () ->
+              (plan, _) -> {
+                allocatedBytes.set(THREADS.getCurrentThreadAllocatedBytes());
+                return plan.getId();
+              },
+          List.of(liveIds::add));
+    }
+    assertThat(liveIds).isEqualTo(expectedIds);
+    return allocatedBytes.get();
+  }
+
+  private static PlanId appendFlight(PlanStore store, String reference, long endSeconds) {
+    Reservation reservation =
+        new Reservation(
+            CellSet.of(0x8926cb91287ffffL), 1, Window.ofSeconds(endSeconds - 60, endSeconds));
+    return appendPlan(store, reference, List.of(reservation), List.of());
+  }
+
+  private static PlanId appendPlan(
+      PlanStore store, String reference, List<Reservation> reservations, List<PlanId> targets) {
+    DecidedPlan plan =
+        TestPlans.decidePlan(
+            TestPlans.encodePlan(reference, 1, reservations, targets),
+            store.getAppendPosition() + (1L << 30),
+            Verdict.ADMITTED);
+    TestPlans.appendPlans(store, List.of(plan));
+    return plan.getId();
+  }
+
+  private DiskPlanStore openStore(int flightCount) throws IOException {
+    return DiskPlanStore.open(
+        root.resolve("store-" + flightCount),
+        StateIdentity.createStandalone(TestPlans.SHARD),
+        TestPlans.SHARD_MAP,
+        _ -> {});
+  }
+}

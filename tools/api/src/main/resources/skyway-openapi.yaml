@@ -591,6 +591,23 @@ components:
           description: Refuses the plan if a flight that it replaces has started.
           type: boolean
           default: false
+        unless_started_except:
+          description: The ids in replaces to which unless_started does not apply.
+          type: array
+          items: {type: string}
+        flight_start:
+          description: The start of the split flight of which this plan is a later part. Not part of the id.
+          type: string
+          format: date-time
+        retry_count:
+          description: Makes this another plan than an excluded one with the same reference.
+          type: integer
+          minimum: 0
+          default: 0
+        preemption_targets:
+          description: The flights that "submit --preempt" replaces next if this plan is excluded. Not part of the id.
+          type: array
+          items: {type: string}
         rule_version:
           description: Present in answers for a plan that older rules judged. Ignored in requests.
           type: integer

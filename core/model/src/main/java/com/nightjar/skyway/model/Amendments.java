@@ -14,11 +14,14 @@ public final class Amendments {
   private final PlanId flightId;
   private final Plan flight;
   private final long currentSlotStartNanos;
+  private final int noiseDb;
 
   /** Prepares changes of {@code flight} at the time {@code now}. */
   public Amendments(PlanId flightId, Plan flight, Instant now, Airspace airspace) {
     this.flightId = flightId;
     this.flight = flight;
+    // Under the current rules, an absent level would count as the default.
+    noiseDb = flight.getCountedNoiseDb(airspace) == Noise.SILENT ? 0 : flight.noiseDb();
     currentSlotStartNanos = airspace.getSlotStartNanos(airspace.getStartSlot(now.getEpochSecond()));
   }
 
@@ -64,7 +67,12 @@ public final class Amendments {
       throw RequestException.createInvalid(
           "flight %s has wholly ended after a shift of %s", flightId, shift);
     }
-    return amendment;
+    // The flight's first part may or may not be shifted too, so the earlier start holds.
+    PlanAnnotations annotations = amendment.options().annotations();
+    return shift.isNegative() && annotations.flightStartNanos() instanceof Long startNanos
+        ? amendment.withAnnotations(
+            annotations.withFlightStart(Math.max(0, startNanos + shift.toNanos())))
+        : amendment;
   }
 
   /**
@@ -88,12 +96,32 @@ public final class Amendments {
 
   private Plan createAmendment(
       String reference, List<Reservation> reservations, @Nullable FreezeExit exit) {
-    List<Reservation> remainder =
-        clipReservations(reservations, Window.createOpenEnded(currentSlotStartNanos));
-    return flight
-        .withReference(reference)
-        .withEffects(remainder, flight.constraints(), List.of(flightId))
-        .withOptions(new Plan.Options(RuleVersion.CURRENT, exit, null, false));
+    Window remainder = Window.createOpenEnded(currentSlotStartNanos);
+    return new Plan(
+            flight.operator(),
+            reference,
+            flight.units(),
+            noiseDb,
+            flight.isEmergency(),
+            clipReservations(reservations, remainder),
+            flight.constraints().stream()
+                .filter(constraint -> constraint.window().overlapsWindow(remainder))
+                .map(this::omitPassedSlots)
+                .toList(),
+            List.of(flightId),
+            new Plan.Options(RuleVersion.CURRENT, exit, null, false))
+        .withAnnotations(
+            PlanAnnotations.NONE.withFlightStart(
+                flight.options().annotations().flightStartNanos()));
+  }
+
+  private Constraint omitPassedSlots(Constraint constraint) {
+    Constraint.Terms terms = constraint.terms();
+    Window window =
+        new Window(
+            Math.max(terms.window().startNanos(), currentSlotStartNanos),
+            terms.window().endNanos());
+    return constraint.withTerms(new Constraint.Terms(window, terms.schedule(), terms.reason()));
   }
 
   private static long getSlot(long unixMicros, Airspace airspace) {

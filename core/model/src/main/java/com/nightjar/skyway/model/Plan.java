@@ -1,6 +1,7 @@
 package com.nightjar.skyway.model;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,18 @@ public record Plan(
    * @param contingencyFor the airborne flight whose overstay or stray the plan's freeze declares
    * @param sparesStarted whether the plan is refused once a flight that it replaces has started
    * @param change the change of the configuration that the plan carries instead of any effect
+   * @param unsparedTargets the targets to which {@code sparesStarted} does not apply
+   * @param retryCount makes the plan another one than an excluded plan with the same reference
    */
   public record Options(
       RuleVersion ruleVersion,
       @Nullable FreezeExit exit,
       @Nullable PlanId contingencyFor,
       boolean sparesStarted,
-      @Nullable ConfigurationChange change) {
+      @Nullable ConfigurationChange change,
+      List<PlanId> unsparedTargets,
+      int retryCount,
+      PlanAnnotations annotations) {
     public static final Options DEFAULT = new Options(RuleVersion.CURRENT, null, null, false);
 
     /** Creates the options of a plan that is no change of the configuration. */
@@ -42,6 +48,71 @@ public record Plan(
         @Nullable PlanId contingencyFor,
         boolean sparesStarted) {
       this(ruleVersion, exit, contingencyFor, sparesStarted, null);
+    }
+
+    /** Creates options without unspared targets, retries and annotations. */
+    public Options(
+        RuleVersion ruleVersion,
+        @Nullable FreezeExit exit,
+        @Nullable PlanId contingencyFor,
+        boolean sparesStarted,
+        @Nullable ConfigurationChange change) {
+      this(
+          ruleVersion,
+          exit,
+          contingencyFor,
+          sparesStarted,
+          change,
+          List.of(),
+          0,
+          PlanAnnotations.NONE);
+    }
+
+    public Options withRuleVersion(RuleVersion newRuleVersion) {
+      return new Options(
+          newRuleVersion,
+          exit,
+          contingencyFor,
+          sparesStarted,
+          change,
+          unsparedTargets,
+          retryCount,
+          annotations);
+    }
+
+    public Options withRetryCount(int newRetryCount) {
+      return new Options(
+          ruleVersion,
+          exit,
+          contingencyFor,
+          sparesStarted,
+          change,
+          unsparedTargets,
+          newRetryCount,
+          annotations);
+    }
+
+    public Options withAnnotations(PlanAnnotations newAnnotations) {
+      return new Options(
+          ruleVersion,
+          exit,
+          contingencyFor,
+          sparesStarted,
+          change,
+          unsparedTargets,
+          retryCount,
+          newAnnotations);
+    }
+
+    /** Returns the options of a plan that spares every started target but {@code exceptions}. */
+    public Options spareStartedTargets(List<PlanId> exceptions) {
+      return new Options(
+          ruleVersion, exit, contingencyFor, true, change, exceptions, retryCount, annotations);
+    }
+
+    /** Returns whether the plan is refused once the flight {@code target} has started. */
+    public boolean sparesTarget(PlanId target) {
+      return sparesStarted && !unsparedTargets.contains(target);
     }
   }
 
@@ -109,6 +180,10 @@ public record Plan(
         newOptions);
   }
 
+  public Plan withAnnotations(PlanAnnotations newAnnotations) {
+    return withOptions(options.withAnnotations(newAnnotations));
+  }
+
   /** See {@link RuleVersion#getCountedNoiseDb}. */
   public int getCountedNoiseDb(Airspace airspace) {
     return options.ruleVersion().getCountedNoiseDb(noiseDb, isEmergency, airspace);
@@ -122,6 +197,20 @@ public record Plan(
   /** Returns the smallest window around the reservations, or null if there is none. */
   public @Nullable Window findFlightWindow() {
     return findWindow(List.of());
+  }
+
+  /**
+   * Returns the start of the flight, which for a later part of a split flight precedes its
+   * reservations, or null without a reservation. For an amendment, see also {@link FlightStarts}.
+   */
+  public @Nullable Long findFlightStartNanos() {
+    Window window = findFlightWindow();
+    if (window == null) {
+      return null;
+    }
+    return Math.min(
+        window.startNanos(),
+        Objects.requireNonNullElse(options.annotations().flightStartNanos(), Long.MAX_VALUE));
   }
 
   /** Returns the smallest window around all windows, or null for a bare cancellation. */

@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
  * of a plan that version 1 can express never changes.
  *
  * <p>Fields: rule version, latest end, replaces, operator, reference, units, noise, flags, the
- * options that the flags name, cell resolution, first cell, reservations, constraints. Times are
- * relative to the latest end, and cells to the first cell. Each list is sorted and distinct.
+ * annotations and options that the flags name, cell resolution, first cell, reservations,
+ * constraints. Times are relative to the latest end, and cells to the first cell. Each list is
+ * sorted and distinct.
  *
  * <p>The id omits what the receiving node adds: the hash reads version 1 and no {@link UtcOffsets}.
- * So a plan has one id under every release and time zone database. It also omits a stated default
- * noise level; see {@link #findAliasId}.
+ * So a plan has one id under every release and time zone database. It also omits the {@link
+ * PlanAnnotations} with their flag, and a stated default noise level; see {@link #findAliasId}.
  */
 public final class PlanCodec {
   private static final int HASHED_VERSION = 1;
@@ -28,6 +29,9 @@ public final class PlanCodec {
   private static final int HAS_CONTINGENCY = 1 << 2;
   private static final int SPARES_STARTED = 1 << 3;
   private static final int HAS_CHANGE = 1 << 4;
+  private static final int HAS_ANNOTATIONS = 1 << 5;
+  private static final int HAS_UNSPARED_TARGETS = 1 << 6;
+  private static final int HAS_RETRY_COUNT = 1 << 7;
 
   // The type of a constraint, and the flags above it.
   private static final int CAPACITY_CAP = 0;
@@ -97,13 +101,7 @@ public final class PlanCodec {
             .toList();
     return encodeSavedPlan(
         plan.withEffects(plan.reservations(), constraints, plan.replaces())
-            .withOptions(
-                new Plan.Options(
-                    RuleVersion.CURRENT,
-                    options.exit(),
-                    options.contingencyFor(),
-                    options.sparesStarted(),
-                    options.change())),
+            .withOptions(options.withRuleVersion(RuleVersion.CURRENT)),
         airspace);
   }
 
@@ -162,13 +160,21 @@ public final class PlanCodec {
     BinaryReader reader = skipToNoise(content);
     int noiseOffset = reader.getOffset();
     reader.readVarint();
-    byte[] noise = new BinaryWriter(16).writeSignedVarint(noiseDb).toByteArray();
+    int flags = readFlags(reader);
+    if ((flags & HAS_ANNOTATIONS) != 0) {
+      reader.skipBytes();
+    }
+    byte[] noiseAndFlags =
+        new BinaryWriter(16)
+            .writeSignedVarint(noiseDb)
+            .writeVarint(flags & ~HAS_ANNOTATIONS)
+            .toByteArray();
     int suffixLength = content.length - reader.getOffset();
-    byte[] input = Arrays.copyOf(content, noiseOffset + noise.length + suffixLength);
+    byte[] input = Arrays.copyOf(content, noiseOffset + noiseAndFlags.length + suffixLength);
     input[0] = HASHED_VERSION;
     ByteBuffer.wrap(input)
         .position(noiseOffset)
-        .put(noise)
+        .put(noiseAndFlags)
         .put(content, reader.getOffset(), suffixLength);
     PlanHasher hasher = PlanHasher.getInstance();
     hasher.hashBytes(input, 0, input.length);
@@ -202,9 +208,14 @@ public final class PlanCodec {
     codec.writeConstraints(constraints, true, writer);
     byte[] content = writer.toByteArray();
     content[0] = (byte) plan.options().ruleVersion().getNumber();
-    if (omitsNoiseFromId || !constraints.isEmpty()) {
+    if (omitsNoiseFromId || !constraints.isEmpty() || hasAnnotations(plan)) {
       int hashedNoiseDb = omitsNoiseFromId ? Noise.UNSTATED : plan.noiseDb();
-      codec.writeLeadingFields(plan, hashedNoiseDb, replaces, reservations, hasher.startInput());
+      codec.writeLeadingFields(
+          plan.withAnnotations(PlanAnnotations.NONE),
+          hashedNoiseDb,
+          replaces,
+          reservations,
+          hasher.startInput());
       codec.writeConstraints(constraints, false, writer);
     }
     hasher.hashInput();
@@ -354,16 +365,28 @@ public final class PlanCodec {
     }
   }
 
+  private static boolean hasAnnotations(Plan plan) {
+    return !plan.options().annotations().equals(PlanAnnotations.NONE);
+  }
+
   private static void writeOptions(Plan plan, BinaryWriter writer) {
     FreezeExit exit = plan.options().exit();
     PlanId flight = plan.options().contingencyFor();
     ConfigurationChange change = plan.options().change();
+    List<PlanId> unsparedTargets = plan.options().unsparedTargets();
+    int retryCount = plan.options().retryCount();
     writer.writeVarint(
         (plan.isEmergency() ? IS_EMERGENCY : 0)
             | (exit == null ? 0 : HAS_EXIT)
             | (flight == null ? 0 : HAS_CONTINGENCY)
             | (plan.options().sparesStarted() ? SPARES_STARTED : 0)
-            | (change == null ? 0 : HAS_CHANGE));
+            | (change == null ? 0 : HAS_CHANGE)
+            | (hasAnnotations(plan) ? HAS_ANNOTATIONS : 0)
+            | (unsparedTargets.isEmpty() ? 0 : HAS_UNSPARED_TARGETS)
+            | (retryCount == 0 ? 0 : HAS_RETRY_COUNT));
+    if (hasAnnotations(plan)) {
+      writer.writeBytes(plan.options().annotations().encodeAnnotations());
+    }
     if (exit != null) {
       exit.writeTo(writer);
     }
@@ -373,10 +396,16 @@ public final class PlanCodec {
     if (change != null) {
       change.writeTo(writer);
     }
+    if (!unsparedTargets.isEmpty()) {
+      writer.writeList(sortDistinct(unsparedTargets, Comparator.naturalOrder()), PlanId::writeTo);
+    }
+    if (retryCount != 0) {
+      writer.writeVarint(retryCount);
+    }
   }
 
   private static int readFlags(BinaryReader reader) {
-    return reader.readInt(2 * HAS_CHANGE - 1);
+    return reader.readInt(2 * HAS_RETRY_COUNT - 1);
   }
 
   private static Plan.Options readOptions(byte[] content, int flags, BinaryReader reader) {
@@ -384,12 +413,19 @@ public final class PlanCodec {
     if (version == RuleVersion.CURRENT && flags <= IS_EMERGENCY) {
       return Plan.Options.DEFAULT;
     }
+    PlanAnnotations annotations =
+        (flags & HAS_ANNOTATIONS) == 0
+            ? PlanAnnotations.NONE
+            : PlanAnnotations.decodeAnnotations(reader.readBytes());
     return new Plan.Options(
         version,
         (flags & HAS_EXIT) == 0 ? null : FreezeExit.readFrom(reader),
         (flags & HAS_CONTINGENCY) == 0 ? null : PlanId.readFrom(reader),
         (flags & SPARES_STARTED) != 0,
-        (flags & HAS_CHANGE) == 0 ? null : ConfigurationChange.readFrom(reader));
+        (flags & HAS_CHANGE) == 0 ? null : ConfigurationChange.readFrom(reader),
+        (flags & HAS_UNSPARED_TARGETS) == 0 ? List.of() : reader.readList(PlanId::readFrom),
+        (flags & HAS_RETRY_COUNT) == 0 ? 0 : reader.readInt(),
+        annotations);
   }
 
   private static long readLatestEndSeconds(BinaryReader reader) {

@@ -49,6 +49,7 @@ public final class PlanValidator {
             "replaces has %s, which is the id of no flight or constraint".formatted(target));
       }
     }
+    validateWithdrawalOptions(plan);
     requireLimit("constraints", plan.constraints().size(), MAX_CONSTRAINT_COUNT);
     for (Reservation reservation : plan.reservations()) {
       validateCells("reservations.cells", reservation.cells(), airspace);
@@ -129,6 +130,21 @@ public final class PlanValidator {
       throw RequestException.createInvalid(
           "%s has \"%s\" of resolution %d, expected cell_resolution %d",
           fieldName, Cells.formatCell(cell), Cells.getResolution(cell), resolution);
+    }
+  }
+
+  private static void validateWithdrawalOptions(Plan plan) {
+    Plan.Options options = plan.options();
+    requireRange("retry_count", options.retryCount(), 0, Integer.MAX_VALUE);
+    requireLimit(
+        "preemption_targets", options.annotations().preemptionTargets().size(), MAX_REPLACES_COUNT);
+    requireLimit("unless_started_except", options.unsparedTargets().size(), MAX_REPLACES_COUNT);
+    for (PlanId target : options.unsparedTargets()) {
+      if (!options.sparesStarted() || !plan.replaces().contains(target)) {
+        throw RequestException.createInvalid(
+            "unless_started_except has %s, expected an id in replaces of a plan with unless_started",
+            target);
+      }
     }
   }
 

@@ -76,6 +76,37 @@ class AirborneFlightTest {
   }
 
   @Test
+  void amendmentOfSilentFlightStatesLowestNoise() {
+    Plan silent =
+        createFlight("route", 0, 1, Noise.UNSTATED)
+            .withOptions(new Plan.Options(RuleVersion.V1, null, null, false));
+
+    assertThat(
+            createAmendments(silent, 0)
+                .releaseRemainder("route", getTime(1))
+                .getCountedNoiseDb(AIRSPACE))
+        .isZero();
+  }
+
+  @Test
+  void amendmentOmitsPassedSlotsOfConstraints() {
+    Plan flight =
+        FLIGHT.withEffects(
+            FLIGHT.reservations(),
+            List.of(
+                new Constraint.Freeze(createWindow(0, 90), getCells(1)),
+                new Constraint.Freeze(createWindow(0, 5), getCells(2))),
+            List.of());
+
+    Plan amendment = createAmendments(flight, 70).releaseRemainder("route", getTime(72));
+
+    assertThat(amendment.constraints())
+        .containsExactly(new Constraint.Freeze(createWindow(70, 90), getCells(1)));
+    assertThat(FilingDeadline.of(amendment, List.of(flight), AIRSPACE).unixMicros())
+        .isGreaterThan(getNanos(72) / 1000);
+  }
+
+  @Test
   void recordCoversSlotsFromAdmissionToReplacement() {
     Replacement replacement =
         new Replacement(ID, Positions.createPosition(1, 0), getNanos(7) / 1000);

@@ -56,6 +56,21 @@ class PlanCodecTest {
     }
   }
 
+  @Property(tries = 200)
+  void annotationsAreStoredButChangeNoId(@ForAll long seed) {
+    Plan plan = new RandomPlans(seed, AIRSPACE, CELLS.size(), 30, 2).createPlan();
+    PlanAnnotations annotations = new PlanAnnotations(seed, -60L, List.of(getId(plan)));
+    EncodedPlan plain = PlanCodec.encodePlan(plan, AIRSPACE);
+    EncodedPlan annotated = PlanCodec.encodePlan(plan.withAnnotations(annotations), AIRSPACE);
+
+    assertThat(annotated.decodePlan()).isEqualTo(plain.decodePlan().withAnnotations(annotations));
+    assertThat(annotated.id()).isEqualTo(plain.id());
+    assertThat(PlanCodec.findAliasId(annotated, AIRSPACE))
+        .isEqualTo(PlanCodec.findAliasId(plain, AIRSPACE));
+    assertThat(PlanCodec.findStatedDefaultId(annotated, AIRSPACE))
+        .isEqualTo(PlanCodec.findStatedDefaultId(plain, AIRSPACE));
+  }
+
   @Test
   void idIgnoresOrderOfCellsAndCorridors() {
     assertThat(getCells(2, 0, 1, 2)).isEqualTo(getCells(0, 1, 2));

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
@@ -39,6 +40,10 @@ public final class PlanReader {
           "exit",
           "contingency_for",
           "unless_started",
+          "unless_started_except",
+          "flight_start",
+          "retry_count",
+          "preemption_targets",
           "rule_version",
           "change");
   private static final List<String> EXIT_FIELDS = List.of("cell", "layer", "time");
@@ -95,6 +100,9 @@ public final class PlanReader {
     FreezeExit exit = null;
     PlanId contingencyFor = null;
     boolean sparesStarted = false;
+    List<PlanId> unsparedTargets = List.of();
+    int retryCount = 0;
+    PlanAnnotations annotations = PlanAnnotations.NONE;
     ConfigurationChange change = null;
     JsonInput.Fields fields = input.startObject(PLAN_FIELDS);
     while (fields.advanceField()) {
@@ -107,11 +115,16 @@ public final class PlanReader {
         case "reservations" -> reservations = input.readList(this::readReservation);
         case "constraints" ->
             constraints = input.readList(this::readConstraint, PlanValidator.MAX_CONSTRAINT_COUNT);
-        case "replaces" ->
-            replaces = input.readList(JsonInput::readString, PlanValidator.MAX_REPLACES_COUNT);
+        case "replaces" -> replaces = readIds(input);
         case "exit" -> exit = readExit(input);
         case "contingency_for" -> contingencyFor = PlanId.parseId(input.readString());
         case "unless_started" -> sparesStarted = input.readBoolean();
+        case "unless_started_except" -> unsparedTargets = parseIds(readIds(input));
+        case "flight_start" ->
+            annotations = annotations.withFlightStart(timeFormat.readNanos(input));
+        case "retry_count" -> retryCount = input.readInt(0, Integer.MAX_VALUE);
+        case "preemption_targets" ->
+            annotations = annotations.withPreemptionTargets(parseIds(readIds(input)));
         case "rule_version" ->
             ruleVersion = RuleVersion.ofNumber(input.readInt(1, RuleVersion.CURRENT.getNumber()));
         case "change" -> change = ChangeJson.readChange(input);
@@ -129,7 +142,23 @@ public final class PlanReader {
         reservations,
         constraints,
         parseTargets(replaces),
-        new Plan.Options(ruleVersion, exit, contingencyFor, sparesStarted, change));
+        new Plan.Options(
+            ruleVersion,
+            exit,
+            contingencyFor,
+            sparesStarted,
+            change,
+            unsparedTargets,
+            retryCount,
+            annotations));
+  }
+
+  private static List<String> readIds(JsonInput input) throws IOException {
+    return input.readList(JsonInput::readString, PlanValidator.MAX_REPLACES_COUNT);
+  }
+
+  public static List<PlanId> parseIds(List<String> texts) {
+    return texts.isEmpty() ? List.of() : texts.stream().map(PlanId::parseId).toList();
   }
 
   /** Parses the ids in {@code replaces}. Ids are opaque, so a malformed one is an unknown one. */

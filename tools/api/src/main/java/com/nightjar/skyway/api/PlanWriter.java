@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RuleVersion;
@@ -85,6 +86,19 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     }
     if (options.sparesStarted()) {
       generator.writeBooleanField("unless_started", true);
+    }
+    if (!options.unsparedTargets().isEmpty()) {
+      writeStringsField(generator, "unless_started_except", options.unsparedTargets());
+    }
+    if (options.retryCount() != 0) {
+      generator.writeNumberField("retry_count", options.retryCount());
+    }
+    PlanAnnotations annotations = options.annotations();
+    if (annotations.flightStartNanos() instanceof Long startNanos) {
+      timeFormat.writeTimeField(generator, "flight_start", startNanos);
+    }
+    if (!annotations.preemptionTargets().isEmpty()) {
+      writeStringsField(generator, "preemption_targets", annotations.preemptionTargets());
     }
     if (options.change() != null) {
       generator.writeFieldName("change");

@@ -12,9 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param body the body of a POST, or null for a GET
  * @param sessionToken empty for none
  * @param isWrite whether an attempt without an answer may have saved a plan
+ * @param isSingleRound whether it fails before the timeout once every endpoint was unavailable
  */
 @SuppressWarnings("ArrayRecordComponent") // Requests are never compared.
-record ApiRequest(String target, byte @Nullable [] body, String sessionToken, boolean isWrite) {
+record ApiRequest(
+    String target,
+    byte @Nullable [] body,
+    String sessionToken,
+    boolean isWrite,
+    boolean isSingleRound) {
+  ApiRequest(String target, byte @Nullable [] body, String sessionToken, boolean isWrite) {
+    this(target, body, sessionToken, isWrite, false);
+  }
+
   /** Extends the query of a path by alternating names and values, without the null values. */
   static String createTarget(String path, @Nullable Object... namesAndValues) {
     StringJoiner query =

@@ -56,6 +56,14 @@ final class ClusterCaller {
     return sendRequest(endpoints, new ApiRequest(target, body, session.getToken(), false), type);
   }
 
+  /** Sends a GET without the session, and fails as soon as no endpoint can answer it. */
+  <T> T sendSingleRoundRead(String target, Class<T> type) {
+    return sendRequest(
+        layout.listDefaultEndpoints(),
+        new ApiRequest(target, null, "", /* isWrite= */ false, /* isSingleRound= */ true),
+        type);
+  }
+
   <T> T sendWrite(PlanId id, String target, byte[] body, Class<T> type) {
     return sendRequest(
         listHomeEndpoints(id), new ApiRequest(target, body, session.getToken(), true), type);

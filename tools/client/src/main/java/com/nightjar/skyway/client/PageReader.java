@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.Window;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads all pages of a listing. */
@@ -33,16 +34,28 @@ final class PageReader {
 
   List<ListedPlan> readPages(
       List<URI> endpoints, String target, byte @Nullable [] body, Consistency defaultConsistency) {
+    return readAllPages(after ->
+        caller.sendRead(
+            endpoints,
+            caller.createReadTarget(target, defaultConsistency, "after", after, "limit", PAGE_SIZE),
+            body,
+            ListingAnswer.class));
+  }
+
+  /** Reads a listing from a node's own state, however old that is. */
+  List<ListedPlan> readLocalPages(String target) {
+    return readAllPages(after ->
+        caller.sendSingleRoundRead(
+            ApiRequest.createTarget(
+                target, "consistency", "local", "after", after, "limit", PAGE_SIZE),
+            ListingAnswer.class));
+  }
+
+  private List<ListedPlan> readAllPages(Function<@Nullable String, ListingAnswer> readPageAfter) {
     List<ListedPlan> plans = new ArrayList<>();
     String after = null;
     do {
-      ListingAnswer page =
-          caller.sendRead(
-              endpoints,
-              caller.createReadTarget(
-                  target, defaultConsistency, "after", after, "limit", PAGE_SIZE),
-              body,
-              ListingAnswer.class);
+      ListingAnswer page = readPageAfter.apply(after);
       plans.addAll(page.plans());
       after = page.nextAfter();
     } while (after != null);

@@ -192,7 +192,8 @@ final class RequestSender {
               break;
             }
           }
-          if (!hasReachedCluster) {
+          if (!hasReachedCluster
+              || (request.isSingleRound() && lastFailure.getCode() == ErrorCode.UNAVAILABLE)) {
             throw endpoints.size() == 1
                 ? lastFailure
                 : new RequestException(

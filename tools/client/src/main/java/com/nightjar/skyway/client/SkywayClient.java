@@ -226,6 +226,28 @@ public final class SkywayClient implements AutoCloseable {
             .plans());
   }
 
+  /** Like {@link #findPlans}, with the content of each plan. */
+  public List<ListedPlan> findPlansWithContent(String operator, String reference) {
+    return listings.readPages(
+        layout.listDefaultEndpoints(),
+        createLabelTarget(operator, reference),
+        null,
+        Consistency.LATEST);
+  }
+
+  /**
+   * Like {@link #findPlansWithContent}, but it waits for no shard. The answer may lack recent
+   * plans, also those of this session.
+   */
+  public List<ListedPlan> findLocalPlans(String operator, String reference) {
+    return listings.readLocalPages(createLabelTarget(operator, reference));
+  }
+
+  private static String createLabelTarget(String operator, String reference) {
+    return ApiRequest.createTarget(
+        "/v1/plans?include=plan", "operator", operator, "reference", reference);
+  }
+
   /** Returns one page of the decided plans above {@code after}; null means from the beginning. */
   public ListingAnswer listPlans(@Nullable String after, int limit, boolean includesPlans) {
     return readJson(

@@ -2,6 +2,7 @@ package com.nightjar.skyway.importer;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
@@ -194,18 +195,19 @@ public final class Importer {
           "\"%s\" exceeds the %d triples of one plan and is split into %d plans with one reference; fly only if all are admitted"
               .formatted(name, PlanValidator.MAX_TRIPLE_COUNT, parts.size()));
     }
-    return parts.stream()
-        .map(part ->
-            new Plan(
-                operator,
-                PlanSplitter.appendSuffix(name, ""),
-                1,
-                Noise.UNSTATED,
-                false,
-                part,
-                List.of(),
-                List.of()))
-        .toList();
+    return FlightParts.addFlightStart(
+        parts.stream()
+            .map(part ->
+                new Plan(
+                    operator,
+                    PlanSplitter.appendSuffix(name, ""),
+                    1,
+                    Noise.UNSTATED,
+                    false,
+                    part,
+                    List.of(),
+                    List.of()))
+            .toList());
   }
 
   /** A window out of range is only a warning, because the plan may be submitted at another time. */

@@ -62,7 +62,14 @@ public final class PlanEncoder {
   }
 
   private static void encodeOptions(Plan.Options options, SkywayProto.Plan.Builder builder) {
-    builder.setUnlessStarted(options.sparesStarted());
+    builder
+        .setUnlessStarted(options.sparesStarted())
+        .addAllUnlessStartedExcept(formatIds(options.unsparedTargets()))
+        .setRetryCount(options.retryCount())
+        .addAllPreemptionTargets(formatIds(options.annotations().preemptionTargets()));
+    if (options.annotations().flightStartNanos() instanceof Long startNanos) {
+      builder.setFlightStart(encodeTime(Instant.EPOCH.plusNanos(startNanos)));
+    }
     if (options.ruleVersion() != RuleVersion.CURRENT) {
       builder.setRuleVersion(options.ruleVersion().getNumber());
     }

@@ -14,6 +14,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
@@ -76,11 +77,22 @@ final class RequestDecoder {
         reservations,
         plan.getConstraintsList().stream().map(this::decodeConstraint).toList(),
         PlanReader.parseTargets(plan.getReplacesList()),
-        new Plan.Options(
-            RuleVersion.CURRENT,
-            plan.hasExit() ? decodeExit(plan.getExit()) : null,
-            plan.hasContingencyFor() ? PlanId.parseId(plan.getContingencyFor()) : null,
-            plan.getUnlessStarted()));
+        decodeOptions(plan));
+  }
+
+  private static Plan.Options decodeOptions(SkywayProto.Plan plan) {
+    return new Plan.Options(
+        RuleVersion.CURRENT,
+        plan.hasExit() ? decodeExit(plan.getExit()) : null,
+        plan.hasContingencyFor() ? PlanId.parseId(plan.getContingencyFor()) : null,
+        plan.getUnlessStarted(),
+        /* change= */ null,
+        PlanReader.parseIds(plan.getUnlessStartedExceptList()),
+        plan.getRetryCount(),
+        new PlanAnnotations(
+            plan.hasFlightStart() ? decodeTime(plan.getFlightStart()) : null,
+            /* retryShiftSeconds= */ null,
+            PlanReader.parseIds(plan.getPreemptionTargetsList())));
   }
 
   static AreaRequest decodeArea(SkywayProto.Area area) {

@@ -71,13 +71,10 @@ final class AlternativeFinder {
                       ? Consistency.LOCAL
                       : Consistency.DEFAULT,
                   context.account());
-          long horizonSeconds =
-              TimeUnit.NANOSECONDS.toSeconds(replica.getTimeNanos())
-                  + PlanValidator.MAX_FUTURE_SECONDS
-                  - Objects.requireNonNull(flight.findFlightWindow()).getEndSeconds();
+
           Stream<Alternative> delays =
               LongStream.rangeClosed(
-                      0, Math.clamp(horizonSeconds, 0, maxDelaySeconds) / slotSeconds)
+                      0, clampDelay(flight, maxDelaySeconds, replica.getTimeNanos()) / slotSeconds)
                   .mapToObj(slots -> moveFlight(flight, slots * slotSeconds, 0));
           return findFirstAdmitted(pinned, flight, delays)
               .thenCombine(
@@ -87,6 +84,15 @@ final class AlternativeFinder {
                       listLayerOffsets(flight).map(offset -> moveFlight(flight, 0, offset))),
                   (delay, layer) -> new AlternativesAnswer(delay, layer, check.appliedSet()));
         });
+  }
+
+  /** Returns the longest delay up to {@code maxDelaySeconds} within the booking horizon, or 0. */
+  static long clampDelay(Plan flight, long maxDelaySeconds, long nowNanos) {
+    long horizonSeconds =
+        TimeUnit.NANOSECONDS.toSeconds(nowNanos)
+            + PlanValidator.MAX_FUTURE_SECONDS
+            - Objects.requireNonNull(flight.findFlightWindow()).getEndSeconds();
+    return Math.clamp(horizonSeconds, 0, maxDelaySeconds);
   }
 
   /** Returns the first of the changes of a valid {@code flight} that would be active, or null. */

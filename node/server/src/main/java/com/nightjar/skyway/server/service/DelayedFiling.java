@@ -1,48 +1,67 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.ReadBound;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request to file a flight at the shortest delay that fits. Each delay is an ordinary plan, a
  * <em>candidate</em>. The request's <em>outcome</em> is the first saved candidate, in position
- * order, that is admitted or has the longest delay. Every node finds the same outcome, so the
- * request can be sent again. See journal/daily-calls.md.
+ * order, that is admitted or has the longest delay.
+ *
+ * <p>An attempt outlives its request, so no lookup can rule out another copy's booking. Instead all
+ * copies file the same sequence of candidates, each only once its predecessor can never be
+ * admitted. The sequence continues with the candidate that the saved predecessor names in {@link
+ * PlanAnnotations#retryShiftSeconds}, or else with the shortest delay that it has not had. Dry runs
+ * only choose that annotation. See journal/bug-delayed-flight-books-twice.md.
  */
 final class DelayedFiling {
-  /** One step reads all saved candidates. */
+  /** Each delay costs a lookup and a dry run. */
   static final int MAX_DELAY_SLOT_COUNT = 120;
 
-  /** It outlasts a client's timeout, so that a slow attempt still cancels its duplicate. */
+  /** The wait for the verdicts of all candidates together. */
   private static final long WAIT_MILLIS = 60_000;
 
   private final ReplicaCalls replica;
   private final PlanService plans;
   private final AlternativeFinder finder;
-  private final RequestContext context;
+  private final Plan flight;
   private final List<String> warnings;
-  private final List<Alternative> candidates;
-  private final List<PlanId> ids;
+  private final DelayCandidates candidates;
+
+  /** The candidates of the sequence so far: those with a verdict, and those that have expired. */
+  private final BitSet visitedIndexes = new BitSet();
+
+  private RequestContext context;
+  private long lookupPosition;
+  private boolean mayHaveSavedPlan;
+
+  /** The candidate that the last verdict's plan names. */
+  private @Nullable Integer successorIndex;
+
+  private @Nullable FlightAnswer lastAnswer;
 
   /** {@code flight} has a valid plan with only reservations, which the caller may file. */
   DelayedFiling(
@@ -57,133 +76,175 @@ final class DelayedFiling {
     this.plans = plans;
     this.finder = finder;
     this.context = context;
+    this.flight = flight.plan();
     warnings = new ArrayList<>(flight.warnings());
-    int slotSeconds = airspace.getConfig().slotSeconds();
-    candidates =
-        LongStream.rangeClosed(0, maxDelaySeconds / slotSeconds)
-            .mapToObj(slots -> AlternativeFinder.moveFlight(flight.plan(), slots * slotSeconds, 0))
-            .toList();
-    ids =
-        candidates.stream()
-            .map(candidate -> PlanCodec.encodePlan(candidate.plan(), airspace).id())
-            .toList();
+    candidates = new DelayCandidates(airspace, replica, flight.plan(), maxDelaySeconds);
   }
 
   CompletableFuture<FlightAnswer> submitFlight() {
-    return findOutcome(context)
-        .thenCompose(outcome ->
-            outcome.isPresent()
-                ? reportEarlierOutcome(outcome.getAsInt())
-                : submitFrom(context, 0));
+    return candidates
+        .findDecidedCandidates(context)
+        .thenCompose(lookup -> {
+          lookupPosition = lookup.through();
+          context = context.withSession(Math.max(context.session(), lookupPosition));
+          successorIndex = findOutcome(lookup);
+          if (successorIndex != null) {
+            warnings.add(
+                "an earlier request filed this plan; another flight needs another reference");
+          }
+          return Futures.repeatStep(this::submitNextCandidate);
+        })
+        .thenApply(_ -> Objects.requireNonNull(lastAnswer))
+        .exceptionally(this::throwFailure);
   }
 
-  /** Files the first candidate from {@code startIndex} that fits, or else the last. */
-  private CompletableFuture<FlightAnswer> submitFrom(RequestContext current, int startIndex) {
-    int lastIndex = candidates.size() - 1;
+  private @Nullable Integer findOutcome(DelayCandidates.Lookup lookup) {
+    return lookup.planByIndex().entrySet().stream()
+        .filter(entry ->
+            entry.getValue().verdict().status() == Status.ADMITTED
+                || entry.getKey() == candidates.getLastIndex())
+        .min(Comparator.comparingLong(entry -> entry.getValue().position()))
+        .map(Map.Entry::getKey)
+        .orElse(null);
+  }
+
+  /** Yields whether the sequence continues. */
+  private CompletableFuture<Boolean> submitNextCandidate() {
+    if (successorIndex instanceof Integer index) {
+      successorIndex = null;
+      return submitCandidate(index, index);
+    }
+    int index = visitedIndexes.nextClearBit(0);
+    return index > candidates.getLastFileableIndex()
+        ? CompletableFuture.completedFuture(false)
+        : findFittingIndex().thenCompose(fittingIndex -> submitCandidate(index, fittingIndex));
+  }
+
+  /** Yields the first remaining candidate that fits, or else the last that can be filed. */
+  private CompletableFuture<Integer> findFittingIndex() {
+    int lastIndex = candidates.getLastFileableIndex();
+    int firstIndex = findFirstUnexpiredIndex();
     return finder
-        .findFirstAdmitted(current, getPlan(0), candidates.subList(startIndex, lastIndex).stream())
-        .thenComposeAsync(
-            found -> {
-              int index = found == null ? lastIndex : candidates.indexOf(found);
-              return submitPlan(current, getPlan(index))
-                  .thenCompose(verdict ->
-                      completeAttempt(index, verdict)
-                          .exceptionally(DelayedFiling::throwUnknownOutcome));
-            },
-            context.executor());
+        .findFirstAdmitted(
+            context,
+            flight,
+            IntStream.range(firstIndex, lastIndex)
+                .filter(index -> !visitedIndexes.get(index))
+                .mapToObj(candidates::createCandidate))
+        .thenApply(found ->
+            found == null
+                ? lastIndex
+                : Objects.requireNonNull(candidates.findIndex(found.delaySeconds())))
+        // A candidate that expires during the search fails its dry run.
+        .exceptionallyCompose(failure ->
+            findFirstUnexpiredIndex() > firstIndex
+                ? findFittingIndex()
+                : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<FlightAnswer> completeAttempt(int index, SubmitAnswer verdict) {
-    if (verdict.status() == PlanStatus.PENDING) {
-      return CompletableFuture.failedFuture(
-          new RequestException(ErrorCode.OUTCOME_UNKNOWN, "plan " + verdict.id() + " is pending"));
-    }
-    RequestContext next =
-        context.withSession(Positions.parsePosition("session", verdict.session()));
-    return findOutcome(next)
-        .thenCompose(outcome -> {
-          // An admitted plan may be absent from the listing, if it was saved under an alias id.
-          if (outcome.isEmpty()
-              && verdict.status() != PlanStatus.ADMITTED
-              && index < ids.size() - 1) {
-            return submitFrom(next, index + 1);
-          }
-          if (outcome.orElse(index) == index) {
-            return CompletableFuture.completedFuture(
-                new FlightAnswer(verdict, getPlan(index), warnings));
-          }
-          return cancelDuplicate(next, verdict)
-              .thenCompose(_ -> reportEarlierOutcome(outcome.getAsInt()));
-        });
+  private int findFirstUnexpiredIndex() {
+    long overdueMicros =
+        TimeUnit.NANOSECONDS.toMicros(replica.getTimeNanos())
+            - FilingDeadline.of(flight).unixMicros();
+    return Math.clamp(
+        Math.ceilDiv(overdueMicros, TimeUnit.SECONDS.toMicros(candidates.getDelaySeconds(1))),
+        0,
+        candidates.getLastIndex());
   }
 
-  /** Returns the index of the outcome, if there is one at the session of {@code current}. */
-  private CompletableFuture<OptionalInt> findOutcome(RequestContext current) {
-    PlanFilter filter = new PlanFilter.ByIds(ids);
-    List<PlanRecord> records = new ArrayList<>();
-    return replica
-        .awaitPosition(current, filter, Positions.ORIGIN, current.getBound())
-        .thenCompose(start ->
-            replica.scanKeys(
-                current,
-                ids,
-                PlanFilter.ByIds::new,
-                ReadBound.ofExact(start.through()),
-                records::add))
-        .thenApply(_ ->
-            records.stream()
-                .map(PlanRecord::decided)
-                .filter(saved ->
-                    saved.verdict().status() == Status.ADMITTED
-                        || saved.getId().equals(ids.getLast()))
-                .mapToInt(saved -> ids.indexOf(saved.getId()))
-                .findFirst());
+  /**
+   * Files a candidate that names {@code fittingIndex}, and yields whether the sequence continues.
+   */
+  private CompletableFuture<Boolean> submitCandidate(int index, int fittingIndex) {
+    visitedIndexes.set(index);
+    Plan plan = candidates.createCandidate(index).plan();
+    // The horizon moves, so the last candidate within it names itself to end the sequence for good.
+    boolean isAtHorizon =
+        index == candidates.getLastFileableIndex() && index < candidates.getLastIndex();
+    Plan annotated =
+        fittingIndex == index && !isAtHorizon
+            ? plan
+            : plan.withAnnotations(
+                plan.options()
+                    .annotations()
+                    .withRetryShift(candidates.getDelaySeconds(fittingIndex - index)));
+    CompletableFuture<SubmitAnswer> submission =
+        CompletableFuture.allOf().thenComposeAsync(_ -> submitPlan(annotated), context.executor());
+    return submission
+        .handle((verdict, failure) ->
+            failure == null
+                ? handleVerdict(index, plan, verdict)
+                : skipExpiredCandidate(index, failure))
+        .thenCompose(Function.identity());
   }
 
-  /** A failure is only reported, because a repeated request would not cancel the plan either. */
-  private CompletableFuture<?> cancelDuplicate(RequestContext current, SubmitAnswer duplicate) {
-    if (!Boolean.TRUE.equals(duplicate.active())) {
-      return CompletableFuture.allOf();
-    }
-    Plan cancellation =
-        new Plan(
-            getPlan(0).operator(),
-            "duplicate " + duplicate.id(),
-            1,
-            Noise.UNSTATED,
-            false,
-            List.of(),
-            List.of(),
-            List.of(duplicate.id()));
-    return CompletableFuture.allOf()
-        .thenCompose(_ -> submitPlan(current, cancellation))
-        .handle((_, failure) ->
-            failure != null
-                && warnings.add(
-                    "the duplicate %s may be active; cancel it".formatted(duplicate.id())));
-  }
-
-  private CompletableFuture<FlightAnswer> reportEarlierOutcome(int index) {
-    warnings.add("an earlier request filed this plan; another flight needs another reference");
-    return submitPlan(context, getPlan(index))
-        .thenApply(verdict -> new FlightAnswer(verdict, getPlan(index), warnings));
-  }
-
-  private CompletableFuture<SubmitAnswer> submitPlan(RequestContext current, Plan plan) {
+  private CompletableFuture<SubmitAnswer> submitPlan(Plan plan) {
     CompletableFuture<SubmitAnswer> verdict =
-        plans.submitPlan(current, plan, WAIT_MILLIS, Function.identity());
+        plans.submitPlan(context, plan, WAIT_MILLIS, Function.identity());
     replica.flushRequests();
     return verdict;
   }
 
-  private Plan getPlan(int index) {
-    return candidates.get(index).plan();
+  private CompletableFuture<Boolean> handleVerdict(int index, Plan plan, SubmitAnswer verdict) {
+    if (verdict.status() == PlanStatus.PENDING) {
+      throw new RequestException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "plan " + verdict.id() + " is pending; send the same request again");
+    }
+    lastAnswer = new FlightAnswer(verdict, plan, warnings);
+    if (verdict.status() == PlanStatus.ADMITTED || index == candidates.getLastIndex()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    long position = Positions.parsePosition("position", Objects.requireNonNull(verdict.position()));
+    mayHaveSavedPlan |= position > lookupPosition;
+    context = context.withSession(Math.max(context.session(), position));
+    return replica
+        .readDecidedPlans(context, List.of(verdict.id()), ReadBound.ofSession(position))
+        .thenApply(planById -> {
+          DecidedPlan saved = planById.get(verdict.id());
+          if (saved == null) {
+            throw replica.getArchivedRange().createError("plan " + verdict.id() + " is archived");
+          }
+          return followAnnotation(
+              index, PlanCodec.decodeOptions(saved.plan().content()).annotations());
+        });
   }
 
-  /** Once a candidate is saved, no failure may be reported as a refusal. */
-  private static FlightAnswer throwUnknownOutcome(Throwable failure) {
-    throw new RequestException(
-        ErrorCode.OUTCOME_UNKNOWN,
-        Failures.getRequestException(failure).getMessage() + "; send the same request again");
+  /**
+   * Returns whether the sequence continues. A request with another limit may have saved the plan.
+   */
+  private boolean followAnnotation(int index, PlanAnnotations annotations) {
+    Long shiftSeconds = annotations.retryShiftSeconds();
+    if (shiftSeconds == null) {
+      return true;
+    }
+    Integer namedIndex = candidates.findIndex(candidates.getDelaySeconds(index) + shiftSeconds);
+    successorIndex = namedIndex == null || visitedIndexes.get(namedIndex) ? null : namedIndex;
+    return shiftSeconds != 0;
+  }
+
+  /** A delay within the horizon is invalid only once it has expired without any saved attempt. */
+  private CompletableFuture<Boolean> skipExpiredCandidate(int index, Throwable failure) {
+    RequestException error = Failures.getRequestException(failure);
+    if (error.getCode() != ErrorCode.INVALID_REQUEST || index == 0) {
+      throw error;
+    }
+    if (index > candidates.getLastFileableIndex()) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "another node chose a delay beyond this node's booking horizon");
+    }
+    if (index == candidates.getLastIndex()) {
+      throw error;
+    }
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** Once this request has saved a candidate, no failure may be reported as a refusal. */
+  private FlightAnswer throwFailure(Throwable failure) {
+    RequestException error = Failures.getRequestException(failure);
+    throw mayHaveSavedPlan && error.getCode() != ErrorCode.OUTCOME_UNKNOWN
+        ? new RequestException(
+            ErrorCode.OUTCOME_UNKNOWN, error.getMessage() + "; send the same request again")
+        : error;
   }
 }

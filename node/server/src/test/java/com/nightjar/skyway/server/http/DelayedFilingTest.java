@@ -3,23 +3,34 @@ package com.nightjar.skyway.server.http;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
+import java.lang.management.ManagementFactory;
 import java.net.http.HttpClient;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Another plan is saved between the search for a delay and the submission. */
+/** Other plans and attempts are saved while a request searches for a delay, or after it. */
 @Timeout(60)
 class DelayedFilingTest {
   private static final Plan FLIGHT = createFlight("acme", "a", 4);
@@ -46,26 +57,153 @@ class DelayedFilingTest {
     assertThat(answer.plan().reservations()).isEqualTo(delayFlight(1).reservations());
   }
 
-  @Test
-  void cancelsItsBookingIfAnotherCopyCameFirst() throws Exception {
-    FlightAnswer answer = submitAfter(delayFlight(3));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void booksOnceIfAttemptOutlivesItsRequest(int submissionNumber) throws Exception {
+    Plan blocker = createFlight("bolt", "blocker", 4);
+    server.getReplica().savePlan(blocker);
+    server.getReplica().delaySubmission(submissionNumber);
+    assertThat(sendFlight(FLIGHT, 600).getStatus()).isEqualTo(504);
+    cancelPlan(blocker);
 
-    assertThat(answer.plan().reservations()).isEqualTo(delayFlight(3).reservations());
-    assertThat(
-            client
-                .sendGet("/v1/plans?operator=acme&reference=a")
-                .parseSuccess(ListingAnswer.class)
-                .plans())
-        .extracting(ListedPlan::active)
-        .containsExactly(true, false);
+    FlightAnswer answer = sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class);
+    server.getReplica().applyDelayedSubmission();
+
+    assertThat(listAdmittedIds()).containsExactly(answer.verdict().id());
+  }
+
+  @Test
+  void booksOnceIfLateAttemptHasShorterDelay() throws Exception {
+    server.getReplica().delaySubmission(1);
+    assertThat(sendFlight(FLIGHT, 600).getStatus()).isEqualTo(504);
+    Plan blocker = createFlight("bolt", "blocker", 4);
+    server.getReplica().savePlan(blocker);
+
+    FlightAnswer answer = sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class);
+    cancelPlan(blocker);
+    server.getReplica().applyDelayedSubmission();
+
+    assertThat(answer.plan()).isEqualTo(delayFlight(1));
+    assertThat(listAdmittedIds())
+        .containsExactly(PlanCodec.encodePlan(delayFlight(1), TestServer.AIRSPACE).id());
+  }
+
+  @Test
+  void higherLimitAfterExclusionTakesShortestDelay() throws Exception {
+    List<Plan> blockers =
+        IntStream.range(0, 5)
+            .mapToObj(index -> delayFlight(index).withReference("blocker"))
+            .toList();
+    blockers.forEach(server.getReplica()::savePlan);
+    assertThat(sendFlight(FLIGHT, 240).parseSuccess(FlightAnswer.class).verdict().status())
+        .isEqualTo(PlanStatus.EXCLUDED);
+    cancelPlan(blockers.get(2));
+
+    assertThat(sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class).plan())
+        .isEqualTo(delayFlight(2));
+  }
+
+  @Test
+  void findsBookingUnderIdOfEarlierDefaultNoise() throws Exception {
+    Plan flight = new Plan("acme", "a", 1, 70, false, FLIGHT.reservations(), List.of(), List.of());
+    Plan booking = flight.withEffects(delayFlight(3).reservations(), List.of(), List.of());
+    server
+        .getReplica()
+        .savePlan(
+            booking,
+            AirspaceJson.parseAirspace(AnswerJson.formatAnswer(Map.of("default_noise_db", 75))));
+
+    assertThat(sendFlight(flight, 600).parseSuccess(FlightAnswer.class).plan()).isEqualTo(booking);
+  }
+
+  @Test
+  void concludesNothingWithoutMajority() throws Exception {
+    server.getReplica().savePlan(createFlight("bolt", "blocker", 4));
+    server.getReplica().loseMajority();
+
+    assertThat(sendFlight(FLIGHT, 60).getStatus()).isEqualTo(503);
+    assertThat(server.getReplica().getSubmissionCount()).isZero();
+  }
+
+  @Test
+  void exclusionAtHorizonStaysTheOutcomeAsHorizonMoves() throws Exception {
+    long nowSeconds = TestServer.WINDOW.getEndSeconds() + 150 - PlanValidator.MAX_FUTURE_SECONDS;
+    server.getReplica().setServiceSeconds(nowSeconds);
+    IntStream.range(0, 3)
+        .forEach(
+            index -> server.getReplica().savePlan(delayFlight(index).withReference("blocker")));
+
+    FlightAnswer answer = sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class);
+    server.getReplica().setServiceSeconds(nowSeconds + 600);
+
+    assertThat(answer.plan()).isEqualTo(delayFlight(2));
+    assertThat(sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class).verdict())
+        .isEqualTo(answer.verdict());
+  }
+
+  @Test
+  void findsBookingAboveStalledListing() throws Exception {
+    server.getReplica().stallListings(/* hasStableMajority= */ true);
+    server.getReplica().savePlan(delayFlight(3));
+
+    assertThat(sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class).plan())
+        .isEqualTo(delayFlight(3));
+  }
+
+  @Test
+  void waitingRequestsKeepNoCopyForEachDelay() throws Exception {
+    Plan flight =
+        FLIGHT.withEffects(
+            LongStream.range(0, 8000)
+                .mapToObj(nanos ->
+                    new Reservation(
+                        CellSet.of(TestServer.CELL), 1, TestServer.WINDOW.shiftWindow(nanos)))
+                .toList(),
+            List.of(),
+            List.of());
+    long startBytes = measureLiveBytes();
+    AtomicLong waitingBytes = new AtomicLong();
+    server.getReplica().runBeforeNextSubmission(() -> waitingBytes.set(measureLiveBytes()));
+
+    assertThat(sendFlight(flight, 7200).getStatus()).isEqualTo(200);
+
+    // 121 copies take more than 50 MB.
+    assertThat(waitingBytes.get()).isBetween(1L, startBytes + 30_000_000);
+  }
+
+  private static long measureLiveBytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  private void cancelPlan(Plan plan) {
+    server
+        .getReplica()
+        .savePlan(
+            TestServer.createCancellation(
+                plan.operator(), PlanCodec.encodePlan(plan, TestServer.AIRSPACE).id()));
+  }
+
+  private List<PlanId> listAdmittedIds() throws Exception {
+    return client
+        .sendGet("/v1/plans?operator=acme&reference=a")
+        .parseSuccess(ListingAnswer.class)
+        .plans()
+        .stream()
+        .filter(plan -> plan.status() == PlanStatus.ADMITTED)
+        .map(ListedPlan::id)
+        .toList();
+  }
+
+  private TestClient.Reply sendFlight(Plan flight, int maxDelaySeconds) throws Exception {
+    return client.sendPost(
+        "/v1/flights?max_delay_seconds=" + maxDelaySeconds,
+        AnswerJson.formatAnswer(Map.of("plan", flight)));
   }
 
   private FlightAnswer submitAfter(Plan concurrentPlan) throws Exception {
     server.getReplica().saveBeforeNextSubmission(concurrentPlan);
-    return client
-        .sendPost(
-            "/v1/flights?max_delay_seconds=600", AnswerJson.formatAnswer(Map.of("plan", FLIGHT)))
-        .parseSuccess(FlightAnswer.class);
+    return sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class);
   }
 
   private static Plan delayFlight(int slotCount) {

@@ -58,13 +58,16 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
   private final Map<PlanId, PlanId> replacementByTarget = new HashMap<>();
   private final AtomicInteger submissionCount = new AtomicInteger();
-  private final AtomicReference<Plan> concurrentPlan = new AtomicReference<>();
+  private final AtomicReference<Runnable> concurrentAction = new AtomicReference<>();
+  private final AtomicInteger delayedSubmissionNumber = new AtomicInteger();
+  private volatile Submission delayedSubmission;
   private StateSummary summary = StateSummary.EMPTY;
   private long through = 100;
   private volatile Configuration configuration = Configuration.INITIAL;
   private volatile RequestException failure;
   private volatile List<OccupancyEntry> occupancy;
   private volatile long lastSession;
+  private volatile long serviceSeconds = TestServer.WINDOW.getStartSeconds() - 600;
   private volatile boolean isStale;
   private volatile boolean hasStableMajority = true;
 
@@ -111,6 +114,10 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
     return hasStableMajority && !isStale;
   }
 
+  void setServiceSeconds(long unixSeconds) {
+    serviceSeconds = unixSeconds;
+  }
+
   public long getLastSession() {
     return lastSession;
   }
@@ -121,14 +128,32 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
 
   /** Saves a plan without the API. */
   public void savePlan(Plan plan) {
+    savePlan(plan, TestServer.AIRSPACE);
+  }
+
+  /** Saves a plan under the id that it has in {@code filingAirspace}. */
+  void savePlan(Plan plan, Airspace filingAirspace) {
     Submission submission =
         Submission.create(
-            plan, PlanCodec.encodePlan(plan, TestServer.AIRSPACE), TestServer.AIRSPACE, 0, 1, true);
+            plan, PlanCodec.encodePlan(plan, filingAirspace), filingAirspace, 0, 1, true);
     thread.execute(() -> applySubmission(submission));
   }
 
+  /** Answers the submission with this number, counted from 1, with 504 and keeps its attempt. */
+  void delaySubmission(int submissionNumber) {
+    delayedSubmissionNumber.set(submissionNumber);
+  }
+
+  void applyDelayedSubmission() {
+    thread.execute(() -> applySubmission(delayedSubmission));
+  }
+
   void saveBeforeNextSubmission(Plan plan) {
-    concurrentPlan.set(plan);
+    runBeforeNextSubmission(() -> savePlan(plan));
+  }
+
+  void runBeforeNextSubmission(Runnable action) {
+    concurrentAction.set(action);
   }
 
   /** Delays every answer until the returned future is completed. */
@@ -140,9 +165,14 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
 
   @Override
   public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
-    submissionCount.incrementAndGet();
-    if (concurrentPlan.getAndSet(null) instanceof Plan plan) {
-      savePlan(plan);
+    if (submissionCount.incrementAndGet() == delayedSubmissionNumber.get()) {
+      delayedSubmission = submission;
+      thread.execute(
+          () -> handler.onError(new RequestException(ErrorCode.OUTCOME_UNKNOWN, "delayed")));
+      return;
+    }
+    if (concurrentAction.getAndSet(null) instanceof Runnable action) {
+      action.run();
     }
     runRequest(submission.session(), handler, () -> applySubmission(submission));
   }
@@ -188,7 +218,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
 
   @Override
   public long getServiceMicros() {
-    return TimeUnit.SECONDS.toMicros(TestServer.WINDOW.getStartSeconds() - 600);
+    return TimeUnit.SECONDS.toMicros(serviceSeconds);
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
@@ -151,7 +152,10 @@ public final class TestServer implements AutoCloseable {
         constraints,
         List.of(),
         new Plan.Options(
-            RuleVersion.CURRENT, new FreezeExit(CELL, 2, window.startNanos()), null, true));
+                RuleVersion.CURRENT, new FreezeExit(CELL, 2, window.startNanos()), null, true)
+            .withRetryCount(2)
+            .withAnnotations(
+                new PlanAnnotations(window.startNanos() - 1, null, List.of(new PlanId(1, 2, 3)))));
   }
 
   /** Returns a second set of services in front of the same replica. */

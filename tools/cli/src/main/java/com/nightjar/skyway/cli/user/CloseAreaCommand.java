@@ -125,6 +125,7 @@ public final class CloseAreaCommand implements Callable<Integer> {
    */
   private List<Flight> processFlights(AreaClosure closure, List<ListedPlan> firstListing) {
     Map<PlanId, Flight> flightById = new LinkedHashMap<>();
+    Withdrawals withdrawals = closure.createWithdrawals();
     List<ListedPlan> plans = firstListing;
     for (int round = 1; round <= MAX_ROUND_COUNT; round++) {
       List<ListedPlan> flights =
@@ -132,13 +133,8 @@ public final class CloseAreaCommand implements Callable<Integer> {
               .filter(plan -> closure.reservesArea(plan) && !flightById.containsKey(plan.id()))
               .toList();
       Map<PlanId, FlightState> states =
-          closure
-              .createWithdrawals()
-              .withdrawFlights(
-                  flights.stream()
-                      .filter(flight -> isWithdrawing && !isEmergency(flight))
-                      .map(ListedPlan::id)
-                      .toList());
+          withdrawals.withdrawFlights(
+              flights.stream().filter(flight -> isWithdrawing && !isEmergency(flight)).toList());
       for (ListedPlan flight : flights) {
         FlightState state =
             states.getOrDefault(

@@ -106,15 +106,15 @@ final class OperatorPlansCommand implements Callable<Integer> {
                     && window.endNanos() > nowNanos)
             .gather(Gatherers.windowFixed(PlanValidator.MAX_REPLACES_COUNT))
             .toList()) {
-      batch.forEach(listed -> stateById.put(listed.id(), getState(getPlan(listed), nowNanos)));
-      if (isWithdrawing && !isDryRun) {
-        stateById.putAll(
-            withdrawals.withdrawFlights(
-                batch.stream()
-                    .map(ListedPlan::id)
-                    .filter(id -> stateById.get(id) == FlightState.ACTIVE)
-                    .toList()));
-      }
+      batch.forEach(listed -> stateById.put(listed.id(), getState(getPlan(listed))));
+      List<ListedPlan> ordinaryPlans =
+          batch.stream()
+              .filter(listed -> stateById.get(listed.id()) == FlightState.ACTIVE)
+              .toList();
+      stateById.putAll(
+          isWithdrawing && !isDryRun
+              ? withdrawals.withdrawFlights(ordinaryPlans)
+              : withdrawals.readStates(ordinaryPlans));
       for (ListedPlan listed : batch) {
         FlightState state = Objects.requireNonNull(stateById.get(listed.id()));
         isAnyReplaced |= state == FlightState.REPLACED;
@@ -130,13 +130,10 @@ final class OperatorPlansCommand implements Callable<Integer> {
     return Objects.requireNonNull(listed.plan());
   }
 
-  private static FlightState getState(Plan plan, long nowNanos) {
+  private static FlightState getState(Plan plan) {
     if (plan.isEmergency()) {
       return FlightState.EMERGENCY;
     }
-    Window window = plan.findFlightWindow();
-    return plan.isContingency() || (window != null && window.startNanos() <= nowNanos)
-        ? FlightState.STARTED
-        : FlightState.ACTIVE;
+    return plan.isContingency() ? FlightState.STARTED : FlightState.ACTIVE;
   }
 }

@@ -1,142 +1,197 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
-import java.time.Instant;
-import java.util.ArrayList;
+import com.nightjar.skyway.model.RequestException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits an emergency flight by replacing the flights in its way, in the same plan. It never
- * replaces a constraint, another emergency flight or a flight that has started.
+ * Admits an emergency flight by replacing the flights in its way, in the same plan.
+ *
+ * <p>Other targets make another plan, so all runs for one emergency must agree on them. In each
+ * retry, a run first files the emergency without targets, annotated with its choice. If that is
+ * excluded, the run files it with the targets of the saved annotation, whichever run chose them.
+ * The next retry starts only once neither plan can be admitted, so at most one ever is.
  */
 final class Preemption {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
+  /** No plan with this retry count is saved, so its dry run reflects the present state. */
+  private static final int DRY_RUN_RETRY_COUNT = Integer.MAX_VALUE;
+
   /** The plan that was sent, with its targets, and its answer. */
   record Result(Plan plan, SubmitAnswer answer) {}
 
+  /** The plan of the emergency that is not excluded, or else the first retry that is not saved. */
+  private record Progress(@Nullable PlanAnswer booking, int retryCount) {}
+
   private final SkywayClient client;
+  private final SavedFlights savedFlights;
   private final Plan flight;
 
   Preemption(SkywayClient client, Plan flight) {
     this.client = client;
     this.flight = flight;
+    savedFlights = new SavedFlights(client);
   }
 
   /** Retries when a concurrent plan invalidates the dry run on which the targets were chosen. */
   Result submitFlight() {
-    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
-      Result earlier = findEarlierResult(createReference(attempt));
-      if (earlier != null) {
-        return earlier;
+    if (findEarlierResult() instanceof ListedPlan earlier) {
+      return submitPlan(Objects.requireNonNull(earlier.plan()));
+    }
+    Result result = null;
+    int attemptCount = 0;
+    for (int retryCount = 0; ; retryCount++) {
+      Plan plan = createPlan(retryCount, List.of());
+      if (savedFlights.findSavedPlan(plan) == null) {
+        PreemptionSearch.Choice choice = chooseTargets();
+        boolean isFutile =
+            choice.conflict() instanceof ConflictAnswer conflict
+                && result != null
+                && (attemptCount > 0 || conflict.equals(result.answer().conflict()));
+        // The dry runs may have met the booking of a concurrent run.
+        if (result != null
+            && (isFutile || attemptCount >= MAX_ATTEMPT_COUNT)
+            && savedFlights.findSavedPlan(plan) == null) {
+          return result;
+        }
+        attemptCount++;
+        plan =
+            plan.withAnnotations(
+                plan.options().annotations().withPreemptionTargets(choice.targets()));
+      }
+      result = submitRetry(plan);
+      if (result.answer().status() != PlanStatus.EXCLUDED) {
+        return result;
       }
     }
-    for (int attempt = 1; ; attempt++) {
-      Plan plan = chooseTargets(createReference(attempt));
-      SubmitAnswer answer = client.submitPlan(plan);
-      if (answer.status() != PlanStatus.EXCLUDED
-          || attempt == MAX_ATTEMPT_COUNT
-          || !isAdmissibleNow(attempt + 1)) {
-        return new Result(plan, answer);
-      }
-    }
-  }
-
-  /** Returns the flight with a minimal set of targets, or unchanged if no set admits it. */
-  Plan chooseTargets(String reference) {
-    List<PlanId> targets = new ArrayList<>();
-    for (ConflictAnswer conflict = checkTargets(reference, targets).conflict();
-        conflict != null;
-        conflict = checkTargets(reference, targets).conflict()) {
-      if (conflict.target() != null && targets.remove(conflict.target())) {
-        continue;
-      }
-      // A core is minimal, so replacing any one member removes its conflict.
-      PlanId target = findReplaceable(conflict);
-      if (target == null || targets.contains(target)) {
-        return createPlan(reference, List.of());
-      }
-      targets.add(target);
-    }
-    for (PlanId target : List.copyOf(targets)) {
-      List<PlanId> others = targets.stream().filter(other -> !other.equals(target)).toList();
-      if (checkTargets(reference, others).status() == PlanStatus.ADMITTED) {
-        targets.remove(target);
-      }
-    }
-    return createPlan(reference, targets);
-  }
-
-  /** An excluded plan keeps its verdict, so each attempt needs its own reference. */
-  private String createReference(int attempt) {
-    return attempt == 1
-        ? flight.reference()
-        : PlanSplitter.appendSuffix(flight.reference(), " (attempt " + attempt + ")");
-  }
-
-  private boolean isAdmissibleNow(int attempt) {
-    return client.checkPlan(chooseTargets(createReference(attempt))).status()
-        == PlanStatus.ADMITTED;
-  }
-
-  /** Returns the newest ordinary flight of the core that has not started. */
-  private @Nullable PlanId findReplaceable(ConflictAnswer conflict) {
-    for (PlanId id : conflict.core().reversed()) {
-      Plan member = client.readPlan(id).plan();
-      if (member != null
-          && member.constraints().isEmpty()
-          && !member.isEmergency()
-          && member.reservations().stream()
-              .allMatch(reservation ->
-                  reservation.window().getStartSeconds() > Instant.now().getEpochSecond())) {
-        return id;
-      }
-    }
-    return null;
   }
 
   /**
-   * Finds this flight if an earlier call admitted it; other targets would make it a second plan.
+   * Returns the booked plan, or else the flight with a minimal set of targets, if one admits it.
    */
-  private @Nullable Result findEarlierResult(String reference) {
-    for (ListedPlan listed : client.findPlans(flight.operator(), reference)) {
-      Plan saved =
-          listed.status() == PlanStatus.ADMITTED ? client.readPlan(listed.id()).plan() : null;
-      if (saved != null
-          && client
-              .computePlanId(createPlan(reference, saved.replaces()).withOptions(saved.options()))
-              .equals(listed.id())) {
-        return new Result(saved, client.submitPlan(saved));
+  Plan choosePlan() {
+    Progress progress = readProgress();
+    return progress.booking() instanceof PlanAnswer booking && booking.plan() instanceof Plan plan
+        ? plan
+        : createPlan(progress.retryCount(), chooseTargets().targets());
+  }
+
+  /** Returns the saved plan of this emergency that is not excluded, or null. */
+  @Nullable PlanAnswer findBooking() {
+    return readProgress().booking();
+  }
+
+  private Progress readProgress() {
+    if (findEarlierResult() instanceof ListedPlan earlier) {
+      return new Progress(client.readPlan(earlier.id()), 0);
+    }
+    for (int retryCount = 0; ; retryCount++) {
+      PlanAnswer saved = savedFlights.findSavedPlan(createPlan(retryCount, List.of()));
+      if (saved == null) {
+        return new Progress(null, retryCount);
+      }
+      if (saved.status() == PlanStatus.EXCLUDED) {
+        saved = savedFlights.findSavedPlan(createPlan(retryCount, getTargets(saved)));
+      }
+      if (saved != null && saved.status() != PlanStatus.EXCLUDED) {
+        return new Progress(saved, retryCount);
+      }
+    }
+  }
+
+  private Result submitRetry(Plan planWithoutTargets) {
+    Result result = submitPlan(planWithoutTargets);
+    List<PlanId> targets =
+        result.answer().status() == PlanStatus.EXCLUDED
+            ? getTargets(client.readPlan(result.answer().id()))
+            : List.of();
+    try {
+      return targets.isEmpty()
+          ? result
+          : submitPlan(createPlan(planWithoutTargets.options().retryCount(), targets));
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.INVALID_REQUEST) {
+        throw error;
+      }
+      // A target has started, so no attempt of that plan can be saved any more.
+      return result;
+    }
+  }
+
+  private Result submitPlan(Plan plan) {
+    return new Result(plan, client.submitPlan(plan));
+  }
+
+  private PreemptionSearch.Choice chooseTargets() {
+    return new PreemptionSearch(
+            client, savedFlights, targets -> createPlan(DRY_RUN_RETRY_COUNT, targets))
+        .chooseTargets();
+  }
+
+  private static List<PlanId> getTargets(PlanAnswer saved) {
+    return Objects.requireNonNull(saved.plan()).options().annotations().preemptionTargets();
+  }
+
+  /**
+   * Finds this flight if it was admitted with targets that no annotation names: by hand, or by
+   * version 0.2.0, which gave each attempt its own reference.
+   */
+  private @Nullable ListedPlan findEarlierResult() {
+    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+      String reference =
+          attempt == 1
+              ? flight.reference()
+              : PlanSplitter.appendSuffix(flight.reference(), " (attempt " + attempt + ")");
+      List<ListedPlan> plans = savedFlights.listPlansIfAvailable(flight.operator(), reference);
+      if (plans == null || plans.isEmpty()) {
+        return null;
+      }
+      for (ListedPlan listed : plans) {
+        if (listed.status() == PlanStatus.ADMITTED
+            && isSameFlight(Objects.requireNonNull(listed.plan()))) {
+          return listed;
+        }
       }
     }
     return null;
   }
 
-  private CheckAnswer checkTargets(String reference, List<PlanId> targets) {
-    return client.checkPlan(createPlan(reference, targets));
+  private boolean isSameFlight(Plan saved) {
+    Plan expected =
+        flight
+            .withReference(saved.reference())
+            .withEffects(flight.reservations(), flight.constraints(), saved.replaces())
+            .withOptions(saved.options());
+    return saved.replaces().containsAll(flight.replaces())
+        && PlanCodec.encodePlan(expected, client.getAirspace())
+            .equals(PlanCodec.encodePlan(saved, client.getAirspace()));
   }
 
-  private Plan createPlan(String reference, List<PlanId> targets) {
-    Plan.Options options = flight.options();
-    // The emergency's own earlier plan may have started.
-    boolean sparesStarted =
-        options.sparesStarted() || (flight.replaces().isEmpty() && !targets.isEmpty());
+  private Plan createPlan(int retryCount, List<PlanId> targets) {
+    Plan.Options options = flight.options().withRetryCount(retryCount);
     return flight
-        .withReference(reference)
         .withEffects(
             flight.reservations(),
             flight.constraints(),
             Stream.concat(flight.replaces().stream(), targets.stream()).distinct().toList())
-        .withOptions(new Plan.Options(options.ruleVersion(), options.exit(), null, sparesStarted));
+        // The emergency's own earlier plan may have started.
+        .withOptions(
+            targets.isEmpty() || options.sparesStarted()
+                ? options
+                : options.spareStartedTargets(flight.replaces()));
   }
 }

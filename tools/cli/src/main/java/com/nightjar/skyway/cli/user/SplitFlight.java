@@ -1,14 +1,16 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.user.SubmitCommand.Report;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,47 +19,34 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Submits the parts of a flight that exceeds one plan, so that all or none stay active. */
 final class SplitFlight {
   private final SkywayClient client;
   private final List<Plan> parts;
+  private final Function<Plan, @Nullable PlanAnswer> findSavedPart;
 
-  SplitFlight(SkywayClient client, List<Plan> parts) {
+  SplitFlight(
+      SkywayClient client, List<Plan> parts, Function<Plan, @Nullable PlanAnswer> findSavedPart) {
     this.client = client;
-    this.parts = parts;
+    this.parts = FlightParts.addFlightStart(parts);
+    this.findSavedPart = findSavedPart;
   }
 
   /** Returns {@code plans} in order, with the parts of each split flight in one list. */
   static List<List<Plan>> groupParts(List<Plan> plans, Airspace airspace) {
     List<List<Plan>> groups = new ArrayList<>();
     for (Plan plan : plans) {
-      if (groups.isEmpty() || !continuesFlight(groups.getLast().getLast(), plan, airspace)) {
+      if (groups.isEmpty()
+          || !FlightParts.continuesFlight(groups.getLast().getLast(), plan, airspace)) {
         groups.add(new ArrayList<>());
       }
       groups.getLast().add(plan);
     }
     return groups;
-  }
-
-  /** A reference is not a key, so only a plan without room for another cell has a next part. */
-  private static boolean continuesFlight(Plan previous, Plan next, Airspace airspace) {
-    long tripleCount =
-        previous.reservations().stream()
-            .mapToLong(reservation ->
-                (airspace.getEndSlot(reservation.window())
-                        - airspace.getStartSlot(reservation.window()))
-                    * reservation.cells().size()
-                    * Long.bitCount(reservation.layerMask()))
-            .sum();
-    return tripleCount + airspace.getConfig().layerCount() > PlanValidator.MAX_TRIPLE_COUNT
-        && previous.operator().equals(next.operator())
-        && previous.reference().equals(next.reference())
-        && Stream.of(previous, next)
-            .allMatch(plan -> plan.constraints().isEmpty() && plan.replaces().isEmpty());
   }
 
   /**
@@ -70,69 +59,147 @@ final class SplitFlight {
     // A part that fails its dry run goes first, so that no other holds or preempts airspace in
     // vain.
     List<Plan> orderedParts = new ArrayList<>(parts);
-    IntStream.range(0, parts.size())
-        .filter(index -> checker.apply(parts.get(index)).exitCode() != CommandLine.ExitCode.OK)
-        .findFirst()
-        .ifPresent(index -> Collections.swap(orderedParts, 0, index));
+    String startPosition = "";
+    for (int index = 0; index < parts.size(); index++) {
+      Report check = checker.apply(parts.get(index));
+      startPosition = check.json().at("/applied_set/through").asText(startPosition);
+      if (check.exitCode() != CommandLine.ExitCode.OK) {
+        Collections.swap(orderedParts, 0, index);
+        break;
+      }
+    }
     List<Report> reports = new ArrayList<>();
     for (Plan part : orderedParts) {
       Report report = submitter.apply(part);
       if (report.exitCode() == CommandLine.ExitCode.OK) {
         reports.add(report);
-      } else if (report.exitCode() == Output.EXIT_UNDECIDED || isStopped.get()) {
-        return List.of(
-            appendLine(
-                report,
-                "the flight is incomplete and other parts may be active; submit it again",
-                Output.EXIT_UNDECIDED));
-      } else if (report.json().has("replaced_by")) {
-        // The flight was admitted whole, and its aircraft may be in one of the other parts.
-        return List.of(
-            appendLine(report, "the flight's other parts are unchanged", report.exitCode()));
-      } else {
-        return List.of(cancelParts(report, reports));
+        continue;
       }
+      // An overload may pass. But a quota that the earlier parts use up refuses every later run.
+      boolean isTransient =
+          hasError(report, ErrorCode.OVERLOADED)
+              ? hasFiledPart(reports, startPosition)
+              : isStopped.get();
+      return List.of(
+          isTransient || report.exitCode() == Output.EXIT_UNDECIDED
+              ? appendLine(
+                  report,
+                  "the flight may be incomplete, with other parts active; submit it again",
+                  Output.EXIT_UNDECIDED)
+              : resolveFailure(report));
     }
     return reports;
   }
 
-  /** Also cancels the parts that an interrupted submission of the same file left active. */
-  private Report cancelParts(Report failure, List<Report> admittedReports) {
-    Plan first = parts.getFirst();
-    Set<PlanId> partIds = parts.stream().map(client::computePlanId).collect(Collectors.toSet());
+  private static boolean hasFiledPart(List<Report> reports, String startPosition) {
+    return reports.stream()
+        .anyMatch(report -> report.json().path("position").asText().compareTo(startPosition) > 0);
+  }
+
+  private static boolean hasError(Report report, ErrorCode... codes) {
+    return Stream.of(codes)
+        .anyMatch(code -> code.getApiName().equals(report.json().at("/error/code").asText()));
+  }
+
+  /**
+   * A failure concerns one attempt of one part. An earlier run may have booked the whole flight,
+   * and its aircraft may be in the air, so the saved parts decide what is cancelled.
+   */
+  private Report resolveFailure(Report failure) {
+    boolean hasVerdict = failure.exitCode() == Output.EXIT_NOT_ADMITTED;
+    Report unchanged =
+        appendLine(failure, "the flight's other parts are unchanged", failure.exitCode());
+    if (!hasVerdict
+        && !hasError(
+            failure, ErrorCode.OVERLOADED, ErrorCode.INVALID_REQUEST, ErrorCode.LIMIT_EXCEEDED)) {
+      return unchanged;
+    }
     try {
-      List<PlanId> targets =
-          Stream.concat(
-                  admittedReports.stream()
-                      .map(report -> PlanId.parseId(report.json().path("id").asText())),
-                  client.findPlans(first.operator(), first.reference()).stream()
-                      .filter(plan -> plan.status() == PlanStatus.ADMITTED)
-                      .map(ListedPlan::id)
-                      .filter(partIds::contains))
-              .distinct()
-              .filter(id -> client.readPlan(id).replacedBy() == null)
-              .toList();
-      PlanStatus status =
-          targets.isEmpty()
-              ? PlanStatus.ADMITTED
-              : client
-                  .submitPlan(
-                      CancelCommand.createCancellation(
-                          first.operator(),
-                          PlanSplitter.appendSuffix(first.reference(), " (cancellation)"),
-                          targets))
-                  .status();
-      if (status != PlanStatus.ADMITTED) {
-        return reportActiveParts(failure, "their cancellation is " + status.getApiName());
+      List<PlanAnswer> savedParts =
+          parts.stream().flatMap(part -> Stream.ofNullable(findSavedPart.apply(part))).toList();
+      if (savedParts.stream().anyMatch(part -> part.status() == PlanStatus.PENDING)) {
+        return reportActiveParts(failure, "one is pending");
       }
-      failure.json().putPOJO("cancelled_parts", targets);
-      return appendLine(
-          failure,
-          "none of the flight's %d parts holds airspace".formatted(parts.size()),
-          failure.exitCode());
+      List<PlanAnswer> admittedParts =
+          savedParts.stream().filter(part -> part.status() == PlanStatus.ADMITTED).toList();
+      return admittedParts.size() == parts.size()
+          ? unchanged
+          : cancelParts(
+              failure,
+              admittedParts,
+              /* mayBeAirborne= */ !hasVerdict || failure.json().has("current"));
     } catch (RequestException error) {
       return reportActiveParts(failure, String.valueOf(error.getMessage()));
     }
+  }
+
+  /**
+   * Cancels the active parts of an incomplete flight.
+   *
+   * @param mayBeAirborne whether a concurrent run may complete the flight, or a part has an
+   *     amendment
+   */
+  private Report cancelParts(
+      Report failure, List<PlanAnswer> admittedParts, boolean mayBeAirborne) {
+    Plan first = parts.getFirst();
+    List<PlanId> activeIds =
+        admittedParts.stream()
+            .filter(part -> part.replacedBy() == null)
+            .map(PlanAnswer::id)
+            .toList();
+    Set<PlanId> sharedIds = activeIds.isEmpty() ? Set.of() : findSharedParts(admittedParts);
+    List<PlanId> targets = activeIds.stream().filter(id -> !sharedIds.contains(id)).toList();
+    if (!targets.isEmpty()) {
+      Plan cancellation =
+          CancelCommand.createCancellation(
+              first.operator(),
+              PlanSplitter.appendSuffix(first.reference(), " (cancellation)"),
+              targets);
+      try {
+        PlanStatus status =
+            client
+                .submitPlan(
+                    mayBeAirborne
+                        ? cancellation.withOptions(Withdrawals.UNLESS_STARTED)
+                        : cancellation)
+                .status();
+        if (status != PlanStatus.ADMITTED) {
+          return reportActiveParts(failure, "their cancellation is " + status.getApiName());
+        }
+      } catch (RequestException error) {
+        if (error.getCode() != ErrorCode.INVALID_REQUEST) {
+          throw error;
+        }
+        return appendLine(
+            failure,
+            "the flight is incomplete but has started; unless it is in the air, run: skyway cancel "
+                + targets.stream().map(PlanId::toString).collect(Collectors.joining(" ")),
+            failure.exitCode());
+      }
+    }
+    failure.json().putPOJO("cancelled_parts", targets);
+    return appendLine(
+        failure,
+        targets.size() == activeIds.size()
+            ? "none of the flight's %d parts holds airspace".formatted(parts.size())
+            : "only the %d part(s) that the flight shares with an earlier one hold airspace"
+                .formatted(activeIds.size() - targets.size()),
+        failure.exitCode());
+  }
+
+  /**
+   * Returns the parts of the other flights with this reference. The same route with a later end
+   * begins with the same plans.
+   */
+  private Set<PlanId> findSharedParts(List<PlanAnswer> admittedParts) {
+    Set<PlanId> ownIds = admittedParts.stream().map(PlanAnswer::id).collect(Collectors.toSet());
+    Plan first = parts.getFirst();
+    return SavedFlights.groupParts(
+            client.findPlansWithContent(first.operator(), first.reference()), client.getAirspace())
+        .stream()
+        .filter(group -> group.stream().anyMatch(part -> !ownIds.contains(part.id())))
+        .flatMap(group -> group.stream().map(ListedPlan::id))
+        .collect(Collectors.toSet());
   }
 
   private static Report reportActiveParts(Report failure, String cause) {

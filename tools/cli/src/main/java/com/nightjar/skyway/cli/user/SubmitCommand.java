@@ -153,7 +153,12 @@ public final class SubmitCommand implements Callable<Integer> {
     if (parts.size() == 1 || isDryRun) {
       return parts.stream().map(part -> processPlan(client, part, isDryRun, isStopped)).toList();
     }
-    return new SplitFlight(client, parts)
+    return new SplitFlight(
+            client,
+            parts,
+            isPreempting
+                ? part -> new Preemption(client, part).findBooking()
+                : new SavedFlights(client)::findSavedPlan)
         .submitParts(
             part -> processPlan(client, part, true, isStopped),
             part -> processPlan(client, part, false, isStopped),
@@ -164,8 +169,7 @@ public final class SubmitCommand implements Callable<Integer> {
       SkywayClient client, Plan plan, boolean isCheck, AtomicBoolean isStopped) {
     try {
       if (isCheck) {
-        Plan checked =
-            isPreempting ? new Preemption(client, plan).chooseTargets(plan.reference()) : plan;
+        Plan checked = isPreempting ? new Preemption(client, plan).choosePlan() : plan;
         CheckAnswer answer = client.checkPlan(checked);
         return createReport(checked, answer, answer.id(), answer.status(), answer.conflict());
       }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.SkywayClient;
@@ -10,14 +11,19 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleVersion;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Withdraws other operators' plans, but no flight that may be airborne. */
-record Withdrawals(SkywayClient client, String operator, String reference) {
+final class Withdrawals {
   /** What became of a flight. */
   enum FlightState {
     ACTIVE,
@@ -34,26 +40,81 @@ record Withdrawals(SkywayClient client, String operator, String reference) {
     }
   }
 
-  private static final Plan.Options UNLESS_STARTED =
+  static final Plan.Options UNLESS_STARTED =
       new Plan.Options(RuleVersion.CURRENT, null, null, true);
 
-  /** Withdraws those of {@code flights} that have not started, and returns the state of each. */
-  Map<PlanId, FlightState> withdrawFlights(List<PlanId> flights) {
-    Map<PlanId, FlightState> states = new HashMap<>();
-    for (int index = 0; index < flights.size(); index += PlanValidator.MAX_REPLACES_COUNT) {
-      withdrawBatch(
-          flights.subList(
-              index, Math.min(flights.size(), index + PlanValidator.MAX_REPLACES_COUNT)),
-          states);
+  private final SkywayClient client;
+  private final String operator;
+  private final String reference;
+  private final SavedFlights savedFlights;
+
+  /** Also has the parts that were withdrawn with a plan of an earlier call. */
+  private final Map<PlanId, FlightState> states = new HashMap<>();
+
+  Withdrawals(SkywayClient client, String operator, String reference) {
+    this.client = client;
+    this.operator = operator;
+    this.reference = reference;
+    savedFlights = new SavedFlights(client);
+  }
+
+  /** Returns whether each of the active {@code plans} has started, and withdraws none. */
+  Map<PlanId, FlightState> readStates(List<ListedPlan> plans) {
+    var _ = selectUnstartedFlights(plans);
+    return getStates(plans);
+  }
+
+  /**
+   * Withdraws those of {@code plans} that have not started, each with the other parts of its
+   * flight, and returns the state of each.
+   */
+  Map<PlanId, FlightState> withdrawFlights(List<ListedPlan> plans) {
+    List<List<PlanId>> batch = new ArrayList<>();
+    int targetCount = 0;
+    for (List<PlanId> parts : selectUnstartedFlights(plans)) {
+      if (targetCount + parts.size() > PlanValidator.MAX_REPLACES_COUNT) {
+        withdrawBatch(batch);
+        batch.clear();
+        targetCount = 0;
+      }
+      batch.add(parts);
+      targetCount += parts.size();
     }
-    return states;
+    withdrawBatch(batch);
+    return getStates(plans);
+  }
+
+  /** Records the started plans, and returns the active parts of each other flight. */
+  private Set<List<PlanId>> selectUnstartedFlights(List<ListedPlan> plans) {
+    List<ListedPlan> newPlans =
+        plans.stream().filter(plan -> !states.containsKey(plan.id())).toList();
+    List<SavedFlights.Flight> flights = savedFlights.findFlights(newPlans);
+    Set<List<PlanId>> unstarted = new LinkedHashSet<>();
+    for (int index = 0; index < flights.size(); index++) {
+      if (flights.get(index).hasStarted()) {
+        states.put(newPlans.get(index).id(), FlightState.STARTED);
+      } else {
+        flights.get(index).activeIds().stream()
+            .gather(Gatherers.windowFixed(PlanValidator.MAX_REPLACES_COUNT))
+            .forEach(unstarted::add);
+      }
+    }
+    return unstarted;
+  }
+
+  private Map<PlanId, FlightState> getStates(List<ListedPlan> plans) {
+    return plans.stream()
+        .collect(
+            Collectors.toMap(
+                ListedPlan::id, plan -> states.getOrDefault(plan.id(), FlightState.ACTIVE)));
   }
 
   /**
    * One inactive or started target fails a whole batch. The rest is retried in halves, so that a
    * stream of cancellations cannot delay the other withdrawals for long.
    */
-  private void withdrawBatch(List<PlanId> targets, Map<PlanId, FlightState> states) {
+  private void withdrawBatch(List<List<PlanId>> flights) {
+    List<PlanId> targets = flights.stream().flatMap(List::stream).toList();
     if (targets.isEmpty()) {
       return;
     }
@@ -68,10 +129,10 @@ record Withdrawals(SkywayClient client, String operator, String reference) {
       if (error.getCode() != ErrorCode.INVALID_REQUEST) {
         throw error;
       }
-      if (targets.size() == 1) {
-        states.put(targets.getFirst(), FlightState.STARTED);
+      if (flights.size() == 1) {
+        targets.forEach(target -> states.put(target, FlightState.STARTED));
       } else {
-        withdrawHalves(targets, states);
+        withdrawHalves(flights);
       }
       return;
     }
@@ -82,12 +143,15 @@ record Withdrawals(SkywayClient client, String operator, String reference) {
       return;
     }
     states.put(inactive, FlightState.REPLACED);
-    withdrawHalves(targets.stream().filter(target -> !target.equals(inactive)).toList(), states);
+    withdrawHalves(
+        flights.stream()
+            .map(parts -> parts.stream().filter(part -> !part.equals(inactive)).toList())
+            .toList());
   }
 
-  private void withdrawHalves(List<PlanId> targets, Map<PlanId, FlightState> states) {
-    withdrawBatch(targets.subList(0, targets.size() / 2), states);
-    withdrawBatch(targets.subList(targets.size() / 2, targets.size()), states);
+  private void withdrawHalves(List<List<PlanId>> flights) {
+    withdrawBatch(flights.subList(0, flights.size() / 2));
+    withdrawBatch(flights.subList(flights.size() / 2, flights.size()));
   }
 
   static void requireAdmitted(String description, SubmitAnswer answer) {

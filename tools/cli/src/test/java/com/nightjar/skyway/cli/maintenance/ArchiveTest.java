@@ -35,6 +35,7 @@ import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -246,6 +247,7 @@ class ArchiveTest {
     String through = Positions.formatPosition(booking.position());
     assertArchived(() -> client.submitPlan(flown.plan().decodePlan()));
     assertArchived(() -> client.submitPlan(createCancellation(flown.getId())));
+    assertArchived(() -> client.submitFlight(flown.plan().decodePlan(), Duration.ofMinutes(10)));
     assertArchived(cluster::listPlans);
     assertArchived(() -> client.readJson("/v1/feed?after=" + through, Object.class));
     assertArchived(

@@ -86,7 +86,9 @@ class AirborneClusterTest {
     assertThat(findFailedRule(acme, amendments.replaceReservations("divert", route)))
         .isEqualTo(Rule.FREEZE);
 
-    FreezeExit exit = new FreezeExit(getCells(30).getCell(0), 1, createWindow(0, 1).startNanos());
+    // The freeze may start in a later slot than the test.
+    FreezeExit exit =
+        new FreezeExit(getCells(30).getCell(0), 1, Instant.EPOCH.until(Instant.now()).toNanos());
     FreezeExit foreignExit = new FreezeExit(getCells(30.01).getCell(0), 1, exit.timeNanos());
     assertThatThrownBy(() -> acme.submitPlan(amendments.leaveFreeze("exit", foreignExit, route)))
         .hasMessageContaining("expected a triple");

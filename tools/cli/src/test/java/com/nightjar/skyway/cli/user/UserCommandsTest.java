@@ -334,12 +334,9 @@ class UserCommandsTest {
           new AreaClosure(
               authority, "authority", "race", cells, flights.getFirst().findEnclosingWindow());
       List<PlanId> freezes = closure.freezeArea("");
-      List<PlanId> listed =
-          closure.listActivePlans().stream()
-              .filter(closure::reservesArea)
-              .map(ListedPlan::id)
-              .toList();
-      List<PlanId> cancelled = List.of(listed.get(3), listed.get(200), listed.get(299));
+      List<ListedPlan> listed =
+          closure.listActivePlans().stream().filter(closure::reservesArea).toList();
+      List<PlanId> cancelled = Stream.of(3, 200, 299).map(index -> listed.get(index).id()).toList();
       assertThat(
               operator
                   .submitPlan(CancelCommand.createCancellation("acme", "race", cancelled))

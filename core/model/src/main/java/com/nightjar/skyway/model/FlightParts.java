@@ -1,0 +1,47 @@
+package com.nightjar.skyway.model;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** The plans into which a flight is split, in time order, if it exceeds the triples of one. */
+public final class FlightParts {
+  private FlightParts() {}
+
+  /** A reference is not a key, so only a plan without room for another cell has a next part. */
+  public static boolean continuesFlight(Plan previous, Plan next, Airspace airspace) {
+    return isFull(previous, airspace)
+        && previous.operator().equals(next.operator())
+        && previous.reference().equals(next.reference())
+        && Stream.of(previous, next)
+            .allMatch(plan -> plan.constraints().isEmpty() && plan.replaces().isEmpty());
+  }
+
+  /** Returns whether the reservations of {@code plan} leave no room for all layers of a cell. */
+  public static boolean isFull(Plan plan, Airspace airspace) {
+    long tripleCount =
+        plan.reservations().stream()
+            .mapToLong(reservation ->
+                (airspace.getEndSlot(reservation.window())
+                        - airspace.getStartSlot(reservation.window()))
+                    * reservation.cells().size()
+                    * Long.bitCount(reservation.layerMask()))
+            .sum();
+    return tripleCount + airspace.getConfig().layerCount() > PlanValidator.MAX_TRIPLE_COUNT;
+  }
+
+  /** Returns the parts of one flight, of which those that begin later state its start. */
+  public static List<Plan> addFlightStart(List<Plan> parts) {
+    long startNanos =
+        parts.stream()
+            .map(Plan::findFlightStartNanos)
+            .filter(Objects::nonNull)
+            .reduce(Long.MAX_VALUE, Math::min);
+    return parts.stream()
+        .map(part ->
+            part.findFlightStartNanos() instanceof Long ownNanos && ownNanos > startNanos
+                ? part.withAnnotations(part.options().annotations().withFlightStart(startNanos))
+                : part)
+        .toList();
+  }
+}

@@ -1,0 +1,100 @@
+package com.nightjar.skyway.model;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds when flights start. An amendment that was filed after its target had started continues a
+ * flight in the air, whenever its own reservations begin. So the search follows the targets of the
+ * same operator, which the caller reads: it calls {@link #addTarget} for each {@link
+ * #findNextTarget}.
+ */
+public final class FlightStarts {
+  /** A flight with more earlier plans counts as started, since it may be in the air. */
+  private static final int MAX_TARGET_COUNT = 1024;
+
+  /** The search for one flight. */
+  private static final class Search {
+    final String operator;
+    long startNanos;
+    int targetCount;
+
+    Search(String operator, long startNanos) {
+      this.operator = operator;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private record Target(Search search, PlanId id, long replacedNanos) {}
+
+  private final long nowNanos;
+  private final Map<PlanId, Search> searchById = new HashMap<>();
+  private final Deque<Target> unreadTargets = new ArrayDeque<>();
+
+  /** The search for a flight ends at any start at or before {@code nowNanos}. */
+  public FlightStarts(long nowNanos) {
+    this.nowNanos = nowNanos;
+  }
+
+  public void addFlight(PlanId id, Plan plan, long filedMicros) {
+    Long startNanos = plan.findFlightStartNanos();
+    if (startNanos != null) {
+      Search search = new Search(plan.operator(), startNanos);
+      searchById.put(id, search);
+      enqueueTargets(search, plan, filedMicros);
+    }
+  }
+
+  /** Returns the plan to read next, or null once all starts are known. */
+  public @Nullable PlanId findNextTarget() {
+    while (!unreadTargets.isEmpty() && unreadTargets.getFirst().search().startNanos <= nowNanos) {
+      unreadTargets.removeFirst();
+    }
+    return unreadTargets.isEmpty() ? null : unreadTargets.getFirst().id();
+  }
+
+  /** Adds the plan that {@link #findNextTarget} named. */
+  public void addTarget(Plan plan, long filedMicros) {
+    Target target = unreadTargets.removeFirst();
+    Search search = target.search();
+    Long startNanos = plan.findFlightStartNanos();
+    if (startNanos == null || !plan.operator().equals(search.operator)) {
+      return;
+    }
+    // An amendment of a later part does not move the first part of its flight.
+    if (startNanos <= target.replacedNanos()
+        || plan.options().annotations().flightStartNanos() != null) {
+      search.startNanos = Math.min(search.startNanos, startNanos);
+    }
+    enqueueTargets(search, plan, filedMicros);
+  }
+
+  /** Skips the plan that {@link #findNextTarget} named, which ended hours ago. */
+  public void skipArchivedTarget() {
+    unreadTargets.removeFirst();
+  }
+
+  /** Returns the start of an added plan, or null if it has no reservation. */
+  public @Nullable Long findStartNanos(PlanId id) {
+    Search search = searchById.get(id);
+    return search == null ? null : search.startNanos;
+  }
+
+  public boolean hasStarted(PlanId id) {
+    return findStartNanos(id) instanceof Long startNanos && startNanos <= nowNanos;
+  }
+
+  private void enqueueTargets(Search search, Plan plan, long filedMicros) {
+    long filedNanos = TimeUnit.MICROSECONDS.toNanos(filedMicros);
+    search.targetCount += plan.replaces().size();
+    if (search.targetCount > MAX_TARGET_COUNT) {
+      search.startNanos = Math.min(search.startNanos, filedNanos);
+    } else {
+      plan.replaces().forEach(id -> unreadTargets.add(new Target(search, id, filedNanos)));
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package com.nightjar.skyway.replica.coordinator;
+
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FlightStarts;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.status.StatusRegistry;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Reads the earlier plans of amended flights for {@link FlightStarts}. */
+final class FlightStartFinder {
+  private static final long TIMEOUT_MICROS = 5_000_000;
+
+  private final StatusRegistry registry;
+  private final PlanFinder finder;
+
+  FlightStartFinder(StatusRegistry registry, PlanFinder finder) {
+    this.registry = registry;
+    this.finder = finder;
+  }
+
+  /** Completes {@code starts}, and then runs {@code onComplete}. */
+  void readTargets(FlightStarts starts, Runnable onComplete, Consumer<RequestException> onError) {
+    new Lookup(starts, onComplete, onError).readNextTarget();
+  }
+
+  private final class Lookup implements ResponseHandler<PlanState> {
+    private final FlightStarts starts;
+    private final Runnable onComplete;
+    private final Consumer<RequestException> onError;
+    private final long deadlineMicros = registry.getMonotonicMicros() + TIMEOUT_MICROS;
+
+    Lookup(FlightStarts starts, Runnable onComplete, Consumer<RequestException> onError) {
+      this.starts = starts;
+      this.onComplete = onComplete;
+      this.onError = onError;
+    }
+
+    void readNextTarget() {
+      PlanId id = starts.findNextTarget();
+      if (id == null) {
+        onComplete.run();
+      } else if (registry.getMonotonicMicros() > deadlineMicros) {
+        onError.accept(
+            new RequestException(
+                ErrorCode.UNAVAILABLE,
+                "the earlier plans of the amended flights were not read in time; the plan is not saved"));
+      } else {
+        // Only the content is needed, which never changes.
+        finder.findPlan("replaces", id, Positions.ORIGIN, this);
+      }
+    }
+
+    @Override
+    public void onResult(PlanState state) {
+      DecidedPlan target = Objects.requireNonNull(state.decided());
+      starts.addTarget(target.plan().decodePlan(), target.getFiledMicros());
+      readNextTarget();
+    }
+
+    @Override
+    public void onError(RequestException error) {
+      if (error.getCode() == ErrorCode.ARCHIVED) {
+        starts.skipArchivedTarget();
+        readNextTarget();
+      } else {
+        onError.accept(error);
+      }
+    }
+  }
+}

@@ -1,0 +1,13 @@
+# Requests with `max_delay_seconds` exhaust the heap
+
+Reports: guards 7
+Status: fixed
+
+An independent tester (a model) of the guards ended a node with 100 concurrent flights of 10,000 reservations and 120 slots of delay.
+
+Each request kept 121 shifted copies of its plan, but only its body was charged. `DelayCandidates` now builds each copy when it is
+needed, and computes the ids in steps of the read scheduler.
+
+Test: `DelayedFilingTest.waitingRequestsKeepNoCopyForEachDelay`.
+
+Cost: a copy is built once for the lookup and once for its dry run (unmeasured).

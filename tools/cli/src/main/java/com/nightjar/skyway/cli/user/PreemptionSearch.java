@@ -1,0 +1,139 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.CheckAnswer;
+import com.nightjar.skyway.api.ConflictAnswer;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses by dry runs the flights that an emergency replaces. It never chooses a constraint,
+ * another emergency flight or a flight that has started.
+ */
+final class PreemptionSearch {
+  /** A step adds or removes a flight, and a plan has at most 256 targets. */
+  private static final int MAX_STEP_COUNT = 4 * PlanValidator.MAX_REPLACES_COUNT;
+
+  /**
+   * A minimal set of targets, or none with the emergency's {@code conflict} if no set admits it.
+   */
+  record Choice(List<PlanId> targets, @Nullable ConflictAnswer conflict) {}
+
+  private final SkywayClient client;
+  private final SavedFlights savedFlights;
+  private final Function<List<PlanId>, Plan> createPlan;
+
+  /** The active parts of each chosen flight. */
+  private final List<List<PlanId>> flights = new ArrayList<>();
+
+  /** The plans that the cluster reported as started or inactive. */
+  private final Set<PlanId> rejectedIds = new HashSet<>();
+
+  /** {@code createPlan} returns no saved plan, whose dry run would repeat its old verdict. */
+  PreemptionSearch(
+      SkywayClient client, SavedFlights savedFlights, Function<List<PlanId>, Plan> createPlan) {
+    this.client = client;
+    this.savedFlights = savedFlights;
+    this.createPlan = createPlan;
+  }
+
+  Choice chooseTargets() {
+    ConflictAnswer ownConflict = null;
+    for (int step = 0; step < MAX_STEP_COUNT; step++) {
+      CheckAnswer answer = checkFlights(flights);
+      if (answer == null) {
+        rejectPlans(
+            flights.stream()
+                .filter(parts -> checkFlights(List.of(parts)) == null)
+                .flatMap(List::stream)
+                .toList());
+        continue;
+      }
+      ConflictAnswer conflict = answer.conflict();
+      if (conflict == null) {
+        removeNeedlessFlights();
+        return new Choice(listTargets(flights), null);
+      }
+      ownConflict = flights.isEmpty() ? conflict : ownConflict;
+      if (conflict.target() instanceof PlanId inactive && listTargets(flights).contains(inactive)) {
+        rejectPlans(List.of(inactive));
+      } else if (!addReplaceableFlight(conflict)) {
+        return new Choice(List.of(), ownConflict);
+      }
+    }
+    throw new RequestException(
+        ErrorCode.UNAVAILABLE,
+        "the flights in the way were still changing after %d dry runs".formatted(MAX_STEP_COUNT));
+  }
+
+  /**
+   * Adds the newest ordinary flight of the core that has not started, and returns whether there is
+   * one. A core is minimal, so replacing any one member removes its conflict.
+   */
+  private boolean addReplaceableFlight(ConflictAnswer conflict) {
+    for (PlanId id : conflict.core().reversed()) {
+      PlanAnswer saved = client.readPlan(id);
+      Plan member = saved.plan();
+      if (member != null
+          && member.constraints().isEmpty()
+          && !member.isEmergency()
+          && !rejectedIds.contains(id)) {
+        SavedFlights.Flight flight =
+            savedFlights.findFlight(id, member, Objects.requireNonNull(saved.filedAt()));
+        if (!flight.hasStarted()) {
+          flights.add(removeRejectedIds(flight.activeIds()));
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void rejectPlans(List<PlanId> ids) {
+    rejectedIds.addAll(ids);
+    flights.replaceAll(this::removeRejectedIds);
+    flights.removeIf(List::isEmpty);
+  }
+
+  private List<PlanId> removeRejectedIds(List<PlanId> ids) {
+    return ids.stream().filter(id -> !rejectedIds.contains(id)).toList();
+  }
+
+  private void removeNeedlessFlights() {
+    for (List<PlanId> parts : List.copyOf(flights)) {
+      CheckAnswer answer =
+          checkFlights(flights.stream().filter(other -> !other.equals(parts)).toList());
+      if (answer != null && answer.status() == PlanStatus.ADMITTED) {
+        flights.remove(parts);
+      }
+    }
+  }
+
+  /** Returns null if one of {@code chosenFlights} has started. */
+  private @Nullable CheckAnswer checkFlights(List<List<PlanId>> chosenFlights) {
+    try {
+      return client.checkPlan(createPlan.apply(listTargets(chosenFlights)));
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.INVALID_REQUEST || chosenFlights.isEmpty()) {
+        throw error;
+      }
+      return null;
+    }
+  }
+
+  private static List<PlanId> listTargets(List<List<PlanId>> chosenFlights) {
+    return chosenFlights.stream().flatMap(List::stream).toList();
+  }
+}

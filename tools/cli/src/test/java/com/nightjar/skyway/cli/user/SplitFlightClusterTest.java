@@ -1,0 +1,284 @@
+package com.nightjar.skyway.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Flights of several plans: split or amended. Each test has its own latitude and operator. */
+@Timeout(180)
+class SplitFlightClusterTest {
+  /** A part reserves 4 layers of this many cells for 25 slots, which is the limit of triples. */
+  private static final int CELL_COUNT = 100;
+
+  private static final int PART_SECONDS = 25 * 60;
+
+  private static SecureCluster cluster;
+  private static OperatorClients clients;
+  private static SkywayClient authority;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new SecureCluster(directory, 1);
+    clients = new OperatorClients(cluster);
+    authority = clients.getClient("authority");
+  }
+
+  @AfterAll
+  static void stopCluster() throws InterruptedException {
+    clients.close();
+    cluster.nodes.stopAllNodes();
+  }
+
+  @Test
+  void refusedRepetitionKeepsWholeFlight() throws IOException {
+    List<Plan> parts = createParts(20, -60, 2, true);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+
+    CommandResult refusal = cluster.runAs(parts.getFirst().operator(), "submit", writeParts(parts));
+
+    assertThat(refusal.exitCode()).isOne();
+    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(2);
+  }
+
+  @Test
+  void overloadedRepetitionKeepsWholeFlight() throws IOException {
+    List<Plan> parts = createParts(21, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+
+    assertThat(refusePart(parts, 1, ErrorCode.OVERLOADED).exitCode()).isNotZero();
+
+    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(2);
+  }
+
+  @Test
+  void excludedExtensionKeepsPartsOfBookedFlight() throws IOException {
+    List<Plan> extension = createParts(22, -60, 3, false);
+    Plan second = extension.get(1);
+    Plan shortSecond =
+        second.withEffects(createObstacle(second, false).reservations(), List.of(), List.of());
+    assertThat(runSubmit(List.of(extension.getFirst(), shortSecond)).exitCode()).isZero();
+    List<PlanId> bookedIds = clients.listActiveIds(second);
+    clients.submitPlan(createObstacle(extension.getLast(), false));
+
+    assertThat(runSubmit(extension).exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
+
+    assertThat(clients.listActiveIds(second)).hasSize(2).isEqualTo(bookedIds);
+  }
+
+  @Test
+  void runWithoutProgressCancelsIncompleteFlight() throws IOException {
+    List<Plan> parts = createParts(23, 1800, 2, false);
+
+    assertThat(refusePart(parts, 1, ErrorCode.OVERLOADED).exitCode())
+        .isEqualTo(Output.EXIT_UNDECIDED);
+    assertThat(refusePart(parts, 1, ErrorCode.OVERLOADED).exitCode()).isOne();
+
+    assertThat(clients.listActiveIds(parts.getFirst())).isEmpty();
+  }
+
+  @Test
+  void cancelsIncompleteFlightWithWithdrawnPart() throws IOException {
+    List<Plan> parts = createParts(24, 1800, 3, false);
+    assertThat(refusePart(parts, 2, ErrorCode.UNAVAILABLE).exitCode())
+        .isEqualTo(Output.EXIT_UNDECIDED);
+    clients.cancelPlan(clients.listActiveIds(parts.getFirst()).getFirst());
+
+    assertThat(runSubmit(parts).exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
+
+    assertThat(clients.listActiveIds(parts.getFirst())).isEmpty();
+  }
+
+  @Test
+  void cancelsPartThatPreemptedInEarlierRun() throws IOException {
+    List<Plan> parts = createParts(25, 1800, 2, true);
+    clients.submitPlan(createObstacle(parts.getFirst(), false));
+    assertThat(refusePart(parts, 1, ErrorCode.UNAVAILABLE, "--preempt").exitCode())
+        .isEqualTo(Output.EXIT_UNDECIDED);
+    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(1);
+    clients.submitPlan(createObstacle(parts.getLast(), true));
+
+    assertThat(
+            cluster
+                .runWithToken(
+                    clients.signToken(parts.getFirst().operator()),
+                    "submit",
+                    "--preempt",
+                    writeParts(parts))
+                .output())
+        .contains("none of the flight's 2 parts");
+
+    assertThat(clients.listActiveIds(parts.getFirst())).isEmpty();
+  }
+
+  /** Parts that were filed one by one do not state the flight's start, like those of 0.2.0. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withdrawalsSpareLaterPartsOfStartedFlight(boolean isFiledOneByOne) throws IOException {
+    List<Plan> parts = createParts(isFiledOneByOne ? 26 : 27, -60, 2, false);
+    if (isFiledOneByOne) {
+      parts.forEach(clients::submitPlan);
+    } else {
+      assertThat(runSubmit(parts).exitCode()).isZero();
+    }
+
+    runAllWithdrawals(parts.getLast());
+
+    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(2);
+  }
+
+  @Test
+  void closureWithdrawsAllPartsOfUnstartedFlight() throws IOException {
+    List<Plan> parts = createParts(29, 1800, 3, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    Plan first = parts.getFirst();
+    PlanId namesake =
+        clients
+            .submitPlan(
+                SecureCluster.createFlight(first.operator(), first.reference(), 29.5, 1, false))
+            .id();
+
+    assertThat(
+            cluster
+                .runAs("authority", "close-area", "--withdraw", "--at=29,-100", "--end=+40m")
+                .exitCode())
+        .isZero();
+
+    assertThat(clients.listActiveIds(first)).containsExactly(namesake);
+  }
+
+  @Test
+  void flightThatIsDelayedOnTheGroundIsWithdrawn() throws IOException {
+    Plan flight = createParts(31, 1800, 1, false).getFirst();
+    delayFlight(clients.submitPlan(flight).id());
+
+    assertThat(
+            cluster
+                .runAs("authority", "operator", "plans", flight.operator(), "--withdraw")
+                .output())
+        .startsWith("withdrawn");
+  }
+
+  private static PlanId delayFlight(PlanId id) {
+    return clients
+        .submitPlan(authority.prepareAmendments(id).shiftFlight("survey", Duration.ofMinutes(5)))
+        .id();
+  }
+
+  private static void runAllWithdrawals(Plan part) throws IOException {
+    Plan emergency = createObstacle(part, true);
+    String cell = Cells.formatCell(emergency.reservations().getFirst().cells().getCell(0));
+    assertThat(
+            cluster
+                .runAs("authority", "submit", "--preempt", cluster.writePlans(emergency))
+                .exitCode())
+        .isEqualTo(Output.EXIT_NOT_ADMITTED);
+    assertThat(
+            cluster
+                .runAs("authority", "close-area", "--withdraw", "--cells=" + cell, "--end=+3h")
+                .output())
+        .contains("started")
+        .doesNotContain("withdrawn");
+    for (String option : List.of("--dry-run", "--withdraw")) {
+      assertThat(
+              cluster
+                  .runAs("authority", "operator", "plans", part.operator(), option)
+                  .output()
+                  .lines())
+          .isNotEmpty()
+          .allMatch(line -> line.startsWith("started"));
+    }
+  }
+
+  private static CommandResult refusePart(
+      List<Plan> parts, int partIndex, ErrorCode code, String... options) throws IOException {
+    return clients
+        .createProxy(
+            parts.getFirst().operator(),
+            plan -> {
+              if (plan.reservations().equals(parts.get(partIndex).reservations())) {
+                throw SubmissionProxy.createFailure(code);
+              }
+            })
+        .runCommand(
+            Stream.concat(Stream.of("submit", writeParts(parts)), Stream.of(options))
+                .toArray(String[]::new));
+  }
+
+  private static CommandResult runSubmit(List<Plan> parts) throws IOException {
+    return cluster.runWithToken(
+        clients.signToken(parts.getFirst().operator()), "submit", writeParts(parts));
+  }
+
+  private static String writeParts(List<Plan> parts) throws IOException {
+    return cluster.writePlans(parts.toArray(Plan[]::new));
+  }
+
+  private static List<Plan> createParts(
+      int latitude, long startOffsetSeconds, int partCount, boolean isEmergency) {
+    CellSet cells =
+        CellSet.of(
+            Cells.H3.gridDisk(Cells.H3.latLngToCell(latitude, -100, 9), 6).stream()
+                .limit(CELL_COUNT)
+                .mapToLong(Long::longValue)
+                .toArray());
+    long startSeconds = Instant.now().getEpochSecond() / 60 * 60 + startOffsetSeconds;
+    return LongStream.range(0, partCount)
+        .mapToObj(index ->
+            Window.ofSeconds(
+                startSeconds + index * PART_SECONDS, startSeconds + (index + 1) * PART_SECONDS))
+        .map(window ->
+            new Plan(
+                "operator-" + latitude,
+                "survey",
+                1,
+                Noise.UNSTATED,
+                isEmergency,
+                List.of(new Reservation(cells, 0b1111, window)),
+                List.of(),
+                List.of()))
+        .toList();
+  }
+
+  /** Returns a flight that fills one triple of {@code part}. */
+  private static Plan createObstacle(Plan part, boolean isEmergency) {
+    Reservation reservation = part.reservations().getFirst();
+    long endSeconds = reservation.window().getEndSeconds();
+    Reservation triple =
+        new Reservation(
+            CellSet.of(reservation.cells().getCell(0)),
+            1,
+            Window.ofSeconds(endSeconds - 60, endSeconds));
+    return new Plan(
+        "authority",
+        "obstacle",
+        4,
+        Noise.UNSTATED,
+        isEmergency,
+        List.of(triple),
+        List.of(),
+        List.of());
+  }
+}

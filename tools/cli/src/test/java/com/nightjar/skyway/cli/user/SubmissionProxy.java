@@ -1,0 +1,81 @@
+package com.nightjar.skyway.cli.user;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Forwards the requests of a command with a client's token.
+ *
+ * @param beforeSubmission runs before a plan is forwarded. Its {@link RequestException} is the
+ *     answer
+ */
+record SubmissionProxy(SkywayClient client, Topology.Node node, Consumer<Plan> beforeSubmission) {
+  private static final String INJECTED_MESSAGE = "injected failure";
+
+  static RequestException createFailure(ErrorCode code) {
+    return new RequestException(code, INJECTED_MESSAGE);
+  }
+
+  CommandResult runCommand(String... arguments) throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            this::forwardRequest);
+    server.start();
+    try {
+      return CommandResult.runCommand(
+          Stream.concat(
+                  Stream.of(arguments),
+                  Stream.of(
+                      "--endpoint=http://127.0.0.1:" + server.getAddress().getPort(),
+                      "--no-discovery",
+                      "--no-session"))
+              .toArray());
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private void forwardRequest(HttpExchange exchange) throws IOException {
+    byte[] body =
+        exchange.getRequestMethod().equals("POST")
+            ? exchange.getRequestBody().readAllBytes()
+            : null;
+    int statusCode = 200;
+    Object answer;
+    try {
+      if (body != null && exchange.getRequestURI().getPath().equals("/v1/plans")) {
+        beforeSubmission.accept(new PlanReader(client.getAirspace().getConfig()).parsePlan(body));
+      }
+      answer = client.callNode(node, exchange.getRequestURI().toString(), body, JsonNode.class);
+    } catch (RequestException error) {
+      statusCode = error.getCode().getHttpStatus();
+      answer = ErrorAnswer.of(error);
+      // It exceeds the command's timeout, so the command gives up at once.
+      exchange
+          .getResponseHeaders()
+          .add("Retry-After", error.getMessage().equals(INJECTED_MESSAGE) ? "3600" : "1");
+    }
+    try (exchange) {
+      exchange.sendResponseHeaders(statusCode, 0);
+      exchange.getResponseBody().write(AnswerJson.formatAnswer(answer));
+    }
+  }
+}

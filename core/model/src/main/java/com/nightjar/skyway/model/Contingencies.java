@@ -50,10 +50,9 @@ public final class Contingencies {
   }
 
   /** Checks that {@code flight} has started, and is near the declaration in space and time. */
-  public static void validateFlight(Plan plan, Plan flight, long nowNanos) {
+  public static void validateFlight(Plan plan, Plan flight, boolean hasStarted, long nowNanos) {
     Constraint.Freeze freeze = getFreeze(plan);
-    Window flightWindow = flight.findFlightWindow();
-    if (flightWindow == null || flightWindow.startNanos() > nowNanos) {
+    if (!hasStarted) {
       throw RequestException.createInvalid(
           "contingency_for is %s, expected a flight that has started",
           String.valueOf(plan.options().contingencyFor()));

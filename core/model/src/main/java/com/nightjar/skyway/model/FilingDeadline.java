@@ -27,22 +27,19 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
    * already has may be of any age.
    */
   public static FilingDeadline of(Plan plan, List<Plan> targets, Airspace airspace) {
-    FilingDeadline deadline = createForWindows(plan, findNewFlightWindow(plan, targets, airspace));
-    for (Plan target : plan.options().sparesStarted() ? targets : List.<Plan>of()) {
-      Window window = target.findFlightWindow();
-      if (window != null) {
-        deadline =
-            deadline.selectEarlier(
-                window.startNanos() / NANOS_PER_MICRO,
-                () ->
-                    "unless_started is true, and replaces has the flight \"%s\" of operator \"%s\", which started at %s"
-                        .formatted(
-                            target.reference(),
-                            target.operator(),
-                            PlanValidator.formatTime(window.startNanos())));
-      }
-    }
-    return deadline;
+    return createForWindows(plan, findNewFlightWindow(plan, targets, airspace));
+  }
+
+  /** Returns the deadline of a plan that may replace {@code target} only before it starts. */
+  public FilingDeadline spareStartedFlight(EncodedPlan target, long startNanos) {
+    return selectEarlier(
+        startNanos / NANOS_PER_MICRO,
+        () -> {
+          PlanCodec.Header header = PlanCodec.decodeHeader(target.content());
+          return "unless_started is true, and replaces has the flight \"%s\" of operator \"%s\", which started at %s"
+              .formatted(
+                  header.reference(), header.operator(), PlanValidator.formatTime(startNanos));
+        });
   }
 
   public RequestException createError() {

@@ -2,7 +2,6 @@ package com.nightjar.skyway.model;
 
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.CELLS;
-import static com.nightjar.skyway.model.TestPlans.createCancellation;
 import static com.nightjar.skyway.model.TestPlans.createConstraintPlan;
 import static com.nightjar.skyway.model.TestPlans.createFlight;
 import static com.nightjar.skyway.model.TestPlans.createWindow;
@@ -49,17 +48,29 @@ class AirborneFlightTest {
 
   @Test
   void withdrawalThatSparesStartedFlightsExpiresAtTheirStart() {
-    Plan withdrawal =
-        createCancellation("w", ID)
-            .withOptions(new Plan.Options(RuleVersion.CURRENT, null, null, true));
-
+    EncodedPlan target = PlanCodec.encodePlan(FLIGHT, AIRSPACE);
     assertThat(
-            FilingDeadline.of(
-                    withdrawal,
-                    List.of(createRoute(1, 0, 9, 10), createRoute(1, 0, 5, 20)),
-                    AIRSPACE)
+            FilingDeadline.NONE
+                .spareStartedFlight(target, getNanos(9))
+                .spareStartedFlight(target, getNanos(5))
+                .spareStartedFlight(target, getNanos(7))
                 .unixMicros())
         .isEqualTo(getNanos(5) / 1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 20", "5, 5", "8, 5"})
+  void amendmentContinuesFlightOnlyIfFiledAfterItsStart(int filingSlot, int expectedStartSlot) {
+    PlanId amendmentId = new PlanId(0, 0, 2);
+    FlightStarts starts = new FlightStarts(getNanos(10));
+    starts.addFlight(
+        amendmentId, addTarget(createRoute(1, 0, 20, 30)), getNanos(filingSlot) / 1000);
+
+    assertThat(starts.findNextTarget()).isEqualTo(ID);
+    starts.addTarget(createRoute(1, 0, 5, 15), 0);
+
+    assertThat(starts.findNextTarget()).isNull();
+    assertThat(starts.findStartNanos(amendmentId)).isEqualTo(getNanos(expectedStartSlot));
   }
 
   @Test
@@ -175,7 +186,9 @@ class AirborneFlightTest {
         Contingencies.createDeclaration(
             "acme", "stray", ID, new Constraint.Freeze(createWindow(startSlot, endSlot), cells));
     PlanValidator.validatePlan(plan, AIRSPACE);
-    Contingencies.validateFlight(plan, FLIGHT, getNanos(nowSlot));
+    FlightStarts starts = new FlightStarts(getNanos(nowSlot));
+    starts.addFlight(ID, FLIGHT, 0);
+    Contingencies.validateFlight(plan, FLIGHT, starts.hasStarted(ID), getNanos(nowSlot));
   }
 
   private static CellSet getRing(int distance) {

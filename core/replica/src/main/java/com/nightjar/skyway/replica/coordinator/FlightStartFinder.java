@@ -10,7 +10,6 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /** Reads the earlier plans of amended flights for {@link FlightStarts}. */
 final class FlightStartFinder {
@@ -18,27 +17,29 @@ final class FlightStartFinder {
 
   private final StatusRegistry registry;
   private final PlanFinder finder;
+  private final WorkerResources resources;
 
-  FlightStartFinder(StatusRegistry registry, PlanFinder finder) {
+  FlightStartFinder(StatusRegistry registry, PlanFinder finder, WorkerResources resources) {
+    this.resources = resources;
     this.registry = registry;
     this.finder = finder;
   }
 
   /** Completes {@code starts}, and then runs {@code onComplete}. */
-  void readTargets(FlightStarts starts, Runnable onComplete, Consumer<RequestException> onError) {
-    new Lookup(starts, onComplete, onError).readNextTarget();
+  void readTargets(FlightStarts starts, Runnable onComplete, ResponseHandler<?> errorHandler) {
+    new Lookup(starts, onComplete, errorHandler).readNextTarget();
   }
 
   private final class Lookup implements ResponseHandler<PlanState> {
     private final FlightStarts starts;
     private final Runnable onComplete;
-    private final Consumer<RequestException> onError;
+    private final ResponseHandler<?> errorHandler;
     private final long deadlineMicros = registry.getMonotonicMicros() + TIMEOUT_MICROS;
 
-    Lookup(FlightStarts starts, Runnable onComplete, Consumer<RequestException> onError) {
+    Lookup(FlightStarts starts, Runnable onComplete, ResponseHandler<?> errorHandler) {
       this.starts = starts;
       this.onComplete = onComplete;
-      this.onError = onError;
+      this.errorHandler = errorHandler;
     }
 
     void readNextTarget() {
@@ -46,7 +47,7 @@ final class FlightStartFinder {
       if (id == null) {
         onComplete.run();
       } else if (registry.getMonotonicMicros() > deadlineMicros) {
-        onError.accept(
+        errorHandler.onError(
             new RequestException(
                 ErrorCode.UNAVAILABLE,
                 "the earlier plans of the amended flights were not read in time; the plan is not saved"));
@@ -59,17 +60,24 @@ final class FlightStartFinder {
     @Override
     public void onResult(PlanState state) {
       DecidedPlan target = Objects.requireNonNull(state.decided());
-      starts.addTarget(target.plan().decodePlan(), target.getFiledMicros());
-      readNextTarget();
+      resources
+          .guard()
+          .runComputation(
+              target.plan()::decodePlan,
+              plan -> {
+                starts.addTarget(plan, target.getFiledMicros());
+                resources.tasks().addTask(this::readNextTarget);
+              },
+              errorHandler);
     }
 
     @Override
     public void onError(RequestException error) {
       if (error.getCode() == ErrorCode.ARCHIVED) {
         starts.skipArchivedTarget();
-        readNextTarget();
+        resources.tasks().addTask(this::readNextTarget);
       } else {
-        onError.accept(error);
+        errorHandler.onError(error);
       }
     }
   }

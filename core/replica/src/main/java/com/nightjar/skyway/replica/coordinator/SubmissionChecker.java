@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
+import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -61,6 +62,7 @@ final class SubmissionChecker {
   private final Airspace airspace;
   private final StatusRegistry registry;
   private final PlanFinder finder;
+  private final FlightStartFinder startFinder;
   private final WorkerResources resources;
 
   SubmissionChecker(
@@ -71,6 +73,7 @@ final class SubmissionChecker {
     airspace = config.airspace();
     this.registry = registry;
     finder = new PlanFinder(config, registry, calls, resources);
+    startFinder = new FlightStartFinder(registry, finder, resources);
     this.resources = resources;
   }
 
@@ -119,6 +122,10 @@ final class SubmissionChecker {
         flightId == null
             ? handler::onResult
             : result -> checkContingency(submission, flightId, result, handler);
+    Consumer<Result> onTargetsValid =
+        submission.options().sparesStarted()
+            ? result -> spareStartedTargets(submission, result, onValid, handler)
+            : onValid;
     new BatchedLookup<PlanId, DecidedPlan>(
             resources.tasks(),
             submission.replaces(),
@@ -129,7 +136,7 @@ final class SubmissionChecker {
                         submission,
                         targets,
                         () -> checkTargets(submission, targets),
-                        onValid,
+                        onTargetsValid,
                         handler),
                 handler::onError))
         .startNextBatch();
@@ -205,6 +212,50 @@ final class SubmissionChecker {
         .addCheck(() -> FreezeExit.validateExit(plan, contents, getNowNanos(), airspace));
   }
 
+  /** Passes on {@code result} with the start of each spared target as a deadline. */
+  private void spareStartedTargets(
+      Submission submission,
+      Result result,
+      Consumer<Result> onResult,
+      ResponseHandler<?> errorHandler) {
+    List<DecidedPlan> flights =
+        result.targets().stream()
+            .filter(target -> submission.options().sparesTarget(target.getId()))
+            .toList();
+    findStarts(
+        submission,
+        flights,
+        starts -> {
+          FilingDeadline deadline = result.deadline();
+          for (DecidedPlan flight : flights) {
+            if (starts.findStartNanos(flight.getId()) instanceof Long startNanos) {
+              deadline = deadline.spareStartedFlight(flight.plan(), startNanos);
+            }
+          }
+          onResult.accept(new Result(result.targets(), deadline));
+        },
+        errorHandler);
+  }
+
+  private void findStarts(
+      Submission submission,
+      List<DecidedPlan> flights,
+      Consumer<FlightStarts> onResult,
+      ResponseHandler<?> errorHandler) {
+    computeFromTargets(
+        submission,
+        flights,
+        () -> {
+          FlightStarts starts = new FlightStarts(getNowNanos());
+          flights.forEach(flight ->
+              starts.addFlight(
+                  flight.getId(), flight.plan().decodePlan(), flight.getFiledMicros()));
+          return starts;
+        },
+        starts -> startFinder.readTargets(starts, () -> onResult.accept(starts), errorHandler),
+        errorHandler);
+  }
+
   /**
    * A flight that another operator withdrew may still be airborne, unlike one that its own
    * replaced.
@@ -243,16 +294,27 @@ final class SubmissionChecker {
         submission.session(),
         ResponseHandlers.createHandler(
             flight ->
-                resources
-                    .guard()
-                    .runComputation(
-                        () -> checkFlight(submission, flight, targetResult),
-                        result -> checkReplacement.accept(flight, result),
-                        handler),
+                findStarts(
+                    submission,
+                    List.of(Objects.requireNonNull(flight.decided())),
+                    starts ->
+                        resources
+                            .guard()
+                            .runComputation(
+                                () ->
+                                    checkFlight(
+                                        submission,
+                                        flight,
+                                        starts.hasStarted(flightId),
+                                        targetResult),
+                                result -> checkReplacement.accept(flight, result),
+                                handler),
+                    handler),
             handler::onError));
   }
 
-  private Result checkFlight(Submission submission, PlanState state, Result targetResult) {
+  private Result checkFlight(
+      Submission submission, PlanState state, boolean hasStarted, Result targetResult) {
     DecidedPlan flight = Objects.requireNonNull(state.decided());
     requireOwner("contingency_for", submission, flight);
     if (flight.verdict().status() != Status.ADMITTED) {
@@ -262,7 +324,10 @@ final class SubmissionChecker {
 
     return targetResult.addCheck(() ->
         Contingencies.validateFlight(
-            submission.encodedPlan().decodePlan(), flight.plan().decodePlan(), getNowNanos()));
+            submission.encodedPlan().decodePlan(),
+            flight.plan().decodePlan(),
+            hasStarted,
+            getNowNanos()));
   }
 
   private long getNowNanos() {

@@ -2,6 +2,7 @@ package com.nightjar.skyway.cli.user;
 
 import static com.nightjar.skyway.cli.user.SecureCluster.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.CommandResult;
@@ -9,8 +10,11 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -111,6 +115,30 @@ class PreemptionClusterTest {
     assertThat(authority.findPlans("authority", emergency.reference())).hasSize(1);
   }
 
+  @Test
+  void amendmentOfStartedFlightSparesTargetThatStartsMeanwhile() throws IOException {
+    long nowSeconds = Instant.now().getEpochSecond();
+    PlanId earlier =
+        clients
+            .submitPlan(
+                moveStart(createFlight("authority", "patrol", 38, 1, false), nowSeconds - 60))
+            .id();
+    Plan route = createEmergency(39);
+    Plan emergency = route.withEffects(route.reservations(), List.of(), List.of(earlier));
+    clients.submitPlan(createFlight("acme", "later", 39, 4, false));
+    Plan sent = interceptSubmission(emergency, plan -> plan.replaces().size() == 2);
+    PlanId started =
+        clients
+            .submitPlan(moveStart(createFlight("acme", "started", 40, 1, false), nowSeconds - 60))
+            .id();
+
+    assertThatThrownBy(() ->
+            clients.submitPlan(
+                sent.withEffects(sent.reservations(), List.of(), List.of(earlier, started))))
+        .hasMessageContaining("\"started\" of operator \"acme\", which started");
+    assertThat(clients.submitPlan(sent).active()).isTrue();
+  }
+
   /** Returns the first plan of a run that {@code isSelected} accepts. It is not saved. */
   private static Plan interceptSubmission(Plan emergency, Predicate<Plan> isSelected)
       throws IOException {
@@ -136,6 +164,18 @@ class PreemptionClusterTest {
 
   private static Plan createEmergency(int latitude) {
     return createFlight("authority", "medevac " + latitude, latitude, 1, true);
+  }
+
+  private static Plan moveStart(Plan flight, long startSeconds) {
+    Reservation reservation = flight.reservations().getFirst();
+    return flight.withEffects(
+        List.of(
+            new Reservation(
+                reservation.cells(),
+                reservation.layerMask(),
+                Window.ofSeconds(startSeconds, reservation.window().getEndSeconds()))),
+        List.of(),
+        List.of());
   }
 
   private static List<PlanId> fillCell(int latitude) {

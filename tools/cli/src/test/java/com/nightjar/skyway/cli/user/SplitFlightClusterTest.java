@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
@@ -11,6 +12,7 @@ import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -150,6 +152,18 @@ class SplitFlightClusterTest {
   }
 
   @Test
+  void nodeSparesLaterPartAndItsAmendment() throws IOException {
+    List<Plan> parts = createParts(28, -60, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    Plan last = parts.getLast();
+    PlanId id = authority.computePlanId(last);
+
+    assertWithdrawalRefused(id);
+    assertWithdrawalRefused(
+        clients.submitPlan(last.withEffects(last.reservations(), List.of(), List.of(id))).id());
+  }
+
+  @Test
   void closureWithdrawsAllPartsOfUnstartedFlight() throws IOException {
     List<Plan> parts = createParts(29, 1800, 3, false);
     assertThat(runSubmit(parts).exitCode()).isZero();
@@ -170,6 +184,20 @@ class SplitFlightClusterTest {
   }
 
   @Test
+  void flightThatIsDelayedInTheAirStaysStarted() throws IOException {
+    Plan flight = createParts(30, -60, 1, false).getFirst();
+    PlanId id = delayFlight(delayFlight(clients.submitPlan(flight).id()));
+
+    assertWithdrawalRefused(id);
+    runAllWithdrawals(authority.readPlan(id).plan());
+
+    assertThat(clients.listActiveIds(flight)).containsExactly(id);
+    assertThat(
+            cluster.runAs(flight.operator(), "declare", id.toString(), "--at=30,-100").exitCode())
+        .isZero();
+  }
+
+  @Test
   void flightThatIsDelayedOnTheGroundIsWithdrawn() throws IOException {
     Plan flight = createParts(31, 1800, 1, false).getFirst();
     delayFlight(clients.submitPlan(flight).id());
@@ -185,6 +213,14 @@ class SplitFlightClusterTest {
     return clients
         .submitPlan(authority.prepareAmendments(id).shiftFlight("survey", Duration.ofMinutes(5)))
         .id();
+  }
+
+  private static void assertWithdrawalRefused(PlanId id) {
+    assertThatThrownBy(() ->
+            clients.submitPlan(
+                CancelCommand.createCancellation("authority", "withdrawal", List.of(id))
+                    .withOptions(new Plan.Options(RuleVersion.CURRENT, null, null, true))))
+        .hasMessageContaining("which started");
   }
 
   private static void runAllWithdrawals(Plan part) throws IOException {

@@ -1,0 +1,26 @@
+# The airspace of a drone in the air is given away
+
+Reports: clients 1, rules 2, layout 3, rules 14
+Status: fixed
+
+Independent testers (models) of the clients, the rules and layout changes saw `close-area --withdraw`, `submit --preempt` and
+`operator plans --withdraw` take the later parts of a split flight that had taken off. A flight that was delayed in the air was
+withdrawn too, and could not declare a stray.
+
+"Started" was judged by the first reservation of one plan.
+
+A later part now states `flight_start`. The id omits it, so a file that is imported or submitted again gives the same plans as before.
+For an amendment, `FlightStarts` follows the operator's earlier plans: one that had started when it was replaced gives the start. That
+needs no field, so it also covers stored and hand-written amendments. The node makes that start the deadline of `unless_started`, and
+uses it for declarations.
+
+Stored parts lack the field. The commands therefore also look up a flight's other parts by its reference (`SavedFlights`), and withdraw
+all in one plan or none. If no node can read some shard at all, they go on without that lookup, so that an emergency in a healthy shard
+does not wait. A later part that 0.2.0 saved is then unprotected, as it is against a hand-written withdrawal.
+
+Tests: `SplitFlightClusterTest.withdrawalsSpareLaterPartsOfStartedFlight`, `nodeSparesLaterPartAndItsAmendment`,
+`closureWithdrawsAllPartsOfUnstartedFlight` and `flightThatIsDelayedInTheAirStaysStarted`.
+
+Cost: data format 3, one listing for each withdrawn flight and one read for each earlier plan of it (unmeasured). Where the
+cluster cannot know, a flight counts as started: if it was postponed after its start without taking off, or if it is a postponed later part
+whose `flight_start` has passed.

@@ -11,19 +11,23 @@ import java.util.zip.CRC32C;
  * The frame format, big-endian. The connection's {@link Preamble} carries its version.
  *
  * <pre>
- * int32 payload length | int32 CRC32C of the rest | int8 category | int64 sequence | payload
+ * int32 payload length | int32 its complement | int32 CRC32C of the rest | int8 category
+ * | int64 sequence | payload
  * </pre>
+ *
+ * <p>A damaged length is refused at once, because the wait for its bytes would block the link.
  */
 final class Frames {
-  static final int HEADER_BYTES = 17;
+  static final int HEADER_BYTES = 21;
   static final int MAX_PAYLOAD_BYTES = MessageCategory.MAX_MESSAGE_BYTES;
 
   /** The sequence number of a frame that only shows that the connection works. */
   static final long KEEPALIVE_SEQUENCE = -1;
 
-  private static final int CHECKSUM_OFFSET = 4;
-  private static final int CATEGORY_OFFSET = 8;
-  private static final int SEQUENCE_OFFSET = 9;
+  private static final int COMPLEMENT_OFFSET = 4;
+  private static final int CHECKSUM_OFFSET = 8;
+  private static final int CATEGORY_OFFSET = 12;
+  private static final int SEQUENCE_OFFSET = 13;
   private static final MessageCategory[] CATEGORIES = MessageCategory.values();
 
   private Frames() {}
@@ -39,7 +43,12 @@ final class Frames {
           "a payload of " + length + " bytes exceeds the limit of " + MAX_PAYLOAD_BYTES);
     }
     ByteBuf frame = ByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + length);
-    frame.writeInt(length).writeInt(0).writeByte(category.ordinal()).writeLong(sequence);
+    frame
+        .writeInt(length)
+        .writeInt(~length)
+        .writeInt(0)
+        .writeByte(category.ordinal())
+        .writeLong(sequence);
     frame.writeBytes(payload.duplicate());
     return frame.setInt(CHECKSUM_OFFSET, computeChecksum(frame, 0, length));
   }
@@ -57,6 +66,9 @@ final class Frames {
     if (length < 0 || length > maxPayloadBytes) {
       throw new CorruptedFrameException(
           "frame length " + length + " is not between 0 and " + maxPayloadBytes);
+    }
+    if (input.getInt(input.readerIndex() + COMPLEMENT_OFFSET) != ~length) {
+      throw new CorruptedFrameException("frame length " + length + " has a wrong complement");
     }
     return input.readableBytes() >= HEADER_BYTES + length;
   }

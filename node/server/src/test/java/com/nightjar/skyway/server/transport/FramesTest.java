@@ -44,6 +44,14 @@ final class FramesTest {
     assertThatThrownBy(() -> Frames.hasFrame(header, 999)).hasMessageContaining("length 1000");
   }
 
+  @Property(seed = "4")
+  void refusesDamagedLengthBeforeThePayloadArrives(@ForAll @IntRange(max = 31) int bitIndex) {
+    ByteBuf frame = Unpooled.wrappedBuffer(encodeFrame(MessageCategory.LIVE, 5, new byte[100]));
+    frame.setInt(0, frame.getInt(0) ^ (1 << bitIndex));
+    assertThatThrownBy(() -> Frames.hasFrame(frame, Frames.MAX_PAYLOAD_BYTES))
+        .isInstanceOf(CorruptedFrameException.class);
+  }
+
   private static byte[] encodeFrame(MessageCategory category, long sequence, byte[] payload) {
     ByteBuf frame = Frames.encodeFrame(category, sequence, ByteBuffer.wrap(payload));
     byte[] bytes = ByteBufUtil.getBytes(frame);

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import java.nio.charset.StandardCharsets;
@@ -13,9 +15,18 @@ import org.jspecify.annotations.Nullable;
  * @param node the name of the node that answers
  * @param generation rises with each layout change
  * @param sessionKey see {@link Layout#sessionKey}
+ * @param lostRanges the positions that restores have lost
  */
 public record ClusterAnswer(
-    String node, Topology topology, ShardMap shardMap, int generation, @Nullable UUID sessionKey) {
+    String node,
+    Topology topology,
+    ShardMap shardMap,
+    int generation,
+    @Nullable UUID sessionKey,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<PositionRange> lostRanges) {
+
+  /** The positions strictly between two others. */
+  public record PositionRange(String after, String before) {}
 
   /** Returns the key under which a client stores its session with this cluster. */
   public UUID resolveSessionKey() {
@@ -25,7 +36,7 @@ public record ClusterAnswer(
   /**
    * A derived key leaves out the addresses of all nodes but one, which tells test clusters apart.
    */
-  static UUID resolveSessionKey(@Nullable UUID inheritedKey, Topology topology) {
+  public static UUID resolveSessionKey(@Nullable UUID inheritedKey, Topology topology) {
     if (inheritedKey != null) {
       return inheritedKey;
     }

@@ -64,18 +64,22 @@ final class ClusterCaller {
         type);
   }
 
-  <T> T sendWrite(PlanId id, String target, byte[] body, Class<T> type) {
+  <T> T sendWrite(PlanId id, String target, byte[] body, Class<T> type, long deadlineNanos) {
     return sendRequest(
-        listHomeEndpoints(id), new ApiRequest(target, body, session.getToken(), true), type);
+        listHomeEndpoints(id),
+        new ApiRequest(target, body, session.getToken(), true),
+        type,
+        deadlineNanos);
   }
 
-  PlanAnswer readPlan(PlanId id, Consistency defaultConsistency) {
+  PlanAnswer readPlan(PlanId id, Consistency defaultConsistency, long deadlineNanos) {
+    String target = createReadTarget("/v1/plans/" + id, defaultConsistency);
     PlanAnswer answer =
-        sendRead(
+        sendRequest(
             listHomeEndpoints(id),
-            createReadTarget("/v1/plans/" + id, defaultConsistency),
-            null,
-            PlanAnswer.class);
+            new ApiRequest(target, null, session.getToken(), false),
+            PlanAnswer.class,
+            deadlineNanos);
     session.advanceToken(Objects.requireNonNullElse(answer.position(), ""));
     return answer;
   }
@@ -95,6 +99,12 @@ final class ClusterCaller {
   }
 
   private <T> T sendRequest(List<URI> endpoints, ApiRequest request, Class<T> type) {
-    return RequestSender.parseAnswer(sender.sendRequest(endpoints, request).body(), type);
+    return sendRequest(endpoints, request, type, sender.createDeadlineNanos());
+  }
+
+  private <T> T sendRequest(
+      List<URI> endpoints, ApiRequest request, Class<T> type, long deadlineNanos) {
+    return RequestSender.parseAnswer(
+        sender.sendRequest(endpoints, request, deadlineNanos).body(), type);
   }
 }

@@ -2,6 +2,8 @@ package com.nightjar.skyway.client;
 
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +42,7 @@ public final class Feed implements AutoCloseable {
   }
 
   private final RequestSender sender;
-  private final List<URI> endpoints;
+  private final LayoutCache layout;
   private final Session session;
   private final @Nullable String consistency;
 
@@ -48,12 +51,14 @@ public final class Feed implements AutoCloseable {
 
   private @Nullable String position;
   private @Nullable FeedEvent firstEvent;
+  private boolean isSessionChecked;
+  private String endReason = "";
   private volatile Connection connection;
   private volatile boolean isClosed;
 
   Feed(
       RequestSender sender,
-      List<URI> endpoints,
+      LayoutCache layout,
       Session session,
       Duration idleTimeout,
       @Nullable String consistency,
@@ -62,13 +67,14 @@ public final class Feed implements AutoCloseable {
     this.consistency = consistency;
     this.idleTimeout = idleTimeout;
     this.sender = sender;
-    this.endpoints = endpoints;
+    this.layout = layout;
     position = after;
-    connection = openConnection(sender, endpoints, consistency, after);
+    connection = openConnection();
   }
 
   /** Reads the position of a feed that starts now, so that a failure cannot move its start. */
   void awaitPosition() throws InterruptedException {
+    checkSession();
     if (position == null) {
       firstEvent = takeEvent();
     }
@@ -78,19 +84,26 @@ public final class Feed implements AutoCloseable {
    * Blocks until the next event, which may be a progress event. Its position resumes the feed.
    *
    * @return null once the feed is closed
-   * @throws RequestException if no node accepts the feed within the timeout
+   * @throws RequestException if no node sends an event within the timeout
    */
   public @Nullable FeedEvent takeEvent() throws InterruptedException {
+    long deadlineNanos = sender.createDeadlineNanos();
     while (!isClosed) {
       FeedEvent event = firstEvent;
       firstEvent = null;
       if (event != null) {
         return event;
       }
+      checkSession();
       event = readEvent();
       if (event == null) {
-        reopenConnection();
-      } else if (acceptEvent(event)) {
+        reopenConnection(deadlineNanos);
+        continue;
+      }
+      deadlineNanos = sender.createDeadlineNanos();
+      // Keeps the addresses current for the next failover.
+      var _ = layout.getView();
+      if (acceptEvent(event)) {
         return event;
       }
     }
@@ -116,28 +129,48 @@ public final class Feed implements AutoCloseable {
     return true;
   }
 
-  private void reopenConnection() throws InterruptedException {
+  private void reopenConnection(long deadlineNanos) throws InterruptedException {
     connection.closeBody();
     RequestSender.sleepWithJitter(RECONNECT_DELAY);
     if (!isClosed) {
       sender.reportFailure(connection.endpoint());
-      connection = openConnection(sender, endpoints, consistency, position);
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new RequestException(
+            ErrorCode.UNAVAILABLE,
+            "no node has sent an event within the timeout; the feed of %s ended with %s"
+                .formatted(connection.endpoint(), endReason));
+      }
+      connection = openConnection();
     }
     if (isClosed) {
       connection.closeBody();
     }
   }
 
-  private static Connection openConnection(
-      RequestSender sender,
-      List<URI> endpoints,
-      @Nullable String consistency,
-      @Nullable String after) {
+  /**
+   * A feed with the session would wait for every shard. So another request checks that no restore
+   * has lost the session, before an event advances it.
+   */
+  private void checkSession() {
+    String token = session.getToken();
+    if (!isSessionChecked && !token.isEmpty()) {
+      var _ =
+          sender.sendRequest(listEndpoints(), new ApiRequest("/v1/cluster", null, token, false));
+    }
+    isSessionChecked = true;
+  }
+
+  private List<URI> listEndpoints() {
+    return layout.getView().router().listAllEndpoints();
+  }
+
+  private Connection openConnection() {
+    isSessionChecked = false;
     HttpResponse<InputStream> response =
         sender.openStream(
-            endpoints,
+            listEndpoints(),
             new ApiRequest(
-                ApiRequest.createTarget("/v1/feed", "after", after, "consistency", consistency),
+                ApiRequest.createTarget("/v1/feed", "after", position, "consistency", consistency),
                 null,
                 "",
                 false));
@@ -153,10 +186,13 @@ public final class Feed implements AutoCloseable {
    */
   private @Nullable FeedEvent readEvent() {
     StringBuilder data = new StringBuilder();
+    endReason = "no error event";
     try {
       for (String line = readLine(); line != null; line = readLine()) {
         if (line.startsWith(EVENT_PREFIX)
             && line.substring(EVENT_PREFIX.length()).strip().equals("error")) {
+          endReason =
+              "the error " + Objects.toString(readLine(), "").replaceFirst(DATA_PREFIX + " ?", "");
           return null;
         } else if (line.startsWith(DATA_PREFIX)) {
           data.append(line, DATA_PREFIX.length(), line.length());

@@ -58,7 +58,7 @@ final class LayoutCache {
     for (Constraint constraint : plan.constraints()) {
       if (constraint instanceof Constraint.CorridorConstraint clause
           && !hasCorridors(airspace, clause.corridors())) {
-        refreshView();
+        view = readView(requestCluster());
         return view.airspace();
       }
     }
@@ -76,14 +76,22 @@ final class LayoutCache {
 
   private void refreshView() {
     try {
-      HttpResponse<byte[]> response =
-          requestDocument(view.router().listAllEndpoints(), "/v1/cluster");
-      if (parseCluster(response).generation() != view.cluster().generation()) {
+      HttpResponse<byte[]> response = requestCluster();
+      ClusterAnswer cluster = parseCluster(response);
+      ClusterAnswer known = view.cluster();
+      // A restored or resharded cluster starts again at generation 0.
+      if (cluster.generation() != known.generation()
+          || !cluster.topology().equals(known.topology())
+          || !cluster.shardMap().equals(known.shardMap())) {
         view = readView(response);
       }
     } catch (RequestException _) {
       // The caller's own requests report an unreachable cluster.
     }
+  }
+
+  private HttpResponse<byte[]> requestCluster() {
+    return requestDocument(view.router().listAllEndpoints(), "/v1/cluster");
   }
 
   private View readView(HttpResponse<byte[]> response) {

@@ -36,7 +36,8 @@ final class NodeCaller {
               HttpResponse.BodyHandlers.ofByteArray(),
               config.attemptTimeout());
       if (response.statusCode() / 100 != 2) {
-        throw RequestSender.parseError(response.statusCode(), response.body());
+        throw RequestSender.parseError(
+            response.statusCode(), response.body(), /* isWrite= */ false);
       }
       return RequestSender.parseAnswer(response.body(), answerType);
     } catch (IOException error) {

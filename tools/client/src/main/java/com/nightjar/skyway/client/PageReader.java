@@ -63,7 +63,7 @@ final class PageReader {
   }
 
   /** Adds listed plans to the session, so that any node finds them when a plan replaces them. */
-  List<ListedPlan> observePlans(List<ListedPlan> plans) {
+  private List<ListedPlan> observePlans(List<ListedPlan> plans) {
     if (!plans.isEmpty()) {
       session.advanceToken(plans.getLast().position());
     }

@@ -54,14 +54,15 @@ final class PlanSubmitter implements AutoCloseable {
   }
 
   FlightAnswer submitFlight(Plan flight, Duration maxDelay) {
-    acquirePermit();
+    long deadlineNanos = acquirePermit();
     try {
       FlightAnswer answer =
           caller.sendWrite(
               caller.computePlanId(flight),
               ApiRequest.createTarget("/v1/flights", "max_delay_seconds", maxDelay.toSeconds()),
               AnswerJson.formatAnswer(Map.of("plan", flight)),
-              FlightAnswer.class);
+              FlightAnswer.class,
+              deadlineNanos);
       SubmitAnswer verdict = Objects.requireNonNull(answer.verdict());
       session.advanceToken(verdict.session());
       requireUnreplaced(flight, verdict);
@@ -86,6 +87,7 @@ final class PlanSubmitter implements AutoCloseable {
 
   /** Returns the time until which the submission waits for its verdict. */
   private long acquirePermit() {
+    long deadlineNanos = System.nanoTime() + config.timeout().toNanos();
     try {
       if (!inFlightPermits.tryAcquire(config.timeout().toNanos(), TimeUnit.NANOSECONDS)) {
         throw new RequestException(
@@ -93,7 +95,7 @@ final class PlanSubmitter implements AutoCloseable {
             "%d submissions are still unfinished after %s; the plan was not sent"
                 .formatted(config.maxInFlightCount(), config.timeout()));
       }
-      return System.nanoTime() + config.timeout().toNanos();
+      return deadlineNanos;
     } catch (InterruptedException error) {
       throw RequestSender.createInterruption();
     }
@@ -110,7 +112,8 @@ final class PlanSubmitter implements AutoCloseable {
               caller.computePlanId(plan),
               target,
               PlanWriter.DEFAULT.formatPlan(plan),
-              SubmitAnswer.class);
+              SubmitAnswer.class,
+              deadlineNanos);
       session.advanceToken(answer.session());
       if (answer.status() == PlanStatus.PENDING) {
         answer = pollVerdict(answer, deadlineNanos);
@@ -129,11 +132,12 @@ final class PlanSubmitter implements AutoCloseable {
     }
   }
 
-  /** The plan is saved, so a failed read leaves it pending and does not fail the submission. */
+  /** The plan is saved, so a failed read leaves it pending, unless a restore has lost it. */
   private SubmitAnswer pollVerdict(SubmitAnswer acknowledgement, long deadlineNanos) {
     try {
       while (deadlineNanos - System.nanoTime() > 0) {
-        PlanAnswer answer = caller.readPlan(acknowledgement.id(), Consistency.DEFAULT);
+        PlanAnswer answer =
+            caller.readPlan(acknowledgement.id(), Consistency.DEFAULT, deadlineNanos);
         if (answer.status() != PlanStatus.PENDING) {
           return new SubmitAnswer(
               answer.id(),
@@ -149,6 +153,9 @@ final class PlanSubmitter implements AutoCloseable {
       }
       return acknowledgement;
     } catch (RequestException error) {
+      if (error.getCode() == ErrorCode.HISTORY_LOST) {
+        throw error;
+      }
       return acknowledgement;
     } catch (InterruptedException error) {
       Thread.currentThread().interrupt();

@@ -13,15 +13,16 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -38,6 +39,9 @@ final class RequestSender {
 
   private static final int MIN_RETRY_BURST = 32;
   private static final Duration ROUND_DELAY = Duration.ofMillis(250);
+
+  /** A gateway gives these instead of forwarding. Its other errors say nothing about the plan. */
+  private static final Set<Integer> GATEWAY_REFUSAL_STATUSES = Set.of(401, 403, 413, 429);
 
   private final ClientConfig config;
   private final HttpTransport transport;
@@ -57,8 +61,18 @@ final class RequestSender {
 
   /** Returns a 2xx response, or raises {@link RequestException}. */
   HttpResponse<byte[]> sendRequest(List<URI> endpoints, ApiRequest request) {
-    return new Exchange<>(request, HttpResponse.BodyHandlers.ofByteArray(), body -> body)
+    return sendRequest(endpoints, request, createDeadlineNanos());
+  }
+
+  HttpResponse<byte[]> sendRequest(List<URI> endpoints, ApiRequest request, long deadlineNanos) {
+    return new Exchange<>(
+            request, HttpResponse.BodyHandlers.ofByteArray(), body -> body, deadlineNanos)
         .sendUntilAnswered(endpoints);
+  }
+
+  /** Returns the {@link System#nanoTime} at which a call that starts now times out. */
+  long createDeadlineNanos() {
+    return System.nanoTime() + config.timeout().toNanos();
   }
 
   /** Returns a 2xx response whose body the caller reads and closes. */
@@ -69,7 +83,11 @@ final class RequestSender {
                 ? HttpResponse.BodySubscribers.ofInputStream()
                 : HttpResponse.BodySubscribers.mapping(
                     HttpResponse.BodySubscribers.ofByteArray(), ByteArrayInputStream::new);
-    return new Exchange<>(request, handler, body -> ((ByteArrayInputStream) body).readAllBytes())
+    return new Exchange<>(
+            request,
+            handler,
+            body -> ((ByteArrayInputStream) body).readAllBytes(),
+            createDeadlineNanos())
         .sendUntilAnswered(endpoints);
   }
 
@@ -103,19 +121,24 @@ final class RequestSender {
     return new RequestException(ErrorCode.UNAVAILABLE, "the request was interrupted");
   }
 
-  static RequestException parseError(int statusCode, byte[] body) {
+  static RequestException parseError(int statusCode, byte[] body, boolean isWrite) {
     try {
       ErrorAnswer answer = AnswerJson.parseAnswer(body, ErrorAnswer.class);
-      if (answer != null && answer.error() != null) {
+      if (answer != null && answer.error() != null && isApiName(answer.error().code())) {
         return answer.toException(statusCode);
       }
     } catch (IOException _) {
-      // A proxy or another service answered; the status is all that is known.
+      // A gateway or another service answered; the status is all that is known.
     }
-    return new ErrorAnswer(
-            new ErrorAnswer.Detail(
-                "", "HTTP status " + statusCode + " without a Skyway error body"))
-        .toException(statusCode);
+    String message = "HTTP status " + statusCode + " without a Skyway error body";
+    return GATEWAY_REFUSAL_STATUSES.contains(statusCode)
+        ? new ErrorAnswer(new ErrorAnswer.Detail("", message)).toException(statusCode)
+        : new RequestException(
+            isWrite ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE, message);
+  }
+
+  private static boolean isApiName(@Nullable String name) {
+    return Stream.of(ErrorCode.values()).anyMatch(code -> code.getApiName().equals(name));
   }
 
   static String describeFailure(URI endpoint, IOException error) {
@@ -146,10 +169,12 @@ final class RequestSender {
     failureNanosByEndpoint
         .values()
         .removeIf(failureNanos -> nowNanos - failureNanos > SUSPICION_NANOS);
-    Map<Boolean, List<URI>> groups =
-        endpoints.stream().collect(Collectors.partitioningBy(failureNanosByEndpoint::containsKey));
-    return Stream.of(false, true)
-        .flatMap(isSuspected -> groups.getOrDefault(isSuspected, List.of()).stream())
+    // The oldest failure is first among the suspected addresses, so a feed tries each in turn.
+    Map<URI, Long> failureNanos = Map.copyOf(failureNanosByEndpoint);
+    return endpoints.stream()
+        .sorted(
+            Comparator.comparingLong(endpoint ->
+                failureNanos.getOrDefault(endpoint, nowNanos - 2 * SUSPICION_NANOS) - nowNanos))
         .toList();
   }
 
@@ -158,7 +183,7 @@ final class RequestSender {
     private final ApiRequest request;
     private final HttpResponse.BodyHandler<T> handler;
     private final Function<T, byte[]> errorBodyReader;
-    private final long deadlineNanos = System.nanoTime() + config.timeout().toNanos();
+    private final long deadlineNanos;
     private RequestException lastFailure =
         new RequestException(ErrorCode.UNAVAILABLE, "the timeout ended before the first attempt");
     private Duration retryDelay = ROUND_DELAY;
@@ -170,7 +195,9 @@ final class RequestSender {
     Exchange(
         ApiRequest request,
         HttpResponse.BodyHandler<T> handler,
-        Function<T, byte[]> errorBodyReader) {
+        Function<T, byte[]> errorBodyReader,
+        long deadlineNanos) {
+      this.deadlineNanos = deadlineNanos;
       this.request = request;
       this.handler = handler;
       this.errorBodyReader = errorBodyReader;
@@ -240,7 +267,8 @@ final class RequestSender {
         reportFailure(endpoint);
         return null;
       }
-      hasReachedCluster = true;
+      // Another service at a wrong endpoint answers with a client error.
+      hasReachedCluster |= response.statusCode() / 100 != 4 || response.statusCode() == 429;
       hasReachedNode = true;
       if (isSuccess(response.statusCode())) {
         failureNanosByEndpoint.remove(endpoint);
@@ -248,12 +276,15 @@ final class RequestSender {
         return response;
       }
       RequestException failure =
-          parseError(response.statusCode(), errorBodyReader.apply(response.body()));
+          parseError(
+              response.statusCode(), errorBodyReader.apply(response.body()), request.isWrite());
       switch (failure.getCode()) {
         case OVERLOADED -> {}
         case UNAVAILABLE, OUTCOME_UNKNOWN -> reportFailure(endpoint);
         case HISTORY_LOST -> {
-          if (failure.getMessage().startsWith("Skyway-Session")) {
+          // After an unknown outcome the caller gets that instead, so its next call reports the
+          // loss.
+          if (!isPossiblySaved && failure.getMessage().startsWith("Skyway-Session")) {
             lostTokenHandler.accept(request.sessionToken());
           }
           throw failure;

@@ -206,24 +206,28 @@ public final class SkywayClient implements AutoCloseable {
                 ? Map.of("action", "dismiss")
                 : Map.of("action", "revise", "plan", revision));
     ReviewAnswer answer =
-        caller.sendWrite(id, "/v1/plans/" + id + "/review", body, ReviewAnswer.class);
+        caller.sendWrite(
+            id,
+            "/v1/plans/" + id + "/review",
+            body,
+            ReviewAnswer.class,
+            sender.createDeadlineNanos());
     session.advanceToken(answer.session());
     return answer;
   }
 
   /** Reads one plan. An unknown id fails with {@link ErrorCode#NOT_FOUND}. */
   public PlanAnswer readPlan(PlanId id) {
-    return caller.readPlan(id, Consistency.LATEST);
+    return caller.readPlan(id, Consistency.LATEST, sender.createDeadlineNanos());
   }
 
   /** Returns the plans with these labels, in position order. */
   public List<ListedPlan> findPlans(String operator, String reference) {
-    return listings.observePlans(
-        readJson(
-                caller.createReadTarget(
-                    "/v1/plans", Consistency.LATEST, "operator", operator, "reference", reference),
-                ListingAnswer.class)
-            .plans());
+    return listings.readPages(
+        layout.listDefaultEndpoints(),
+        ApiRequest.createTarget("/v1/plans", "operator", operator, "reference", reference),
+        null,
+        Consistency.LATEST);
   }
 
   /** Like {@link #findPlans}, with the content of each plan. */
@@ -397,20 +401,16 @@ public final class SkywayClient implements AutoCloseable {
   public Feed openFeed(@Nullable String after) {
     // A feed ends when its node is out of date, so only the choice of local state matters to it.
     String consistency = config.consistency() == Consistency.LOCAL ? "local" : null;
-    Feed feed =
-        new Feed(
-            sender,
-            layout.listDefaultEndpoints(),
-            session,
-            config.attemptTimeout(),
-            consistency,
-            after);
+    Feed feed = new Feed(sender, layout, session, config.attemptTimeout(), consistency, after);
     try {
       feed.awaitPosition();
       return feed;
     } catch (InterruptedException _) {
       feed.close();
       throw RequestSender.createInterruption();
+    } catch (RequestException error) {
+      feed.close();
+      throw error;
     }
   }
 

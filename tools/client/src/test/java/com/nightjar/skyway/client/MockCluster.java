@@ -43,6 +43,7 @@ final class MockCluster implements AutoCloseable {
   final ShardMap shardMap = ShardMap.createHashed(2, new Airspace(AirspaceConfig.DEFAULT));
   volatile Responder responder;
   volatile int healthStatus = 503;
+  volatile AirspaceConfig airspace = AirspaceConfig.DEFAULT;
 
   private final Map<String, HttpServer> serverByNode = new HashMap<>();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -121,10 +122,10 @@ final class MockCluster implements AutoCloseable {
               new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
       switch (request.target()) {
         case "/v1/cluster" ->
-            writeJson(exchange, 200, new ClusterAnswer(node, topology, shardMap, 0, null));
+            writeJson(
+                exchange, 200, new ClusterAnswer(node, topology, shardMap, 0, null, List.of()));
         case "/v1/health" -> writeJson(exchange, healthStatus, Map.of());
-        case "/v1/airspace" ->
-            writeJson(exchange, 200, AirspaceJson.formatAirspace(AirspaceConfig.DEFAULT));
+        case "/v1/airspace" -> writeJson(exchange, 200, AirspaceJson.formatAirspace(airspace));
         default -> {
           requests.add(request);
           responder.writeAnswer(request, exchange);

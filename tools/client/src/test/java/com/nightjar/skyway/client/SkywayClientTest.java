@@ -266,7 +266,7 @@ class SkywayClientTest {
     }
     assertThat(cluster.requests.getFirst().target())
         .isEqualTo(
-            "/v1/plans?operator=acme&reference=a%26operator%3Db+%23%C3%A9%2B&consistency=latest");
+            "/v1/plans?operator=acme&reference=a%26operator%3Db+%23%C3%A9%2B&limit=1000&consistency=latest");
   }
 
   @Test

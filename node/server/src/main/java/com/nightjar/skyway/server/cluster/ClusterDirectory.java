@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.cluster;
 
 import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.JsonOutput;
 import com.nightjar.skyway.api.Layout;
@@ -55,7 +56,11 @@ public final class ClusterDirectory {
     ClusterLayouts layouts = createFirstLayouts(UUID.randomUUID(), topology, airspace, shardMap);
     ClusterManifest manifest =
         new ClusterManifest(
-            layouts.clusterId(), isSecure, hashLayout(layouts.current()), ClusterOrigin.EMPTY);
+            layouts.clusterId(),
+            isSecure,
+            hashLayout(layouts.current()),
+            ClusterOrigin.EMPTY,
+            null);
     ClusterDirectory cluster = new ClusterDirectory(path, manifest, layouts);
     try (Stream<Path> entries = Files.list(Files.createDirectories(path))) {
       if (entries.findAny().isPresent()) {
@@ -104,15 +109,25 @@ public final class ClusterDirectory {
 
   /** Stores the hosts and ports of {@code source}. */
   public ClusterDirectory replaceAddresses(Topology source) throws IOException {
-    ClusterDirectory cluster = withLayouts(layouts.withAddresses(source));
+    // A derived session key depends on the addresses, so it is stored before they change.
+    ClusterManifest newManifest = writeManifest(getOrigin(), getLineage().sessionKey());
+    ClusterDirectory cluster =
+        new ClusterDirectory(path, newManifest, layouts.withAddresses(source));
     cluster.writeConfiguration();
     return cluster;
   }
 
   /** Records the history of a cluster that has not started yet. */
-  public void writeOrigin(ClusterOrigin origin) throws IOException {
-    new ClusterManifest(getClusterId(), isSecure(), manifest.configurationHash(), origin)
-        .writeFile(path.resolve(MANIFEST_FILE_NAME));
+  public void writeOrigin(ClusterOrigin origin, UUID sessionKey) throws IOException {
+    var _ = writeManifest(origin, sessionKey);
+  }
+
+  private ClusterManifest writeManifest(ClusterOrigin origin, UUID sessionKey) throws IOException {
+    ClusterManifest newManifest =
+        new ClusterManifest(
+            getClusterId(), isSecure(), manifest.configurationHash(), origin, sessionKey);
+    newManifest.writeFile(path.resolve(MANIFEST_FILE_NAME));
+    return newManifest;
   }
 
   /**
@@ -162,6 +177,13 @@ public final class ClusterDirectory {
     return layout.generation() == 0
         ? getOrigin()
         : new ClusterOrigin(Positions.ORIGIN, List.of(), getOrigin().lostRanges());
+  }
+
+  public Lineage getLineage() {
+    UUID storedKey =
+        manifest.sessionKey() != null ? manifest.sessionKey() : layouts.current().sessionKey();
+    return new Lineage(
+        ClusterAnswer.resolveSessionKey(storedKey, getTopology()), getOrigin().lostRanges());
   }
 
   public ClusterLayouts getLayouts() {

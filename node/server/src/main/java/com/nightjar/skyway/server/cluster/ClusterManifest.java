@@ -9,19 +9,25 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code cluster.json}.
  *
  * @param configurationHash the hash of the settings that verdicts depend on
+ * @param sessionKey the key of clients' stored sessions, or null while the layout determines it
  */
 record ClusterManifest(
-    UUID clusterId, boolean isSecure, long configurationHash, ClusterOrigin origin) {
-  private static final int FORMAT_VERSION = 2;
+    UUID clusterId,
+    boolean isSecure,
+    long configurationHash,
+    ClusterOrigin origin,
+    @Nullable UUID sessionKey) {
+  private static final int FORMAT_VERSION = 3;
   private static final List<String> REQUIRED_FIELDS =
       List.of("format_version", "cluster_id", "secure", "configuration_hash");
   private static final List<String> FIELDS =
-      Stream.concat(REQUIRED_FIELDS.stream(), Stream.of("origin")).toList();
+      Stream.concat(REQUIRED_FIELDS.stream(), Stream.of("origin", "session_key")).toList();
 
   static ClusterManifest readFile(Path file) throws IOException {
     return JsonInput.parseFile(file, ClusterManifest::readManifest);
@@ -37,6 +43,9 @@ record ClusterManifest(
           generator.writeNumberField("configuration_hash", configurationHash);
           generator.writeFieldName("origin");
           origin.writeJson(generator);
+          if (sessionKey != null) {
+            generator.writeStringField("session_key", sessionKey.toString());
+          }
           generator.writeEndObject();
         });
     ClusterFileWriter.writePublicFile(file, new String(json, StandardCharsets.UTF_8) + "\n");
@@ -47,6 +56,7 @@ record ClusterManifest(
     boolean isSecure = true;
     long configurationHash = 0;
     ClusterOrigin origin = ClusterOrigin.EMPTY;
+    UUID sessionKey = null;
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -55,11 +65,12 @@ record ClusterManifest(
         case "secure" -> isSecure = input.readBoolean();
         case "configuration_hash" -> configurationHash = input.readLong(0, Long.MAX_VALUE);
         case "origin" -> origin = ClusterOrigin.readJson(input);
+        case "session_key" -> sessionKey = input.readUuid();
         default -> throw fields.createUnhandled();
       }
     }
     fields.requireFields(REQUIRED_FIELDS);
-    return new ClusterManifest(clusterId, isSecure, configurationHash, origin);
+    return new ClusterManifest(clusterId, isSecure, configurationHash, origin, sessionKey);
   }
 
   private static void requireKnownVersion(int version) {

@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.LayoutService;
@@ -21,12 +22,14 @@ final class LayoutEndpoints {
 
   private final LayoutService layouts;
   private final String nodeName;
+  private final Lineage lineage;
   private final Executor workers;
   private volatile @Nullable ClusterDocument clusterDocument;
 
   LayoutEndpoints(ApiServices services) {
     layouts = services.config().layouts();
     nodeName = services.config().nodeName();
+    lineage = services.config().lineage();
     workers = services.workers();
   }
 
@@ -40,7 +43,8 @@ final class LayoutEndpoints {
               layout.topology(),
               layout.shardMap(),
               layout.generation(),
-              layout.sessionKey());
+              lineage.sessionKey(),
+              lineage.formatLostRanges());
       document = new ClusterDocument(layout.id(), ByteBuffer.wrap(AnswerJson.formatAnswer(answer)));
       clusterDocument = document;
     }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.maintenance;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.storage.StoreBase;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link History} in backups or archive files, each of which starts where the previous one
@@ -92,6 +94,11 @@ public final class BackupChain implements History {
   @Override
   public StoreBase getBase() {
     return files.getFirst().getBase();
+  }
+
+  @Override
+  public @Nullable Lineage findLineage() {
+    return files.getLast().findLineage();
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.storage.DurableFiles;
 import com.nightjar.skyway.storage.StoreBase;
 import java.io.DataInputStream;
@@ -20,6 +21,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link History} in one file, independent of regions and shards.
@@ -39,6 +41,7 @@ public final class BackupFile implements History {
   private final long through;
   private final Airspace airspace;
   private final int version;
+  private final @Nullable Lineage lineage;
   private final StoreBase base;
   private final boolean isIncremental;
 
@@ -52,6 +55,7 @@ public final class BackupFile implements History {
       this.airspace = AirspaceJson.parseAirspace(header.readBytes());
       base = version == 1 ? StoreBase.NONE : StoreBase.readFrom(header);
       isIncremental = version > 1 && header.readBoolean();
+      lineage = version > 2 ? header.readOptional(Lineage::readFrom) : null;
     }
   }
 
@@ -95,6 +99,11 @@ public final class BackupFile implements History {
   }
 
   @Override
+  public @Nullable Lineage findLineage() {
+    return lineage;
+  }
+
+  @Override
   public String toString() {
     return file.toString();
   }
@@ -132,6 +141,7 @@ public final class BackupFile implements History {
     chunk.writeBytes(AirspaceJson.formatAirspace(history.getAirspace().getConfig()));
     history.getBase().writeTo(chunk);
     chunk.writeBoolean(history.isIncremental());
+    chunk.writeOptional(history.findLineage(), Lineage::writeTo);
     writeChunk(output, chunk);
     StateSummary summary =
         history.scanPlans(

@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.security.IssuerFiles;
 import com.nightjar.skyway.storage.DataDirectory;
@@ -187,15 +188,17 @@ public record ClusterBuilder(
               stores.forEach(PlanStore::requestCheckpoint);
             }
           });
-      ClusterOrigin origin = createOrigin(history, stores);
+      Lineage lineage =
+          Objects.requireNonNullElseGet(history.findLineage(), predecessor::getLineage);
+      ClusterOrigin origin = createOrigin(history, lineage, stores);
       stores.forEach(store -> store.advanceThrough(origin.position()));
-      cluster.writeOrigin(origin);
+      cluster.writeOrigin(origin, lineage.sessionKey());
       return summary;
     }
   }
 
   /** A restored cluster starts at the present, so it never issues a position that was lost. */
-  private ClusterOrigin createOrigin(History history, List<PlanStore> stores) {
+  private ClusterOrigin createOrigin(History history, Lineage lineage, List<PlanStore> stores) {
     long through = history.getThrough();
     long position = through;
     // The backup may come from another cluster, to which a range does not apply.
@@ -209,6 +212,8 @@ public record ClusterBuilder(
                         !store
                             .getSummary(range.after())
                             .equals(store.getSummary(range.before())))));
+    lostRanges.removeAll(lineage.lostRanges());
+    lostRanges.addAll(lineage.lostRanges());
     if (history.mayLackLaterPlans()) {
       long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
       position = Math.max(through, Positions.createPosition(nowMicros, 0));

@@ -4,8 +4,10 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.storage.StoreBase;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The decided plans of a cluster from a base through one position. It can be scanned repeatedly.
@@ -47,6 +49,11 @@ public interface History {
   /** Returns the position above which no plan is omitted. */
   default long getAfter() {
     return getBase().range().through();
+  }
+
+  /** Returns null if the source does not record it, as a backup before format 3. */
+  default @Nullable Lineage findLineage() {
+    return null;
   }
 
   /** Returns whether it also omits plans that a cluster needs. */

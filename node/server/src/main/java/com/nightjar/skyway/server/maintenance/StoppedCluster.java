@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replication.LogInspector;
 import com.nightjar.skyway.replication.Replicators;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DiskPlanStore;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The {@link History} in the data directories of a stopped cluster. They stay locked until {@link
@@ -38,6 +40,7 @@ public final class StoppedCluster implements History, Closeable {
   private final Path dataRoot;
   private final List<DiskPlanStore> stores = new ArrayList<>();
   private final Resources resources = new Resources();
+  private long through;
 
   /** Opens the directories in {@code dataRoot} that are named after the nodes. */
   public StoppedCluster(ClusterDirectory cluster, Path dataRoot) throws IOException {
@@ -47,6 +50,8 @@ public final class StoppedCluster implements History, Closeable {
       for (int shard = 0; shard < cluster.getTopology().getShardCount(); shard++) {
         openShard(shard);
       }
+      // No shard has a plan above its own position, so the highest position holds for all.
+      through = streamShardPositions().max().orElseThrow();
     } catch (IOException | RuntimeException exception) {
       resources.close();
       throw exception;
@@ -58,10 +63,30 @@ public final class StoppedCluster implements History, Closeable {
     return cluster.getAirspace();
   }
 
-  /** No shard has a plan above its own position, so the highest position holds for all. */
   @Override
   public long getThrough() {
-    return stores.stream().mapToLong(DiskPlanStore::getDurableThrough).max().orElseThrow();
+    return through;
+  }
+
+  /**
+   * Ends the history at the position of the shard that stopped first, from which that shard resumes
+   * if the cluster starts again. It refuses data with a later plan.
+   */
+  public void excludeUnissuedPositions() throws IOException {
+    through = streamShardPositions().min().orElseThrow();
+    for (DiskPlanStore store : stores) {
+      if (!store.getSummary(through).equals(store.getSummary(Long.MAX_VALUE))) {
+        throw new IOException(
+            ("a shard stopped at position %s, and another has later plans."
+                    + " Start the cluster, stop the clients, wait 10 s, and stop it again")
+                .formatted(Positions.formatPosition(through)));
+      }
+    }
+  }
+
+  @Override
+  public Lineage findLineage() {
+    return cluster.getLineage();
   }
 
   @Override
@@ -92,6 +117,15 @@ public final class StoppedCluster implements History, Closeable {
   @Override
   public void close() throws IOException {
     resources.close();
+  }
+
+  private LongStream streamShardPositions() {
+    long[] positions = new long[cluster.getTopology().getShardCount()];
+    for (int partition = 0; partition < stores.size(); partition++) {
+      int shard = cluster.getShardMap().getPartitionShard(partition);
+      positions[shard] = Math.max(positions[shard], stores.get(partition).getDurableThrough());
+    }
+    return LongStream.of(positions);
   }
 
   private void openShard(int shard) throws IOException {

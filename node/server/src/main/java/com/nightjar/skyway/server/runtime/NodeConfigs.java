@@ -112,6 +112,7 @@ final class NodeConfigs {
     return new ApiConfig(
         layouts,
         cluster.getOrigin().position(),
+        cluster.getLineage(),
         settings.nodeName(),
         getListenHost(getNode(layouts.getServingLayout())),
         loadApiSecurity());

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record ApiConfig(
     LayoutService layouts,
     long originPosition,
+    Lineage lineage,
     String nodeName,
     String listenHost,
     @Nullable ApiSecurity security,
@@ -26,12 +28,14 @@ public record ApiConfig(
   public ApiConfig(
       LayoutService layouts,
       long originPosition,
+      Lineage lineage,
       String nodeName,
       String listenHost,
       @Nullable ApiSecurity security) {
     this(
         layouts,
         originPosition,
+        lineage,
         nodeName,
         listenHost,
         security,

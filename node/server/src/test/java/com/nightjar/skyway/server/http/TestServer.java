@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.cluster.TokenKeys;
 import com.nightjar.skyway.server.security.ApiSecurity;
@@ -73,6 +74,7 @@ public final class TestServer implements AutoCloseable {
         new ApiConfig(
             new FixedLayout(topology, AIRSPACE),
             Positions.ORIGIN,
+            new Lineage(new UUID(0, 0), List.of()),
             node.name(),
             node.host(),
             security,

@@ -64,6 +64,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
     try (StoppedCluster history =
         new StoppedCluster(ClusterDirectory.open(clusterDirectory), dataRoot)) {
+      history.excludeUnissuedPositions();
       writeBackup(history);
     }
     return 0;

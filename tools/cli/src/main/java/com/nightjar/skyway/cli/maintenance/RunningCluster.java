@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.maintenance.DigestCheck;
 import com.nightjar.skyway.server.maintenance.History;
@@ -98,6 +99,11 @@ final class RunningCluster implements History {
   @Override
   public StoreBase getBase() {
     return base;
+  }
+
+  @Override
+  public Lineage findLineage() {
+    return Lineage.of(client.getCluster());
   }
 
   @Override

@@ -1,0 +1,51 @@
+package com.nightjar.skyway.server.cluster;
+
+import com.nightjar.skyway.api.ClusterAnswer;
+import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.server.cluster.ClusterOrigin.LostRange;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What a successor inherits with a history, so that it can tell each client of its lost plans.
+ *
+ * @param sessionKey the key under which clients store their sessions
+ * @param lostRanges what earlier restores of the history lost
+ */
+public record Lineage(UUID sessionKey, List<LostRange> lostRanges) {
+  public static Lineage of(ClusterAnswer cluster) {
+    return new Lineage(
+        cluster.resolveSessionKey(),
+        cluster.lostRanges().stream()
+            .map(range ->
+                new LostRange(
+                    Positions.parsePosition("after", range.after()),
+                    Positions.parsePosition("before", range.before())))
+            .toList());
+  }
+
+  public static Lineage readFrom(BinaryReader reader) {
+    return new Lineage(
+        new UUID(reader.readLong(), reader.readLong()),
+        reader.readList(range -> new LostRange(range.readLong(), range.readLong())));
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer
+        .writeLong(sessionKey.getMostSignificantBits())
+        .writeLong(sessionKey.getLeastSignificantBits())
+        .writeList(
+            lostRanges,
+            (range, output) -> output.writeLong(range.after()).writeLong(range.before()));
+  }
+
+  public List<ClusterAnswer.PositionRange> formatLostRanges() {
+    return lostRanges.stream()
+        .map(range ->
+            new ClusterAnswer.PositionRange(
+                Positions.formatPosition(range.after()), Positions.formatPosition(range.before())))
+        .toList();
+  }
+}

@@ -2,6 +2,7 @@
 
 import { callApi } from "./api.js";
 import { cacheResults } from "./cache.js";
+import { getServiceMillis } from "./clock.js";
 import { ClosureForm } from "./closure-form.js";
 import {
   createButton,
@@ -79,11 +80,15 @@ export class AirspacePage {
       { onMove: () => this.#refreshMap(), onSelect: (point) => this.#selectPoint(point) },
       signal,
     );
-    this.#closureForm = new ClosureForm(identity, {
-      getSelection: () => ({ ...this.#getSelection(), slotMillis: this.#slider.slotMillis }),
-      onPreview: (cells) => this.#view.drawPreview(cells),
-      onClose: () => this.#refreshMap(),
-    });
+    this.#closureForm = new ClosureForm(
+      identity,
+      {
+        getSelection: () => ({ ...this.#getSelection(), slotMillis: this.#slider.slotMillis }),
+        onPreview: (cells) => this.#view.drawPreview(cells),
+        onClose: () => this.#refreshMap(),
+      },
+      signal,
+    );
     this.#layerSelect.append(...createLayerOptions(airspace));
     const toolbar = createForm(
       () => this.#showLocation(this.#locationInput.value.trim()),
@@ -173,7 +178,9 @@ export class AirspacePage {
     );
   }
 
+  /** Clears the selection first, so that a refused `text` leaves no other place to be closed. */
   #showLocation(text) {
+    this.#selectCell(undefined);
     this.#startMove(
       async () =>
         this.#readCell(parseLocation(text, this.#context, (await loadGeography()).cities)),
@@ -198,7 +205,7 @@ export class AirspacePage {
   }
 
   #showPlace({ cell, startMillis }) {
-    this.#slider.selectTime(startMillis > Date.now() ? startMillis : Number.NaN);
+    this.#slider.selectTime(startMillis > getServiceMillis() ? startMillis : Number.NaN);
     this.#showLocation(cell);
     this.#invalidateSlot();
   }

@@ -84,12 +84,14 @@ export async function callApi(path, options = {}) {
   return answer;
 }
 
-/** Posts a request that saves a plan. Its error says if the plan may have been saved. */
+/** Posts a request that saves a plan. If it may be saved, its error has `isOutcomeUnknown`. */
 export function postChange(path, body) {
   return callApi(path, { body }).catch((error) => {
-    throw error.status >= 400 && error.status < 500
-      ? error
-      : new Error(`The outcome is unknown, and sending the same again is safe. ${error.message}`);
+    if ((error.status >= 400 && error.status < 500) || error.status === 503) {
+      throw error;
+    }
+    const message = `The outcome is unknown, and sending the same again is safe. ${error.message}`;
+    throw Object.assign(new Error(message), { isOutcomeUnknown: true });
   });
 }
 

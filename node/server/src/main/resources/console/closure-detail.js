@@ -1,7 +1,15 @@
 // The flights inside a plan's closures, and the button that reopens them.
 
 import { callApi, postChange } from "./api.js";
-import { createButton, createCard, createErrorMessage, createNote } from "./dom.js";
+import { getServiceMillis } from "./clock.js";
+import {
+  createButton,
+  createCard,
+  createErrorMessage,
+  createNote,
+  createNotice,
+  createPlanLink,
+} from "./dom.js";
 import { formatQuantity } from "./format.js";
 import { isClosure, overlapsWindow } from "./map-data.js";
 import { createPlanTable } from "./plan-state.js";
@@ -11,8 +19,9 @@ const MAX_FLIGHT_COUNT = 1000;
 /** No flight ends later than this after now. */
 const FLIGHT_HORIZON_MILLIS = 30 * 86_400_000;
 
-async function listFlightsInside(closure) {
-  const nowMillis = Date.now();
+/** Returns the active plans of which `listParts` returns a part that overlaps the rest of `closure`. */
+async function listPlansInside(closure, listParts, kind) {
+  const nowMillis = getServiceMillis();
   const startMillis = Math.max(nowMillis, Date.parse(closure.start));
   const endMillis = Math.min(
     nowMillis + FLIGHT_HORIZON_MILLIS,
@@ -27,19 +36,49 @@ async function listFlightsInside(closure) {
     end: new Date(endMillis).toISOString(),
   };
   const page = await callApi("/v1/active-plans", {
-    query: { limit: MAX_FLIGHT_COUNT },
+    query: { limit: MAX_FLIGHT_COUNT, kind },
     body: area,
   });
   const cells = new Set(closure.cells);
-  const isInside = (reservation) =>
-    overlapsWindow(reservation, area) &&
-    reservation.layers.some((layer) => closure.layers?.includes(layer) ?? true) &&
-    reservation.cells.some((cell) => cells.has(cell));
-  return { ...page, plans: page.plans.filter(({ plan }) => plan.reservations?.some(isInside)) };
+  const isInside = (part) =>
+    overlapsWindow(part, area) &&
+    (part.layers?.some((layer) => closure.layers?.includes(layer) ?? true) ?? true) &&
+    part.cells.some((cell) => cells.has(cell));
+  return { ...page, plans: page.plans.filter(({ plan }) => listParts(plan)?.some(isInside)) };
+}
+
+function listClosures(plan) {
+  return (plan.constraints ?? []).filter(isClosure);
+}
+
+/** Returns the ids of the other plans that close a part of what the plan of `entry` closes. */
+async function listOtherClosureIds({ id, plan }) {
+  const pages = await Promise.all(
+    listClosures(plan).map((closure) => listPlansInside(closure, listClosures, "constraints")),
+  );
+  const ids = new Set(pages.flatMap(({ plans }) => plans.map((other) => other.id)));
+  return [...ids].filter((otherId) => otherId !== id);
+}
+
+async function describeOtherClosures(entry) {
+  const ids = await listOtherClosureIds(entry);
+  return (
+    ids.length > 0 &&
+    createNotice(
+      `All or part of the area ${entry.active ? "is also" : "stays"} closed by `,
+      ids.map((id) => [createPlanLink(id), " "]),
+    )
+  );
 }
 
 async function createFlightList(closures) {
-  const pages = await Promise.all(closures.map(listFlightsInside));
+  const pages = await Promise.all(
+    closures.map(async (closure) => {
+      const page = await listPlansInside(closure, (plan) => plan.reservations);
+      const denial = closure.schedule ? "unknown" : "closed";
+      return { ...page, plans: page.plans.map((flight) => ({ ...flight, denial })) };
+    }),
+  );
   const flightById = new Map(pages.flatMap(({ plans }) => plans.map((plan) => [plan.id, plan])));
   return [
     createNote(
@@ -54,7 +93,12 @@ async function createFlightList(closures) {
 async function reopenArea({ id, plan }, identity) {
   const effects = `${formatQuantity(plan.constraints.length, "constraint")} and ${formatQuantity(plan.reservations?.length ?? 0, "reservation")}`;
   if (confirm(`Withdraw this plan, with its ${effects}?`)) {
-    const cancellation = { operator: identity.operator, reference: "reopened", replaces: [id] };
+    const isOnlyClosure = await listOtherClosureIds({ id, plan }).then(
+      (ids) => ids.length === 0,
+      () => false,
+    );
+    const reference = isOnlyClosure ? "reopened" : "closure withdrawn";
+    const cancellation = { operator: identity.operator, reference, replaces: [id] };
     const { status } = await postChange("/v1/plans", cancellation);
     if (status !== "admitted") {
       throw new Error(`The withdrawal is ${status}, expected admitted.`);
@@ -62,23 +106,29 @@ async function reopenArea({ id, plan }, identity) {
   }
 }
 
-/** Returns false unless the plan of `entry` is active and has a freeze or a cap of 0. */
+/** Returns false unless the plan of `entry` has a freeze or a cap of 0. */
 export async function createClosureCard(entry, identity, onChange) {
-  const closures = (entry.plan.constraints ?? []).filter(isClosure);
+  const closures = listClosures(entry.plan);
+  if (closures.length === 0) {
+    return false;
+  }
+  const otherClosures = await describeOtherClosures(entry).catch(createErrorMessage);
+  if (!entry.active) {
+    return otherClosures && createCard("Other closures", otherClosures);
+  }
+  if (closures.every(({ end }) => Date.parse(end) <= getServiceMillis())) {
+    return createCard("Closure", createNotice("This closure has ended."));
+  }
   const mayReopen =
     identity.isAuthority || (identity.mayConstrain && entry.operator === identity.operator);
   const onReopen = () =>
     reopenArea(entry, identity)
       .catch((error) => alert(error.message))
       .then(onChange);
-  return (
-    entry.active &&
-    closures.length > 0 &&
-    createCard(
-      identity.mayReadAll ? "Flights inside the closure" : "Your flights inside the closure",
-      mayReopen &&
-        createButton("Reopen the area", onReopen, { id: "reopen", "data-key": entry.id }),
-      await createFlightList(closures).catch(createErrorMessage),
-    )
+  return createCard(
+    identity.mayReadAll ? "Flights inside the closure" : "Your flights inside the closure",
+    otherClosures,
+    mayReopen && createButton("Reopen the area", onReopen, { id: "reopen", "data-key": entry.id }),
+    await createFlightList(closures).catch(createErrorMessage),
   );
 }

@@ -1,19 +1,36 @@
 // The form that files a freeze around the selected cell.
 
-import { callApi, postChange } from "./api.js";
-import { createElement, createField, createForm, createNote, createPageLink } from "./dom.js";
-import { replaceContent } from "./dom-update.js";
-import { describeConstraint, formatQuantity, formatWindow } from "./format.js";
+import { callApi } from "./api.js";
+import { ClosureFiling } from "./closure-filing.js";
+import { createElement, createErrorMessage, createField, createForm, createNote } from "./dom.js";
+import { replaceContent, updateChildren } from "./dom-update.js";
+import { describeConstraint, formatQuantity, formatTime } from "./format.js";
+import { computeCentroid, findPlaceName, formatCoordinates, loadGeography } from "./geography.js";
 import { MAX_RING_COUNT } from "./map-data.js";
-import { createPlanBadge } from "./plan-state.js";
+import { repeatWhileVisible } from "./polling.js";
+
+async function describePlace(cell) {
+  const point = computeCentroid(cell);
+  const name = findPlaceName(point, (await loadGeography()).cities);
+  return name ? `near ${name} (${formatCoordinates(point)})` : `at ${formatCoordinates(point)}`;
+}
+
+function formatQuestion({ freeze, place, startMillis, minutes }) {
+  const start = startMillis === undefined ? "now" : `${formatTime(startMillis)} UTC`;
+  const duration = minutes ? `for ${formatQuantity(minutes, "minute")}` : "until reopened";
+  return `${describeConstraint(freeze)} ${place}, from ${start} ${duration}?`;
+}
 
 export class ClosureForm {
   element;
 
   #identity;
   #callbacks;
-  /** The plan whose outcome is unknown, and its inputs. A retry sends the same plan. */
-  #attempt;
+  #signal;
+  /** The closures of this page, the latest last. Equal inputs continue the same closure. */
+  #filingByInputs = new Map();
+  /** Why the latest press of the button started no filing, if it did not. */
+  #unsentReason;
   #ringInput = createElement("input", {
     id: "closure-rings",
     type: "number",
@@ -38,13 +55,15 @@ export class ClosureForm {
   });
   #reasonInput = createElement("input", { id: "closure-reason", maxlength: 512, required: "" });
   #button = createElement("button", { class: "primary" }, "Close the area");
-  #outcome = createElement("div", { id: "closure-outcome", "aria-live": "polite" });
+  #message = createElement("div");
+  #filingList = createElement("div");
 
   /**
    * `callbacks.getSelection` returns the map's `cell`, `layer` and `slotMillis`. `onPreview` takes
    * the cells that would be closed, and `onClose` follows a filed closure.
    */
-  constructor(identity, callbacks) {
+  constructor(identity, callbacks, signal) {
+    this.#signal = signal;
     this.#identity = identity;
     this.#callbacks = callbacks;
     this.element = createElement(
@@ -53,20 +72,26 @@ export class ClosureForm {
       createElement("summary", {}, "Close an area"),
       createNote("Freezes the cells around the selected one, in the map's layers."),
       createForm(
-        () => replaceContent(this.#outcome, () => this.#closeArea()),
+        () => this.#submitForm(),
         createField("Radius in cells", this.#ringInput),
         createField("Start", this.#startSelect),
         createField("Minutes", this.#minutesInput),
         createField("Reason", this.#reasonInput),
         this.#button,
       ),
-      this.#outcome,
+      createElement(
+        "div",
+        { id: "closure-outcome", "aria-live": "polite" },
+        this.#message,
+        this.#filingList,
+      ),
     );
+    repeatWhileVisible(() => this.#refreshFilings(), signal);
   }
 
   previewArea() {
     this.#callbacks.onPreview([]);
-    replaceContent(this.#outcome, async () => {
+    replaceContent(this.#message, async () => {
       if (!this.element.open || !this.#ringInput.validity.valid) {
         return false;
       }
@@ -87,50 +112,67 @@ export class ClosureForm {
     return { center: cell, rings: this.#ringInput.valueAsNumber };
   }
 
-  async #createPlan() {
+  /** Reads all inputs before its first request, so that a later click cannot change them. */
+  async #createRequest() {
     const { layer, slotMillis } = this.#callbacks.getSelection();
-    const { cells } = await callApi("/v1/grid", { query: this.#createGridQuery() });
+    const startMillis = this.#startSelect.value ? slotMillis : undefined;
     const minutes = this.#minutesInput.valueAsNumber;
-    const startMillis = this.#startSelect.value ? slotMillis : Date.now();
+    const reason = this.#reasonInput.value;
+    const { center, cells } = await callApi("/v1/grid", { query: this.#createGridQuery() });
     const freeze = {
       type: "freeze",
       cells: cells.map(({ cell }) => cell),
       layers: layer === undefined ? undefined : [layer],
-      start: new Date(startMillis).toISOString(),
-      end: minutes ? new Date(startMillis + minutes * 60_000).toISOString() : undefined,
-      reason: this.#reasonInput.value,
+      reason,
     };
-    // A new reference keeps the plan distinct from an equal closure that was reopened.
-    const reference = `closure ${new Date().toISOString()}`;
-    return { operator: this.#identity.operator, reference, constraints: [freeze] };
+    const place = await describePlace(center);
+    return { operator: this.#identity.operator, freeze, place, startMillis, minutes };
   }
 
-  async #closeArea() {
-    const { layer, time } = this.#callbacks.getSelection();
-    const values = [this.#minutesInput.value, this.#reasonInput.value];
-    const inputs = JSON.stringify([
-      this.#createGridQuery(),
-      layer,
-      this.#startSelect.value && time,
-      values,
-    ]);
+  async #submitForm() {
     this.#button.disabled = true;
+    this.#unsentReason = undefined;
+    let filing;
     try {
-      const plan = this.#attempt?.inputs === inputs ? this.#attempt.plan : await this.#createPlan();
-      const [freeze] = plan.constraints;
-      if (!confirm(`${describeConstraint(freeze)}, ${formatWindow(freeze)}?`)) {
-        return createNote("Not sent.");
+      const request = await this.#createRequest();
+      if (confirm(formatQuestion(request))) {
+        filing = this.#selectFiling(request);
+        const submission = filing.submitClosure();
+        this.#showFilings();
+        await submission;
+      } else {
+        this.#unsentReason = "You cancelled it.";
       }
-      this.#attempt = { inputs, plan };
-      const answer = await postChange("/v1/plans", plan);
-      if (answer.status !== "pending") {
-        this.#attempt = undefined;
+    } catch (error) {
+      this.#unsentReason = !filing && error.message;
+      if (this.#signal.aborted) {
+        alert(`The closure is not confirmed. ${error.message}`);
       }
-      this.#callbacks.onClose();
-      const link = createPageLink("See the flights inside, or reopen", "plans", { id: answer.id });
-      return createElement("p", {}, "Filed: ", createPlanBadge(answer), " ", link);
     } finally {
       this.#button.disabled = false;
     }
+    this.#showFilings();
+    this.#callbacks.onClose();
+  }
+
+  #selectFiling(request) {
+    const inputs = JSON.stringify(request);
+    const filing = this.#filingByInputs.get(inputs) ?? new ClosureFiling(request);
+    this.#filingByInputs.delete(inputs);
+    this.#filingByInputs.set(inputs, filing);
+    return filing;
+  }
+
+  async #refreshFilings() {
+    await Promise.all([...this.#filingByInputs.values()].map((filing) => filing.refreshState()));
+    this.#showFilings();
+  }
+
+  #showFilings() {
+    const filings = [...this.#filingByInputs.values()].reverse();
+    updateChildren(this.#filingList, [
+      this.#unsentReason && createErrorMessage(new Error(`Not sent. ${this.#unsentReason}`)),
+      filings.map((filing) => filing.describeState()),
+    ]);
   }
 }

@@ -108,6 +108,10 @@ export function createNote(...children) {
   return createElement("p", { class: "note" }, children);
 }
 
+export function createNotice(...children) {
+  return createElement("p", { class: "notice" }, children);
+}
+
 export function createErrorMessage(error) {
   return createElement("p", { class: "error", role: "alert" }, error.message);
 }

@@ -2,6 +2,7 @@
 
 import { AirspacePage } from "./airspace-page.js";
 import { apiEvents, callApi, getToken, saveToken, setToken } from "./api.js";
+import { synchronizeClock } from "./clock.js";
 import { ClusterMonitor } from "./cluster-monitor.js";
 import { ClusterPage, createSummary, describeStaleness } from "./cluster-page.js";
 import {
@@ -13,6 +14,7 @@ import {
 } from "./dom.js";
 import { updateChildren } from "./dom-update.js";
 import { PlansPage } from "./plans-page.js";
+import { repeatWhileVisible } from "./polling.js";
 import { QuarantinePage } from "./quarantine-page.js";
 import { createSignInPage, readIdentity } from "./sign-in.js";
 
@@ -68,10 +70,11 @@ function showSignIn(refusal) {
   setChildren(pageElement, createSignInPage(refusal, startConsole));
 }
 
-/** Also deletes the drafts, which survive the expiry of a token. */
+/** Also deletes the drafts and the URL's parameters, which survive the expiry of a token. */
 function signOut() {
   sessionStorage.clear();
   showSignIn();
+  history.replaceState(null, "", location.pathname);
 }
 
 function showHealth(monitor) {
@@ -103,7 +106,10 @@ async function startConsole() {
   try {
     const cluster = await callApi("/v1/cluster");
     const airspace = await callApi("/v1/airspace");
+    await synchronizeClock();
     signal.throwIfAborted();
+    // The monitor reports a node that does not answer.
+    repeatWhileVisible(() => synchronizeClock().catch(() => undefined), signal);
     saveToken();
     const monitor = new ClusterMonitor(cluster, signal);
     const context = { cluster, airspace, monitor, identity: readIdentity() };

@@ -53,20 +53,26 @@ function isOffSchedule(id, constraint, closedParts) {
   );
 }
 
-/** Reads the load and the constraints of `grid` in one slot. */
+/** Reads the load, the constraints and the configured capacities of `grid` in one slot. */
 export async function readSlot(grid, slotMillis, airspace) {
   const area = createArea(
     grid.cells.map(({ cell }) => cell),
     slotMillis,
     airspace,
   );
-  const [occupancy, listing] = await Promise.all([
+  const [occupancy, listing, configuration] = await Promise.all([
     callApi("/v1/occupancy", { body: area }),
     callApi("/v1/active-plans", {
       query: { kind: "constraints", limit: MAX_CONSTRAINT_PLAN_COUNT },
       body: area,
     }),
+    callApi("/v1/airspace", { query: { time: area.start } }),
   ]);
+  const capacityByCell = new Map(
+    configuration.capacities?.flatMap(({ cells, capacity }) =>
+      cells.map((cell) => [cell, capacity]),
+    ),
+  );
   const gridCells = new Set(area.cells);
   const constraints = listing.plans
     .flatMap(({ id, plan }) =>
@@ -87,6 +93,7 @@ export async function readSlot(grid, slotMillis, airspace) {
   return {
     entries: occupancy.entries,
     constraints,
+    getCapacity: (cell) => capacityByCell.get(cell) ?? configuration.default_capacity,
     isTruncated: listing.next_after !== undefined,
   };
 }
@@ -101,9 +108,13 @@ export function createScene(grid, slot, layer, airspace) {
       Math.max(loadByCell.get(entry.cell) ?? 0, entry.units / entry.capacity),
     );
   }
+  const closedCells = grid.cells
+    .map(({ cell }) => cell)
+    .filter((cell) => slot.getCapacity(cell) === 0);
   const overlays = [
     { style: "corridor", cells: listCorridors(airspace).flatMap((corridor) => corridor.cells) },
+    { style: "no-capacity", cells: closedCells },
     ...slot.constraints.filter(({ constraint }) => isShown(constraint.layers)),
   ];
-  return { cells: grid.cells, loadByCell, overlays };
+  return { cells: grid.cells, loadByCell, overlays, closedCells };
 }

@@ -1,12 +1,14 @@
 // The text beside the map.
 
 import { callApi } from "./api.js";
+import { getServiceMillis } from "./clock.js";
 import {
   createDefinitions,
   createElement,
   createLegend,
   createMapLink,
   createNote,
+  createNotice,
   createPlanLink,
   createTable,
   createUserText,
@@ -36,6 +38,7 @@ export function createMapLegend() {
     createLegend({
       "outline capacity-cap": "Capacity cap",
       "outline noise-cap": "Noise cap",
+      "outline no-capacity": "Capacity 0",
       "outline freeze": "Freeze",
       "outline corridor": "Corridor",
       "outline corridor-closure": "Closed",
@@ -50,7 +53,7 @@ export function describeTraffic({ places, timeMillis }) {
     createMapLink(
       name,
       cell,
-      startMillis > Date.now() ? new Date(startMillis).toISOString() : undefined,
+      startMillis > getServiceMillis() ? new Date(startMillis).toISOString() : undefined,
     ),
     formatCount(planCount),
   ];
@@ -110,6 +113,8 @@ export function describeSlot(
       {},
       `${formatQuantity(scene.loadByCell.size, "cell")} with load, ${fullCount} full. `,
       `${formatQuantity(constraints.length, "constraint")}.`,
+      scene.closedCells.length > 0 &&
+        ` ${formatQuantity(scene.closedCells.length, "cell")} of capacity 0.`,
     ),
     createConstraintList(constraints),
     isPartial && createNote("Only the cells of the drawn grid were read."),
@@ -119,8 +124,8 @@ export function describeSlot(
 }
 
 /** Describes a cell of /v1/grid in one slot. */
-export async function describeCell({ cell, capacity }, slotMillis, { airspace, identity }) {
-  const [{ entries, constraints }, listing] = await Promise.all([
+export async function describeCell({ cell }, slotMillis, { airspace, identity }) {
+  const [{ entries, constraints, getCapacity }, listing] = await Promise.all([
     readSlot({ cells: [{ cell }] }, slotMillis, airspace),
     callApi("/v1/active-plans", {
       query: { limit: MAX_CELL_PLAN_COUNT },
@@ -130,21 +135,20 @@ export async function describeCell({ cell, capacity }, slotMillis, { airspace, i
   const corridors = listCorridors(airspace).filter((corridor) => corridor.cells.includes(cell));
   const flights = listing.plans.filter(({ plan }) => plan.reservations?.length > 0);
   const describeClosure = ({ layers, end, schedule }) =>
-    createElement(
-      "p",
-      { class: "notice" },
+    createNotice(
       layers?.length < airspace.layer_count ? `Layers ${layers.join(", ")} closed` : "Closed",
       schedule && " in weekly periods",
       end ? ` until ${formatTime(end)} UTC` : " until reopened",
     );
   return [
+    getCapacity(cell) === 0 && createNotice("Closed: the configured capacity is 0"),
     constraints
       .map(({ constraint }) => constraint)
       .filter(isClosure)
       .map(describeClosure),
     createDefinitions([
       ["Cell", createElement("code", {}, cell)],
-      ["Unconstrained", formatQuantity(capacity, "unit")],
+      ["Unconstrained", formatQuantity(getCapacity(cell), "unit")],
       ["Corridors", corridors.length > 0 && corridors.map(({ name }) => name).join(", ")],
       ...entries
         .toSorted((first, second) => first.layer - second.layer)

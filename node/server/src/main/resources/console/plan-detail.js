@@ -2,6 +2,7 @@
 
 import { readPlan } from "./api.js";
 import { cacheResults } from "./cache.js";
+import { getServiceMillis } from "./clock.js";
 import { createClosureCard } from "./closure-detail.js";
 import {
   createCard,
@@ -10,6 +11,7 @@ import {
   createErrorMessage,
   createMapLink,
   createNote,
+  createNotice,
   createPlanLink,
   createTable,
   createUserText,
@@ -18,7 +20,13 @@ import { loadInto, replaceContent } from "./dom-update.js";
 import { describeConstraint, formatQuantity, formatTime, formatWindow } from "./format.js";
 import { createHyperedge } from "./hyperedge.js";
 import { listCells } from "./map-data.js";
-import { createPlanBadge, describeReplacement, describeReview, readEntry } from "./plan-state.js";
+import {
+  addClearance,
+  createPlanBadge,
+  describeReplacement,
+  describeReview,
+  readEntry,
+} from "./plan-state.js";
 import { repeatWhileVisible } from "./polling.js";
 
 const MAX_LISTED_PART_COUNT = 30;
@@ -45,9 +53,15 @@ export function describeConflict({ rule, network, cell, layer, slot_start: slot,
   ]);
 }
 
+function describeClosures(closedParts) {
+  const ids = [...new Set(closedParts.map(({ plan }) => plan))];
+  return createNotice("Do not take off: the airspace is closed by ", createPlanLinks(ids));
+}
+
 function createPartTable({ reservations = [], constraints = [] }, airspace) {
   const createRow = (description, part) => {
-    const isOngoing = Date.parse(part.start) < Date.now() && !(Date.parse(part.end) < Date.now());
+    const isOngoing =
+      Date.parse(part.start) < getServiceMillis() && !(Date.parse(part.end) < getServiceMillis());
     const [cell] = listCells(part, airspace);
     return [
       [description, part.reason && createNote(createUserText(part.reason))],
@@ -143,17 +157,17 @@ export class PlanDetail {
       return createCard("Verdict", createNote("Select a plan to see why it has its verdict."));
     }
     const { airspace, identity } = this.#context;
-    const entry = await readEntry(this.#id);
+    const entry = await addClearance(await readEntry(this.#id));
     const title = ["State ", createPlanBadge(entry)];
     if (entry.status === "pending") {
       return createCard(title, createNote("The plan is saved, and has no verdict yet."));
     }
-    const createNotice = (content) => createElement("p", { class: "notice" }, content);
     const isExplainable = identity.mayReadAll || entry.operator === identity.operator;
     return [
       createCard(
         title,
         entry.replaced_by && createNotice(await describeReplacement(entry)),
+        entry.denial === "closed" && describeClosures(entry.closed),
         entry.review && createNotice(describeReview(entry.review)),
         isExplainable && (await this.#loadExplanation(entry.id)).cloneNode(true),
       ),

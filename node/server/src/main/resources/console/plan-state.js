@@ -15,15 +15,28 @@ import { readWithdrawal } from "./withdrawals.js";
 /** A review is stored as an excluded cancellation with such a reference. */
 const REVIEW_REFERENCE = /^(dismissed|revised as [0-9a-f]{48})$/;
 
+/** The label and kind of an active flight's badge, by the `denial` of its clearance. */
+const BADGE_BY_DENIAL = {
+  closed: ["admitted, not cleared: area closed", "excluded"],
+  ended: ["admitted, ended", "inactive"],
+  replaced: ["holds no airspace", "inactive"],
+  unknown: ["admitted, clearance unknown", "quarantined"],
+};
+
+export function isReview({ conflict, reference }) {
+  return Boolean(conflict?.target) && REVIEW_REFERENCE.test(reference);
+}
+
 /** A replaced plan stays admitted, so the badge shows `active` in place of that verdict. */
-export function createPlanBadge({ status, active, conflict, reference }) {
-  if (conflict?.target && REVIEW_REFERENCE.test(reference)) {
+export function createPlanBadge(entry) {
+  const { status, active, denial } = entry;
+  if (isReview(entry)) {
     return createBadge("review", "inactive");
   }
   if (status !== "admitted") {
     return createBadge(status);
   }
-  return active ? createBadge("admitted") : createBadge("holds no airspace", "inactive");
+  return createBadge(...(BADGE_BY_DENIAL[active ? denial : "replaced"] ?? ["admitted"]));
 }
 
 /** Says who replaced the plan of `entry`, and why. Only the authority replaces another's plan. */
@@ -64,9 +77,22 @@ export async function readEntry(id) {
   return { ...answer, operator: answer.plan?.operator, reference: answer.plan?.reference };
 }
 
+/** Adds the `denial` and `closed` of an active flight's clearance to a result of `readEntry`. */
+export async function addClearance(entry) {
+  if (!entry.active || !entry.plan.reservations?.length) {
+    return entry;
+  }
+  const { denial, closed } = await readPlan(entry.id, "/clearance").catch(() => ({
+    denial: "unknown",
+  }));
+  return { ...entry, denial, closed };
+}
+
 /** Reads again those of `entries` that can still change: the active ones. */
 export function refreshEntries(entries) {
-  return Promise.all(entries.map((entry) => (entry.active ? readEntry(entry.id) : entry)));
+  return Promise.all(
+    entries.map((entry) => (entry.active ? readEntry(entry.id).then(addClearance) : entry)),
+  );
 }
 
 /** Lists `entries`, with links to the console's page `page`. */

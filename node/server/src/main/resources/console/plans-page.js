@@ -1,5 +1,6 @@
 import { callApi, ignoreStatus } from "./api.js";
 import { cacheResults } from "./cache.js";
+import { getServiceMillis } from "./clock.js";
 import {
   createButton,
   createCard,
@@ -23,7 +24,7 @@ const SCANNED_PLAN_COUNT = 5000;
 const ID_PATTERN = /^[0-9a-f]{48}$/i;
 
 async function listRecentSections() {
-  const note = `As of ${formatTime(Date.now())} UTC. Their states stay current.`;
+  const note = `As of ${formatTime(getServiceMillis())} UTC. Their states stay current.`;
   const [excluded, all] = await Promise.all([
     listRecentPlans(RECENT_EXCLUSION_COUNT, { status: "excluded" }),
     listRecentPlans(RECENT_PLAN_COUNT),

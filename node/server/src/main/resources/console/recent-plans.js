@@ -1,4 +1,5 @@
 import { callApi } from "./api.js";
+import { synchronizeClock } from "./clock.js";
 
 const MIN_PAGE_SIZE = 200;
 const INITIAL_SPAN_MILLIS = 100;
@@ -10,9 +11,8 @@ const SPAN_GROWTH_FACTOR = 16;
  * exceeds a page, and that one is then bisected.
  */
 export async function listRecentPlans(count, filter = {}) {
-  const { replication } = await callApi("/v1/status");
   const plans = [];
-  let endMillis = Math.ceil(replication.service_micros / 1000);
+  let endMillis = (await synchronizeClock()) + 1;
   let filedTo;
   let spanMillis = INITIAL_SPAN_MILLIS;
   let overflowStartMillis = -Infinity;

@@ -1,3 +1,4 @@
+import { getServiceMillis } from "./clock.js";
 import { createButton, createElement } from "./dom.js";
 import { formatTime } from "./format.js";
 import { repeatWhileVisible } from "./polling.js";
@@ -53,7 +54,11 @@ export class TimeSlider {
       this.#field.valueAsNumber = this.slotMillis;
     });
     const followClock = () => {
-      if (this.#followsClock && Date.now() >= this.slotMillis + this.#slotLengthMillis) {
+      const elapsedMillis = getServiceMillis() - this.slotMillis;
+      // A synchronization moves the clock back by its delay, which must not repeat a slot.
+      const isInSlot =
+        elapsedMillis > -CLOCK_INTERVAL_MILLIS && elapsedMillis < this.#slotLengthMillis;
+      if (this.#followsClock && !isInSlot) {
         changeTime(Number.NaN);
       }
     };
@@ -87,7 +92,8 @@ export class TimeSlider {
     this.#followsClock = Number.isNaN(timeMillis);
     this.#nowButton.ariaPressed = this.#followsClock;
     this.slotMillis =
-      Math.floor((this.#followsClock ? Date.now() : timeMillis) / lengthMillis) * lengthMillis;
+      Math.floor((this.#followsClock ? getServiceMillis() : timeMillis) / lengthMillis) *
+      lengthMillis;
     const index = (this.slotMillis - this.#firstSlotMillis) / lengthMillis;
     if (!(index >= 0 && index <= SLOT_COUNT)) {
       this.#firstSlotMillis = this.slotMillis - PAST_SLOT_COUNT * lengthMillis;

@@ -1,6 +1,7 @@
 // Estimates where the traffic is, from the newest admitted plans.
 
 import { callApi } from "./api.js";
+import { getServiceMillis } from "./clock.js";
 import { computeCentroid, findPlaceName, formatCoordinates, loadGeography } from "./geography.js";
 import { listRecentPlans } from "./recent-plans.js";
 
@@ -36,7 +37,7 @@ async function locateGroup(parts, cities) {
 
 /** Returns the sample's `timeMillis`, and its `places` in descending order of `planCount`. */
 export async function sampleTraffic() {
-  const timeMillis = Date.now();
+  const timeMillis = getServiceMillis();
   const [{ cities }, entries] = await Promise.all([
     loadGeography(),
     listRecentPlans(SAMPLED_PLAN_COUNT, { status: "admitted" }),

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.openqa.selenium.Keys;
 
 /**
  * A secure cluster whose tokens come from an outside issuer, and plans in one slot on rings around
@@ -35,7 +36,15 @@ final class ConsoleFixture {
 
   private static final String WINDOW = "\"start\": 0, \"end\": 60";
   private static final Map<String, String> SCOPES_BY_OPERATOR =
-      Map.of("authority", "authority constraints", "inspector", "authority", "city", "constraints");
+      Map.of(
+          "authority",
+          "authority constraints",
+          "inspector",
+          "authority",
+          "city",
+          "constraints",
+          "admin",
+          "configuration");
 
   final Instant slotStart = Instant.ofEpochSecond((Instant.now().getEpochSecond() / 60 + 600) * 60);
   final SecureCluster cluster;
@@ -68,6 +77,48 @@ final class ConsoleFixture {
     return issuer.signToken(
         OutsideIssuer.createClaims("file", operator)
             .claim("scope", "openid " + SCOPES_BY_OPERATOR.getOrDefault(operator, "plans")));
+  }
+
+  void openPage(Browser browser, int nodeIndex, String fragment) {
+    browser.driver.get("about:blank");
+    browser.driver.get(cluster.getEndpoint(nodeIndex) + "/#/" + fragment);
+  }
+
+  void signIn(Browser browser, int nodeIndex, String operator, String fragment)
+      throws JOSEException {
+    browser.evaluateScript("location.protocol === 'https:' && sessionStorage.clear()");
+    openPage(browser, nodeIndex, fragment);
+    submitToken(browser, signToken(operator));
+  }
+
+  /** Assigns {@code token} to the field, which is faster than typing it. */
+  static void submitToken(Browser browser, String token) {
+    browser.driver.executeScript(
+        "arguments[0].value = arguments[1]", browser.findElement("#token"), token);
+    browser.findElement("#token").sendKeys(Keys.ENTER);
+  }
+
+  /**
+   * Adds {@code faults} to the page, which shifts the service's time and delays or loses answers.
+   */
+  static void installFaults(Browser browser) {
+    browser.driver.executeScript(
+        """
+        const sendRequest = window.fetch;
+        window.faults = { serviceShiftMicros: 0 };
+        window.fetch = async (url, options) => {
+          const response = await sendRequest(url, options);
+          if (url.startsWith("/v1/status")) {
+            const status = await response.json();
+            status.replication.service_micros += faults.serviceShiftMicros;
+            return Response.json(status);
+          }
+          if (url.startsWith("/v1/plans?")) {
+            await faults.onAnswer?.();
+          }
+          return response;
+        };
+        """);
   }
 
   String signForeignToken() throws JOSEException {

@@ -18,6 +18,7 @@ import com.nimbusds.jose.JOSEException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -93,7 +94,7 @@ final class ConsoleTest {
 
   @Test
   void requiresValidTokenAndKeepsItForTheTabOnly() throws Exception {
-    openPage(0, "cluster");
+    fixture.openPage(browser, 0, "cluster");
     submitToken(fixture.signForeignToken());
     browser.waitForText(".error", "This cluster does not accept the token");
     assertThat(browser.evaluateScript("sessionStorage.length")).isEqualTo("0");
@@ -152,7 +153,10 @@ final class ConsoleTest {
   void followsTheTypedTimeAndTheClock() throws Exception {
     signIn(0, "acme", "airspace?center=" + CELL);
     browser.waitForText("#slot-panel", "0 cells with load");
-    browser.evaluateScript("Date.now = () => " + fixture.slotStart.toEpochMilli());
+    ConsoleFixture.installFaults(browser);
+    browser.evaluateScript(
+        "faults.serviceShiftMicros = "
+            + ChronoUnit.MICROS.between(Instant.now(), fixture.slotStart));
     browser.waitForText("#slot-panel", "1 full");
 
     browser.findElement("#slot-time").sendKeys(Keys.ARROW_UP);
@@ -405,22 +409,12 @@ final class ConsoleTest {
         "/M.*M/.test(document.querySelector('path.reference-series').getAttribute('d'))", "true");
   }
 
-  private static void openPage(int nodeIndex, String fragment) {
-    browser.driver.get("about:blank");
-    browser.driver.get(fixture.cluster.getEndpoint(nodeIndex) + "/#/" + fragment);
-  }
-
   private static void signIn(int nodeIndex, String operator, String fragment) throws JOSEException {
-    browser.evaluateScript("location.protocol === 'https:' && sessionStorage.clear()");
-    openPage(nodeIndex, fragment);
-    submitToken(fixture.signToken(operator));
+    fixture.signIn(browser, nodeIndex, operator, fragment);
   }
 
-  /** Assigns {@code token} to the field, which is faster than typing it. */
   private static void submitToken(String token) {
-    browser.driver.executeScript(
-        "arguments[0].value = arguments[1]", browser.findElement("#token"), token);
-    browser.findElement("#token").sendKeys(Keys.ENTER);
+    ConsoleFixture.submitToken(browser, token);
   }
 
   private static void assertNoHorizontalOverflow() {

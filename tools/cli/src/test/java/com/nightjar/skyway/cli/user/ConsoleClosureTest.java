@@ -1,0 +1,232 @@
+package com.nightjar.skyway.cli.user;
+
+import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
+import static com.nightjar.skyway.cli.user.ConsoleFixture.formatConstraint;
+import static com.nightjar.skyway.cli.user.ConsoleFixture.formatFlight;
+import static com.nightjar.skyway.cli.user.ConsoleFixture.formatRing;
+import static com.nightjar.skyway.cli.user.ConsoleFixture.formatTarget;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.api.ClosedArea;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Window;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
+
+/** The console calls an area closed exactly if it is. Each test has an area of its own. */
+@Timeout(300)
+final class ConsoleClosureTest {
+  @TempDir static Path directory;
+  private static Browser browser;
+  private static ConsoleFixture fixture;
+  private static int areaCount;
+
+  private long cell;
+
+  @BeforeAll
+  static void startClusterAndBrowser() throws Exception {
+    browser = new Browser();
+    fixture = new ConsoleFixture(directory);
+  }
+
+  @AfterAll
+  static void stopClusterAndBrowser() throws InterruptedException {
+    try (var _ = browser) {
+      if (fixture != null) {
+        fixture.stopCluster();
+      }
+    }
+  }
+
+  @BeforeEach
+  void openClosureForm() throws Exception {
+    cell = Cells.H3.latLngToCell(32.6, -97 + 0.03 * areaCount++, 9);
+    fixture.signIn(browser, 0, "authority", "airspace?center=" + Cells.formatCell(cell));
+    browser.waitForText("#cell-panel", "No flight");
+    ConsoleFixture.installFaults(browser);
+    browser.findElement("#closure-form summary").sendKeys(Keys.ENTER);
+  }
+
+  @AfterEach
+  void verifyThatNoScriptFailed() {
+    assertThat(browser.takeErrors()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 30})
+  void givesARetriedClosureItsWholeDuration(int minutes) throws Exception {
+    shiftBrowserClock(-600);
+    browser.driver.executeScript(
+        "faults = { serviceShiftMicros: -600e6, onAnswer: () => Promise.reject() }");
+    browser.enterText("#closure-minutes", String.valueOf(minutes));
+    closeArea("fire", "Freeze of 37 cells");
+    browser.waitForText("#closure-outcome", "The outcome is unknown");
+    shiftBrowserClock(0);
+    browser.driver.executeScript("faults = { serviceShiftMicros: 0 }");
+    Instant retryTime = Instant.now();
+
+    closeArea("fire", "Freeze of 37 cells");
+
+    browser.waitForScript("!document.querySelector('#closure-outcome .error')", "true");
+    waitForFiling();
+    assertThat(listClosures(Instant.now())).hasSize(1);
+    assertThat(listClosures(retryTime.plusSeconds(60L * (minutes - 1)))).hasSize(1);
+  }
+
+  @Test
+  void startsAClosureAtTheServicesTime() throws Exception {
+    shiftBrowserClock(900);
+    closeArea("fire", "Freeze of 37 cells");
+    waitForFiling();
+    assertThat(listClosures(Instant.now())).hasSize(1);
+  }
+
+  @Test
+  void refusesAWindowThatIsOver() throws Exception {
+    browser.findElement("#slot-slider").sendKeys(Keys.HOME);
+    browser.findElement("#closure-form select").sendKeys("At");
+    browser.enterText("#closure-minutes", "1");
+    browser.evaluateScript("window.confirm = () => true");
+    browser.enterText("#closure-reason", "fire", Keys.ENTER);
+    browser.waitForText("#closure-outcome", "Not sent", "is over");
+  }
+
+  @Test
+  void reportsAFailureAfterAClickOnTheMap() throws Exception {
+    closeAreaAndDelayAnswer();
+    new Actions(browser.driver).moveToElement(browser.findElement("#map"), 90, 0).click().perform();
+    browser.evaluateScript("faults.loseAnswer()");
+    browser.waitForText("#closure-outcome", "The outcome is unknown");
+    browser.evaluateScript("faults.onAnswer = undefined");
+    assertThat(browser.waitForText("#closure-outcome", "Closed:")).doesNotContain("unknown");
+  }
+
+  @Test
+  void reportsAFailureOnAnotherPage() throws Exception {
+    closeAreaAndDelayAnswer();
+    browser.driver.findElement(By.linkText("Plans")).click();
+    browser.waitForText("main", "Find a plan");
+    browser.evaluateScript("setTimeout(faults.loseAnswer)");
+    browser.acceptDialog("The outcome is unknown");
+  }
+
+  @Test
+  void closesNoEarlierSelectionAfterARefusedLocation() throws Exception {
+    browser.enterText("#location", "Atlantis", Keys.ENTER);
+    browser.waitForText("#map-message", "expected a city");
+    browser.evaluateScript("window.confirm = () => true");
+    browser.enterText("#closure-reason", "fire", Keys.ENTER);
+    browser.waitForText("#closure-outcome", "Select the area's center");
+  }
+
+  @Test
+  void filesOneClosureForTwoPressesAndNamesItsPlace() throws Exception {
+    for (int index = 0; index < 2; index++) {
+      closeArea("fire", "Texas (32.");
+      waitForFiling();
+    }
+    List<ClosedArea> closures = listClosures(Instant.now());
+    assertThat(closures).hasSize(1);
+
+    fixture.submitPlan("authority", "over", ADMITTED, formatTarget(closures.getFirst().plan()));
+    assertThat(browser.waitForText("#closure-outcome", "Withdrawn:")).doesNotContain("reopen");
+    closeArea("fire", "Freeze of 37 cells");
+    browser.waitForText("#closure-outcome", "Closed:");
+    assertThat(listClosures(Instant.now())).hasSize(1);
+  }
+
+  @Test
+  void saysThatAnotherClosureRemains() throws Exception {
+    String freeze = "\"freeze\", \"cells\": [\"%s\"]".formatted(Cells.formatCell(cell));
+    fixture.submitPlan("authority", "flood", ADMITTED, formatConstraint(freeze));
+    PlanId id = fixture.submitPlan("authority", "fire", ADMITTED, formatConstraint(freeze));
+    browser.evaluateScript("location.hash = '#/plans?id=%s'".formatted(id));
+    browser.findElement("#reopen").click();
+    browser.acceptDialog("Withdraw this plan");
+    assertThat(browser.waitForText("#plan-detail", "holds no airspace", "stays closed by"))
+        .doesNotContain("reopened");
+  }
+
+  @Test
+  void marksAFlightUnderAClosure() throws Exception {
+    PlanId flight = fixture.submitPlan("acme", "covered", ADMITTED, formatFlight(1));
+    PlanId closure =
+        fixture.submitPlan(
+            "authority",
+            "fire",
+            ADMITTED,
+            formatConstraint("\"freeze\", \"cells\": " + formatRing(1)));
+    fixture.signIn(browser, 0, "acme", "plans?id=" + flight);
+    browser.waitForText("#plan-detail", "not cleared", "Do not take off");
+    browser.waitForText("tr[data-key='%s']".formatted(flight), "not cleared");
+    fixture.submitPlan("authority", "over", ADMITTED, formatTarget(closure));
+    browser.waitForText("#plan-detail .badge.admitted", "admitted");
+  }
+
+  @Test
+  void showsTheConfiguredCapacityOfTheSelectedSlot() throws Exception {
+    String change =
+        "\"change\": {\"base_version\": %d, \"airspace\": {\"capacities\": [{\"cells\": [\"%s\"], \"capacity\": %d}]%s}}";
+    String cellText = Cells.formatCell(cell);
+    fixture.submitPlan("admin", "raise", ADMITTED, change.formatted(0, cellText, 12, ""));
+    fixture.submitPlan(
+        "admin",
+        "close",
+        ADMITTED,
+        change.formatted(1, cellText, 0, ", \"start\": \"%s\"".formatted(fixture.slotStart)));
+    assertThat(browser.waitForText("#cell-panel", "12 units")).doesNotContain("Closed");
+    browser.evaluateScript(
+        "location.hash = '#/airspace?center=%s&time=%s'".formatted(cellText, fixture.slotStart));
+    browser.waitForText("#cell-panel", "Closed", "0 units");
+    browser.waitForText("#slot-panel", "1 cell of capacity 0");
+  }
+
+  private static void shiftBrowserClock(int seconds) {
+    browser.evaluateScript("Date.now = () => new Date().getTime() + " + 1000 * seconds);
+  }
+
+  private static void closeArea(String reason, String expectedQuestion)
+      throws InterruptedException {
+    browser.enterText("#closure-reason", reason, Keys.ENTER);
+    browser.acceptDialog(expectedQuestion);
+  }
+
+  private static void closeAreaAndDelayAnswer() throws InterruptedException {
+    browser.driver.executeScript(
+        """
+        faults.onAnswer = () => new Promise((_, reject) => {
+          faults.loseAnswer = reject;
+          faults.onAnswer = () => Promise.reject();
+        });
+        """);
+    closeArea("fire", "Freeze of 37 cells");
+    browser.waitForScript("Boolean(faults.loseAnswer)", "true");
+  }
+
+  private static void waitForFiling() throws InterruptedException {
+    browser.waitForScript("document.querySelector('#closure-form button').disabled", "false");
+    browser.waitForText("#closure-outcome", "or reopen");
+  }
+
+  private List<ClosedArea> listClosures(Instant time) throws Exception {
+    SkywayClient client = fixture.getClient("authority");
+    Window window = Window.ofSeconds(time.getEpochSecond(), time.getEpochSecond() + 1);
+    return client.readOccupancy(CellSet.of(cell), window).closed();
+  }
+}

@@ -10,8 +10,25 @@ sealed interface Feature {
 
   /** A flight that takes off at the first waypoint and lands at the last. */
   record Route(
-      String name, List<Waypoint> waypoints, @Nullable Instant start, @Nullable Instant end)
-      implements Feature {}
+      String name,
+      List<Waypoint> waypoints,
+      @Nullable Instant start,
+      @Nullable Instant end,
+      Timing timing)
+      implements Feature {
+    Route(String name, List<Waypoint> waypoints, @Nullable Instant start, @Nullable Instant end) {
+      this(name, waypoints, start, end, new Timing(false, false, waypoints.size()));
+    }
+  }
+
+  /**
+   * How a route's start, speeds and end apply.
+   *
+   * @param startsAirborne whether the start is the time at the first waypoint, after the climb
+   * @param hasAirspeeds whether a tailwind adds to the speeds
+   * @param flownWaypointCount the count of waypoints before those that only a failsafe flies
+   */
+  record Timing(boolean startsAirborne, boolean hasAirspeeds, int flownWaypointCount) {}
 
   /**
    * Volumes that are closed or reserved together.

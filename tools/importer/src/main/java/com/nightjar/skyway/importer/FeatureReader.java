@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.nightjar.skyway.model.RequestException;
-import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -17,8 +19,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 
 /** Chooses the reader for a file by its content, so that its name does not matter. */
 final class FeatureReader {
@@ -90,20 +94,27 @@ final class FeatureReader {
       throws IOException {
     List<byte[]> waylines = new ArrayList<>();
     List<byte[]> documents = new ArrayList<>();
-    try (ZipInputStream archive =
-        new ZipInputStream(new ByteArrayInputStream(content), StandardCharsets.ISO_8859_1)) {
+    // Only ZipFile reads the central directory, which alone has the sizes of a streamed archive.
+    Path file = Files.createTempFile("skyway-import", ".kmz");
+    try (ZipFile archive =
+        new ZipFile(Files.write(file, content).toFile(), StandardCharsets.ISO_8859_1)) {
       int remainingByteCount = MAX_FILE_BYTES;
-      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-        byte[] bytes = readBytes(archive, remainingByteCount);
-        remainingByteCount -= bytes.length;
+      for (ZipEntry entry : archive.stream().toList()) {
         String name = entry.getName().toLowerCase(Locale.ROOT);
         if (!name.startsWith("__macosx/") && (name.endsWith(".wpml") || name.endsWith(".kml"))) {
-          (name.endsWith(".wpml") ? waylines : documents).add(bytes);
+          try (InputStream input = archive.getInputStream(entry)) {
+            byte[] bytes = readBytes(input, remainingByteCount);
+            remainingByteCount -= bytes.length;
+            requireChecksum(entry, bytes);
+            (name.endsWith(".wpml") ? waylines : documents).add(bytes);
+          }
         }
       }
-    } catch (IOException | IllegalArgumentException error) {
+    } catch (ZipException | EOFException | IllegalArgumentException error) {
       throw RequestException.createInvalid(
           "the file is not a valid KMZ archive: %s", String.valueOf(error.getMessage()));
+    } finally {
+      Files.delete(file);
     }
     List<byte[]> candidates = waylines.isEmpty() ? documents : waylines;
     if (candidates.size() != 1) {
@@ -118,6 +129,14 @@ final class FeatureReader {
             ? root
             : XmlElement.parseDocument(documents.getFirst()),
         context);
+  }
+
+  private static void requireChecksum(ZipEntry entry, byte[] bytes) throws ZipException {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes);
+    if (checksum.getValue() != entry.getCrc()) {
+      throw new ZipException(entry.getName() + " does not match its checksum");
+    }
   }
 
   private static List<Feature> readXmlFeatures(

@@ -295,11 +295,11 @@ final class GeoJsonReader {
                             position.getElement(2).readNumber(), Height.Reference.ELLIPSOID)
                         : null))
             .toList();
-    Period period = readPeriod(properties);
+    Period period = readFlightPeriod(properties);
     features.add(
         new Feature.Route(
             properties.getField("name").readName("route"),
-            waypoints,
+            SpeedProfile.delayLine(waypoints, context.options()),
             period.start(),
             period.end()));
   }
@@ -344,9 +344,27 @@ final class GeoJsonReader {
     if (context.isFootprintOnly()) {
       return Period.PERMANENT;
     }
-    return properties.getFirstField("startDateTime", "endDateTime").isPresent()
-        ? ApplicabilityReader.readPeriod(name, properties, context)
+    if (properties.getFirstField("startDateTime", "endDateTime").isPresent()) {
+      return ApplicabilityReader.readPeriod(name, properties, context);
+    }
+    return context.options().polygonRole() == AreaRole.RESERVATION
+        ? readFlightPeriod(properties)
         : readPeriod(properties);
+  }
+
+  /** A --start after the file's start postpones the file's end by as much. */
+  private Period readFlightPeriod(JsonField properties) {
+    Instant start = context.options().start();
+    Instant end = readTime(properties.getField("end_time"), context.options().end());
+    if (start != null && end != null && context.options().end() == null) {
+      Instant ownStart = readTime(properties.getField("start_time"), null);
+      if (ownStart != null && ownStart.isBefore(start)) {
+        double seconds = Windows.convertToSeconds(end) - Windows.convertToSeconds(ownStart);
+        context.addWarning("--start postpones end_time as much as start_time");
+        return new Period(start, start.plusSeconds((long) Math.ceil(seconds)), List.of());
+      }
+    }
+    return readPeriod(properties);
   }
 
   /** These properties are a convention and not part of the format, so the options override them. */

@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Reads each route and track of a GPX file as a flight. */
@@ -36,18 +37,15 @@ final class GpxReader {
       switch (child.getName()) {
         case "rte" -> {
           child.requireKnownChildren(ROUTE_CHILDREN);
-          features.add(readRoute(child, child.listChildren("rtept")));
+          readFeature(child, List.of(child.listChildren("rtept"))).ifPresent(features::add);
         }
         case "trk" -> {
           child.requireKnownChildren(TRACK_CHILDREN);
           List<XmlElement> segments = child.listChildren("trkseg");
           segments.forEach(segment -> segment.requireKnownChildren(SEGMENT_CHILDREN));
-          features.add(
-              readRoute(
-                  child,
-                  segments.stream()
-                      .flatMap(segment -> segment.listChildren("trkpt").stream())
-                      .toList()));
+          readFeature(
+                  child, segments.stream().map(segment -> segment.listChildren("trkpt")).toList())
+              .ifPresent(features::add);
         }
         case "wpt" -> context.addWarning("wpt elements are skipped: they have no order");
         default -> {}
@@ -56,7 +54,12 @@ final class GpxReader {
     return features;
   }
 
-  private Feature readRoute(XmlElement route, List<XmlElement> points) {
+  private Optional<Feature> readFeature(XmlElement route, List<List<XmlElement>> segments) {
+    List<XmlElement> points = segments.stream().flatMap(List::stream).toList();
+    if (points.isEmpty()) {
+      context.addWarning(route.path() + " is skipped: it has no points");
+      return Optional.empty();
+    }
     if (context.isFootprintOnly()) {
       List<List<LatLng>> rings = List.of(points.stream().map(GpxReader::readLocation).toList());
       ClosureGeometry.requireClosedLines(route.path(), rings);
@@ -66,8 +69,14 @@ final class GpxReader {
               null,
               null,
               List.of(Period.PERMANENT));
-      return new Feature.Area(route.readName("area"), AreaRole.CLOSURE, List.of(volume), "");
+      return Optional.of(
+          new Feature.Area(route.readName("area"), AreaRole.CLOSURE, List.of(volume), ""));
     }
+    return Optional.of(readRoute(route, segments, points));
+  }
+
+  private Feature readRoute(
+      XmlElement route, List<List<XmlElement>> segments, List<XmlElement> points) {
     ImportOptions options = context.options();
     points.forEach(point -> point.requireKnownChildren(POINT_CHILDREN));
     List<TextField> times = points.stream().map(point -> point.getField("time")).toList();
@@ -82,26 +91,40 @@ final class GpxReader {
             .streamDescendants()
             .filter(element -> element.getName().equals("extensions"))
             .flatMap(XmlElement::streamDescendants)
+            .filter(element -> !isStyle(element))
             .map(XmlElement::getName)
             .distinct()
             .toList(),
         quantities,
         context);
     boolean hasHeights = hasFlightHeights(points);
-    List<Waypoint> waypoints =
-        points.stream()
-            .map(point ->
-                new Waypoint(
-                    readLocation(point),
-                    hasHeights
-                        ? new Height(point.getField("ele").readNumber(), Height.Reference.SEA_LEVEL)
-                        : null))
-            .toList();
+    List<Waypoint> waypoints = new ArrayList<>();
+    for (List<XmlElement> segment : segments) {
+      Tracks.appendSegment(
+          waypoints, segment.stream().map(point -> readWaypoint(point, hasHeights)).toList());
+    }
     return Tracks.createRoute(
         route.readName("route"),
         waypoints,
         times,
-        new Period(options.start(), options.end(), List.of()));
+        route.getName().equals("rte") ? Tracks.TimeSource.PLANNER : Tracks.TimeSource.RECORDING,
+        new Period(options.start(), options.end(), List.of()),
+        context);
+  }
+
+  /** The gpx_style extension and OsmAnd both state the width of the drawn line. */
+  private static boolean isStyle(XmlElement element) {
+    String namespace = String.valueOf(element.element().getNamespaceURI());
+    return namespace.contains("/gpx_style/")
+        || (namespace.contains("osmand.net") && element.getName().equals("width"));
+  }
+
+  private static Waypoint readWaypoint(XmlElement point, boolean hasHeight) {
+    return new Waypoint(
+        readLocation(point),
+        hasHeight
+            ? new Height(point.getField("ele").readNumber(), Height.Reference.SEA_LEVEL)
+            : null);
   }
 
   private static LatLng readLocation(XmlElement point) {

@@ -168,19 +168,12 @@ final class KmlReader {
         () -> {
           requireKnownData(placemark);
           checkAreaAttributes(listAttributes(placemark), Set.of());
-          Period period = readAreaPeriod(time);
+          Period period =
+              time == null || context.isFootprintOnly()
+                  ? Period.PERMANENT
+                  : KmlTimes.readAreaPeriod(time, context);
           return polygons.stream().map(polygon -> readVolume(polygon, period)).toList();
         });
-  }
-
-  private Period readAreaPeriod(@Nullable XmlElement time) {
-    if (time == null || context.isFootprintOnly()) {
-      return Period.PERMANENT;
-    }
-    if (time.getField("when").isPresent()) {
-      throw time.getText().createError("a TimeSpan, because an area needs a duration");
-    }
-    return readPeriod(time);
   }
 
   private static List<Member> listMembers(
@@ -248,20 +241,31 @@ final class KmlReader {
     ImportOptions options = context.options();
     // The file's end belongs to the file's start, so --start replaces both.
     Period period =
-        options.start() != null ? new Period(options.start(), null, List.of()) : readPeriod(time);
+        options.start() != null
+            ? new Period(options.start(), null, List.of())
+            : KmlTimes.readRoutePeriod(time);
     if (options.start() != null && time != null) {
       context.addWarning("--start replaces the %s of \"%s\"".formatted(time.getName(), name));
     }
+    List<Waypoint> waypoints = new ArrayList<>();
+    for (Member line : lines) {
+      List<Waypoint> points = readPoints(line.geometry(), line.altitudeMode());
+      if (line.geometry().getName().equals("Track")) {
+        Tracks.appendSegment(waypoints, points);
+      } else {
+        waypoints.addAll(points);
+      }
+    }
     return Tracks.createRoute(
         name,
-        lines.stream()
-            .flatMap(line -> readPoints(line.geometry(), line.altitudeMode()).stream())
-            .toList(),
+        waypoints,
         lines.stream()
             .flatMap(line -> line.geometry().listChildren("when").stream())
             .map(XmlElement::getText)
             .toList(),
-        options.end() == null ? period : new Period(period.start(), options.end(), List.of()));
+        Tracks.TimeSource.RECORDING,
+        options.end() == null ? period : new Period(period.start(), options.end(), List.of()),
+        context);
   }
 
   /** Only an extruded polygon is a volume: it reaches from the ground to its highest vertex. */
@@ -349,14 +353,5 @@ final class KmlReader {
         .findChild("TimeSpan")
         .or(() -> feature.findChild("TimeStamp"))
         .orElse(inheritedTime);
-  }
-
-  private static Period readPeriod(@Nullable XmlElement time) {
-    return time == null
-        ? Period.PERMANENT
-        : new Period(
-            time.getField(time.getName().equals("TimeSpan") ? "begin" : "when").readOptionalTime(),
-            time.getField("end").readOptionalTime(),
-            List.of());
   }
 }

@@ -68,11 +68,14 @@ final class LitchiReader {
                   + getField(row, "curvesize(ft)").readNonNegative(Shape.MAX_RADIUS_METERS)
                       * Height.METERS_PER_FOOT,
               new Waypoint.Leg(previousSpeed == null ? null : previousSpeed.includeRange(speed)),
-              new Waypoint.Hold(readHoldSeconds(row), 0)));
+              readHold(row)));
       previousSpeed = speed;
     }
     return new Feature.Route(
-        "mission", waypoints, context.options().start(), context.options().end());
+        "mission",
+        SpeedProfile.delayMission(waypoints, context.options()),
+        context.options().start(),
+        context.options().end());
   }
 
   private void validateHeader() {
@@ -121,22 +124,23 @@ final class LitchiReader {
     return new Height(meters, Height.Reference.GROUND);
   }
 
-  private double readHoldSeconds(TableRow row) {
-    double seconds = 0;
+  /** The path mode, which the file omits, can stop the aircraft at every waypoint. */
+  private Waypoint.Hold readHold(TableRow row) {
+    Waypoint.Hold hold = Waypoint.Hold.OPTIONAL_STOP;
     for (int number = 1; number <= MAX_ACTION_COUNT; number++) {
       TextField action = getField(row, "actiontype" + number);
       double type = action.readNumber(-1);
       if (type == 0) {
-        seconds +=
-            getField(row, "actionparam" + number).readNonNegative(Waypoint.Hold.MAX_SECONDS * 1000)
-                / 1000;
+        double millis =
+            getField(row, "actionparam" + number).readNonNegative(Waypoint.Hold.MAX_SECONDS * 1000);
+        hold = hold.addHold(Waypoint.Hold.createExact(millis / 1000));
       } else if (type >= 1 && type <= 5) {
-        seconds += Waypoint.Hold.ACTION_SECONDS;
+        hold = hold.addHold(Waypoint.Hold.createOptional(Waypoint.Hold.ACTION_SECONDS));
       } else if (type != -1) {
         throw action.createError("-1 (none), 0 (stay) or 1 to 5 (camera and yaw)");
       }
     }
-    return seconds;
+    return hold;
   }
 
   private TextField getField(TableRow row, String column) {

@@ -1,8 +1,10 @@
 package com.nightjar.skyway.importer;
 
 import com.uber.h3core.util.LatLng;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies MAVLink mission commands to a path. It refuses every command that it does not list. */
@@ -19,7 +21,13 @@ final class MavlinkInterpreter {
     ROTORCRAFT,
     FIXED_WING,
     VTOL,
-    UNKNOWN
+    /** The file names no airframe, but has an item that suggests a fixed wing. */
+    PROBABLE_FIXED_WING,
+    UNKNOWN;
+
+    boolean hasWings() {
+      return this != ROTORCRAFT && this != UNKNOWN;
+    }
   }
 
   // MAV_CMD values.
@@ -38,10 +46,15 @@ final class MavlinkInterpreter {
   private static final int LAND_START = 189;
   private static final int VTOL_TRANSITION = 3000;
 
+  /** The highest MAV_CMD value of a navigation command. */
+  private static final int LAST_NAVIGATION_COMMAND = 95;
+
+  /** Conditions on a delay, distance, yaw and a gate, which postpone the commands that follow. */
+  private static final Set<Integer> CONDITIONS = Set.of(CONDITION_DELAY, 114, 115, 4501);
+
   /** The commands that change neither the path nor its timing. */
   private static final Set<Integer> PAYLOAD_COMMANDS =
       Set.of(
-          114, 115, 4501, // conditions on distance, yaw and a gate
           181, 182, 183, 184, 187, 211, 216, // relays, servos, actuators, gripper and sprayer
           195, 196, 197, 198, 201, // regions of interest
           204, 205, 220, 1000, 1001, // mounts and gimbals
@@ -49,7 +62,10 @@ final class MavlinkInterpreter {
           2000, 2001, 2003, 2500, 2501, 2502, 2503); // image and video capture
 
   /** PX4's default NAV_LOITER_RAD, which also serves as the radius of a fixed wing's turns. */
-  private static final double TURN_RADIUS_METERS = 80;
+  static final double TURN_RADIUS_METERS = 80;
+
+  /** One circle at ArduCopter's default CIRCLE_RATE of 20 degrees a second. */
+  private static final double MIN_CIRCLE_SECONDS = 18;
 
   /** The distance assumed for each metre that a fixed wing climbs after its launch. */
   private static final double CLIMB_DISTANCE_RATIO = 10;
@@ -59,12 +75,38 @@ final class MavlinkInterpreter {
 
   private final MissionPath path;
   private final Firmware firmware;
-  private Airframe airframe;
+  private final Airframe airframe;
+
+  /** Whether the next command runs at an unknown point of the leg, or not at all. */
+  private boolean isConditional;
+
+  private @Nullable SpeedRange airspeed;
+  private double minimumGroundSpeed;
 
   MavlinkInterpreter(MissionPath path, Firmware firmware, Airframe airframe) {
     this.path = path;
     this.firmware = firmware;
     this.airframe = airframe;
+    airspeed = path.getSpeed();
+  }
+
+  /** Returns the airframe that {@code items} suggest, for a file that names none. */
+  static Airframe inferAirframe(List<JsonField> items) {
+    Airframe airframe = Airframe.UNKNOWN;
+    for (JsonField item : items) {
+      int command = (int) item.getField("command").readNumber(0);
+      String pattern = item.getField("complexItemType").readName("");
+      // The first parameter of a take-off is the pitch of a fixed wing.
+      if (pattern.equals("fwLandingPattern")
+          || (command == TAKEOFF && item.getField("params").getElement(0).readNumber(0) > 0)) {
+        return Airframe.PROBABLE_FIXED_WING;
+      }
+      if (pattern.equals("vtolLandingPattern")
+          || Set.of(VTOL_TAKEOFF, VTOL_LAND, VTOL_TRANSITION).contains(command)) {
+        airframe = Airframe.VTOL;
+      }
+    }
+    return airframe;
   }
 
   /**
@@ -80,9 +122,8 @@ final class MavlinkInterpreter {
       throw item.getField("autoContinue")
           .createError("true, because the file does not bound a pause");
     }
-    if (airframe == Airframe.UNKNOWN && (command == VTOL_TAKEOFF || command == VTOL_TRANSITION)) {
-      airframe = Airframe.VTOL;
-    }
+    isConditional =
+        CONDITIONS.contains(command) || (isConditional && command > LAST_NAVIGATION_COMMAND);
     switch (command) {
       case WAYPOINT ->
           path.addWaypoint(
@@ -92,42 +133,44 @@ final class MavlinkInterpreter {
                   getTurnRadius(),
                   Math.max(
                       readRadius(parameters.getElement(1)), readRadius(parameters.getElement(2)))),
-              new Waypoint.Hold(readSeconds(parameters), 0));
+              airframe.hasWings()
+                  ? Waypoint.Hold.createOptional(readSeconds(parameters))
+                  : Waypoint.Hold.createExact(readSeconds(parameters)));
       case LOITER_TIME ->
           path.addLoiter(
               readLocation(parameters),
               readHeight(item, terrainHeight),
               readLoiterRadius(parameters.getElement(2)),
-              readSeconds(parameters),
+              Waypoint.Hold.createExact(readSeconds(parameters)),
               0);
       // A rotorcraft also flies circles for this command, at a default radius if it states none.
-      case LOITER_TURNS ->
-          path.addLoiter(
-              readLocation(parameters),
-              readHeight(item, terrainHeight),
-              readCircleRadius(parameters.getElement(2)),
-              0,
-              parameters.getElement(0).readNonNegative(MAX_TURN_COUNT));
+      case LOITER_TURNS -> addTurns(parameters, readHeight(item, terrainHeight));
       case LOITER_TO_ALTITUDE ->
           path.addLoiter(
               readLocation(parameters),
               readHeight(item, terrainHeight),
               readLoiterRadius(parameters.getElement(1)),
-              0,
+              Waypoint.Hold.NONE,
               0);
       case TAKEOFF, VTOL_TAKEOFF ->
           addTakeOff(
               readLocation(parameters),
               readHeight(item, terrainHeight),
-              command == TAKEOFF && airframe == Airframe.FIXED_WING);
-      case LAND, VTOL_LAND -> path.addLanding(readLocation(parameters), getTurnRadius());
-      case NAVIGATION_DELAY, CONDITION_DELAY -> path.addDelay(readSeconds(parameters));
+              command == TAKEOFF && airframe.hasWings() && airframe != Airframe.VTOL);
+      case LAND, VTOL_LAND -> {
+        if (hasLocation(parameters)) {
+          path.resetTerrain();
+        }
+        path.addLanding(readLocation(parameters), getTurnRadius());
+      }
+      case NAVIGATION_DELAY -> path.addDelay(readNavigationDelay(parameters));
+      case CONDITION_DELAY -> path.addDelay(Waypoint.Hold.createOptional(readSeconds(parameters)));
       case RETURN_TO_LAUNCH -> path.addReturn(item.path(), getTurnRadius());
       case CHANGE_SPEED -> changeSpeed(parameters);
       case LAND_START -> path.setAlternateDestination("the landing sequence");
       case VTOL_TRANSITION -> path.includeDefaultSpeed();
       default -> {
-        if (!PAYLOAD_COMMANDS.contains(command)) {
+        if (!PAYLOAD_COMMANDS.contains(command) && !CONDITIONS.contains(command)) {
           throw item.getField("command")
               .createError(
                   "a command whose path and duration the file determines; replace it with waypoints");
@@ -137,7 +180,7 @@ final class MavlinkInterpreter {
   }
 
   double getTurnRadius() {
-    return airframe == Airframe.FIXED_WING || airframe == Airframe.VTOL ? TURN_RADIUS_METERS : 0;
+    return airframe.hasWings() ? TURN_RADIUS_METERS : 0;
   }
 
   /** A radius of 0 selects the default, as does ArduPilot's 1 or -1, which is only a direction. */
@@ -156,7 +199,7 @@ final class MavlinkInterpreter {
    */
   private void addTakeOff(LatLng location, Height height, boolean isHorizontal) {
     if (firmware == Firmware.PX4) {
-      path.addLoiter(location, height, getTurnRadius(), 0, 0);
+      path.addLoiter(location, height, getTurnRadius(), Waypoint.Hold.NONE, 0);
       return;
     }
     LatLng origin = path.getLastWaypoint().location();
@@ -164,11 +207,45 @@ final class MavlinkInterpreter {
     path.addWaypoint(
         origin,
         height,
-        getTurnRadius() + Math.max(climbMeters, Shape.measureMeters(origin, location)),
+        2 * getTurnRadius() + Math.max(climbMeters, Shape.measureMeters(origin, location)),
         Waypoint.Hold.NONE);
   }
 
-  /** A speed of -1 means no change, and -2 the default. */
+  /** ArduCopter limits its turn rate, and uses half of its acceleration to stay on the circle. */
+  private void addTurns(JsonField parameters, Height height) {
+    double turnCount = parameters.getElement(0).readNonNegative(MAX_TURN_COUNT);
+    double radiusMeters = readCircleRadius(parameters.getElement(2));
+    double circleMeters = Math.TAU * radiusMeters;
+    double circleSeconds =
+        airframe == Airframe.FIXED_WING
+            ? 0
+            : Math.max(
+                MIN_CIRCLE_SECONDS,
+                circleMeters / Math.sqrt(SpeedProfile.MIN_ACCELERATION / 2 * radiusMeters));
+    double statedMeters = turnCount * Math.TAU * readRadius(parameters.getElement(2));
+    Waypoint.Hold hold =
+        new Waypoint.Hold(
+            path.computeTime(statedMeters).minimumSeconds(),
+            (turnCount + 1)
+                * Math.max(0, circleSeconds - path.computeTime(circleMeters).maximumSeconds()),
+            0);
+    path.addLoiter(readLocation(parameters), height, radiusMeters, hold, turnCount);
+  }
+
+  /** For 0 seconds, ArduPilot waits until a time of day, unless all its parts are -1. */
+  private Waypoint.Hold readNavigationDelay(JsonField parameters) {
+    if (readSeconds(parameters) == 0
+        && firmware != Firmware.PX4
+        && IntStream.rangeClosed(1, 3)
+            .anyMatch(index -> parameters.getElement(index).readNumber(0) >= 0)) {
+      throw parameters
+          .getElement(0)
+          .createError("seconds above 0, because a delay until a time of day can last a whole day");
+    }
+    return Waypoint.Hold.createExact(readSeconds(parameters));
+  }
+
+  /** A speed of -2 means the default. So does -1 for PX4, and otherwise it means no change. */
   private void changeSpeed(JsonField parameters) {
     JsonField speed = parameters.getElement(1);
     if (parameters.getElement(3).readNumber(0) != 0) {
@@ -178,21 +255,55 @@ final class MavlinkInterpreter {
       if (parameters.getElement(2).readNumber(-1) > 0) {
         throw parameters.getElement(2).createError("a speed instead of a throttle in command 178");
       }
+      if (firmware != Firmware.ARDUPILOT && path.getDefaultSpeed() != null) {
+        path.includeDefaultSpeed();
+      }
       return;
     }
     boolean isDefault = speed.readNumber() == -2;
-    double rate = isDefault ? SpeedRange.MAX_SPEED : speed.readSpeed().minimum();
-    switch (parameters.getElement(0).readInteger()) {
-      case 0, 1 -> {
-        if (isDefault) {
-          path.resetSpeed();
-        } else {
-          path.setSpeed(speed.readSpeed());
-        }
-      }
+    SpeedRange newSpeed = isDefault ? path.getDefaultSpeed() : speed.readSpeed();
+    double rate = isDefault ? SpeedRange.MAX_SPEED : speed.readNumber();
+    int type = parameters.getElement(0).readInteger();
+    switch (type) {
+      case 0 -> changeAirspeed(newSpeed);
+      case 1 -> changeGroundSpeed(newSpeed);
       case 2 -> path.includeVerticalSpeeds(rate, SpeedRange.MAX_SPEED);
       case 3 -> path.includeVerticalSpeeds(SpeedRange.MAX_SPEED, rate);
       default -> throw parameters.getElement(0).createError("a speed type from 0 to 3");
+    }
+    // PX4 ignores the type.
+    if (type >= 2 && firmware != Firmware.ARDUPILOT && newSpeed != null) {
+      path.includeSpeed(newSpeed);
+    }
+  }
+
+  private void changeAirspeed(@Nullable SpeedRange speed) {
+    replaceSpeed(speed);
+    airspeed = path.getSpeed();
+    if (speed != null && minimumGroundSpeed > speed.maximum()) {
+      path.includeSpeed(new SpeedRange(minimumGroundSpeed, minimumGroundSpeed));
+    }
+    if (airframe != Airframe.ROTORCRAFT) {
+      path.markAirspeeds();
+    }
+  }
+
+  /** ArduPlane takes a ground speed as a minimum, and keeps its airspeed. */
+  private void changeGroundSpeed(@Nullable SpeedRange speed) {
+    replaceSpeed(speed);
+    if (firmware != Firmware.PX4
+        && (airframe.hasWings()
+            || (airframe == Airframe.UNKNOWN && path.getDefaultSpeed() != null))) {
+      path.includeSpeed(airspeed);
+      minimumGroundSpeed = speed == null ? 0 : speed.maximum();
+    }
+  }
+
+  private void replaceSpeed(@Nullable SpeedRange speed) {
+    if (isConditional) {
+      path.includeSpeed(speed);
+    } else {
+      path.setSpeed(speed);
     }
   }
 
@@ -212,10 +323,13 @@ final class MavlinkInterpreter {
   }
 
   private Height readHeight(JsonField item, @Nullable Height terrainHeight) {
+    JsonField altitude = item.getField("params").getElement(6);
     if (terrainHeight != null) {
+      if (altitude.isPresent() && Set.of(0.0, 5.0).contains(item.getField("frame").readNumber(0))) {
+        path.setTerrain(altitude.readNumber() - terrainHeight.meters());
+      }
       return terrainHeight;
     }
-    JsonField altitude = item.getField("params").getElement(6);
     double meters = altitude.readNumber();
     // ArduCopter reads an altitude of 0 as the current one. ArduPlane does so only without a
     // position.
@@ -230,7 +344,10 @@ final class MavlinkInterpreter {
           "an altitude other than 0, which some autopilots read as the current altitude");
     }
     return switch (item.getField("frame").readInteger()) {
-      case 0, 5 -> new Height(meters, Height.Reference.SEA_LEVEL);
+      case 0, 5 -> {
+        path.resetTerrain();
+        yield new Height(meters, Height.Reference.SEA_LEVEL);
+      }
       case 3, 6 -> path.convertFromHome(meters);
       case 10, 11 -> new Height(meters, Height.Reference.GROUND);
       default ->

@@ -4,17 +4,41 @@ import com.nightjar.skyway.model.RequestException;
 import com.uber.h3core.util.LatLng;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The path of a MAVLink mission so far, and the speeds that apply to its next leg. */
 final class MissionPath {
+  /** The default RTL_ALTITUDE of ArduPlane, to which it descends on its way home. */
+  private static final double RETURN_HEIGHT_METERS = 100;
+
+  /** The position error, which the default margin includes only for a rotorcraft. */
+  private static final Waypoint.HeightTolerance FIXED_WING_TOLERANCE =
+      new Waypoint.HeightTolerance(5, 5);
+
+  /** The acceleration in a turn at ArduPlane's default bank limit of 45 degrees. */
+  private static final double TURN_ACCELERATION = 9.8;
+
   private final ImportContext context;
+  private final MavlinkInterpreter.Airframe airframe;
+  private final Waypoint.HeightTolerance baseTolerance;
   private final double homeElevationMeters;
   private final @Nullable SpeedRange defaultSpeed;
   private final List<Waypoint> waypoints = new ArrayList<>();
   private @Nullable SpeedRange speed;
   private Waypoint.VerticalSpeeds verticalSpeeds = Waypoint.VerticalSpeeds.DEFAULT;
-  private double heightToleranceMeters;
+  private Waypoint.HeightTolerance surveyTolerance = Waypoint.HeightTolerance.NONE;
+  private Waypoint.HeightTolerance exitTolerance = Waypoint.HeightTolerance.NONE;
+
+  /** The elevation from which the last height is measured. */
+  private double terrainMeters;
+
+  /** The time for the change of {@link #terrainMeters} on the next leg. */
+  private double terrainSeconds;
+
+  private int flownWaypointCount = Integer.MAX_VALUE;
+  private boolean hasAirspeeds;
   private boolean hasLanded;
   private @Nullable String returnItemPath;
   private @Nullable String alternateDestination;
@@ -22,6 +46,7 @@ final class MissionPath {
   /** {@code estimatedSpeed} is the planner's estimate of the autopilot's default speed. */
   MissionPath(
       ImportContext context,
+      MavlinkInterpreter.Airframe airframe,
       LatLng home,
       double homeElevationMeters,
       @Nullable SpeedRange estimatedSpeed) {
@@ -30,7 +55,15 @@ final class MissionPath {
           "the home position is the placeholder 0, 0; set it in the planner");
     }
     this.context = context;
+    this.airframe = airframe;
     this.homeElevationMeters = homeElevationMeters;
+    terrainMeters = homeElevationMeters;
+    hasAirspeeds = airframe.hasWings();
+    // A home below the ground has a stale altitude, or lies in a valley. Both are covered.
+    baseTolerance =
+        new Waypoint.HeightTolerance(getTakeOffElevation() - homeElevationMeters, 0)
+            .addTolerance(
+                airframe.hasWings() ? FIXED_WING_TOLERANCE : Waypoint.HeightTolerance.NONE);
     SpeedRange optionSpeed = SpeedRange.findOption(context.options());
     speed = optionSpeed == null ? estimatedSpeed : optionSpeed;
     defaultSpeed = optionSpeed == null ? estimatedSpeed : optionSpeed.includeRange(estimatedSpeed);
@@ -43,7 +76,13 @@ final class MissionPath {
 
   void addWaypoint(
       LatLng location, @Nullable Height height, double radiusMeters, Waypoint.Hold hold) {
-    waypoints.add(new Waypoint(location, height, radiusMeters, createLeg(false), hold));
+    waypoints.add(
+        new Waypoint(
+            location,
+            height,
+            radiusMeters,
+            createLeg(Waypoint.LegType.DIRECT, surveyTolerance),
+            hold));
     hasLanded = false;
   }
 
@@ -52,28 +91,35 @@ final class MissionPath {
       LatLng location,
       @Nullable Height height,
       double radiusMeters,
-      double seconds,
+      Waypoint.Hold hold,
       double turnCount) {
     addWaypoint(
         location,
         height,
         radiusMeters,
-        new Waypoint.Hold(seconds, (turnCount + 1) * Math.TAU * radiusMeters));
+        hold.addHold(new Waypoint.Hold(0, 0, (turnCount + 1) * Math.TAU * radiusMeters)));
   }
 
-  void addDelay(double seconds) {
+  /** Returns the bounds of the time for {@code meters} at the current speed, or 0 without one. */
+  TimeRange computeTime(double meters) {
+    return speed == null
+        ? TimeRange.ZERO
+        : new TimeRange(meters / speed.maximum(), meters / speed.minimum());
+  }
+
+  void addDelay(Waypoint.Hold hold) {
     Waypoint last = waypoints.getLast();
     waypoints.add(
         new Waypoint(
             last.location(),
             last.height(),
             last.radiusMeters(),
-            createLeg(false),
-            new Waypoint.Hold(seconds, 0)));
+            createLeg(Waypoint.LegType.DIRECT, surveyTolerance),
+            hold));
   }
 
   void addLanding(LatLng location, double radiusMeters) {
-    addWaypoint(location, Height.GROUND_LEVEL, radiusMeters, Waypoint.Hold.NONE);
+    addWaypoint(location, Height.GROUND_LEVEL, radiusMeters, Waypoint.Hold.OPTIONAL_STOP);
     hasLanded = true;
   }
 
@@ -81,25 +127,58 @@ final class MissionPath {
     returnItemPath = itemPath;
     includeDefaultSpeed();
     LatLng home = waypoints.getFirst().location();
-    waypoints.add(new Waypoint(home, null, radiusMeters, createLeg(true), Waypoint.Hold.NONE));
+    resetTerrain();
+    Waypoint.Leg leg = createLeg(Waypoint.LegType.RETURN, getReturnTolerance());
+    waypoints.add(new Waypoint(home, null, radiusMeters, leg, Waypoint.Hold.NONE));
     addLanding(home, radiusMeters);
+    flownWaypointCount = Math.min(flownWaypointCount, waypoints.size());
     if (radiusMeters > 0 && context.options().end() == null) {
       context.addWarning(
           "a fixed wing may circle at home after its return; it is taken to land at once, so pass --end for a later landing");
     }
   }
 
-  /** Records a destination that an autopilot may prefer to home in a return to launch. */
-  void setAlternateDestination(String description) {
-    alternateDestination = description;
+  private Waypoint.HeightTolerance getReturnTolerance() {
+    if (airframe.hasWings()) {
+      return Waypoint.HeightTolerance.TO_GROUND;
+    }
+    Height height = getLastWaypoint().height();
+    return airframe == MavlinkInterpreter.Airframe.ROTORCRAFT || height == null
+        ? Waypoint.HeightTolerance.NONE
+        : new Waypoint.HeightTolerance(
+            Math.max(0, measureAboveHome(height) - RETURN_HEIGHT_METERS), 0);
   }
 
-  void setSpeed(SpeedRange speed) {
+  /**
+   * Records a destination that an autopilot may prefer to home in a return to launch. A sequence
+   * that starts after a landing is flown only in a failsafe.
+   */
+  void setAlternateDestination(String description) {
+    alternateDestination = description;
+    if (hasLanded) {
+      flownWaypointCount = Math.min(flownWaypointCount, waypoints.size());
+    }
+  }
+
+  void setSpeed(@Nullable SpeedRange speed) {
     this.speed = speed;
   }
 
-  void resetSpeed() {
-    speed = defaultSpeed;
+  @Nullable SpeedRange getSpeed() {
+    return speed;
+  }
+
+  @Nullable SpeedRange getDefaultSpeed() {
+    return defaultSpeed;
+  }
+
+  /** Covers both the current speed and {@code otherSpeed}. Null is an unknown speed. */
+  void includeSpeed(@Nullable SpeedRange otherSpeed) {
+    speed = speed == null || otherSpeed == null ? null : speed.includeRange(otherSpeed);
+  }
+
+  void markAirspeeds() {
+    hasAirspeeds = true;
   }
 
   /** Covers both autopilots that keep the commanded speed in a new mode and those that reset it. */
@@ -114,11 +193,28 @@ final class MissionPath {
             Math.min(climb, verticalSpeeds.climb()), Math.min(descent, verticalSpeeds.descent()));
   }
 
-  void setHeightTolerance(double meters) {
-    heightToleranceMeters = meters;
+  void setHeightTolerance(Waypoint.HeightTolerance tolerance) {
+    surveyTolerance = tolerance;
+  }
+
+  /** The leg that leaves a survey starts at the height of its last waypoint. */
+  void endHeightTolerance() {
+    exitTolerance = surveyTolerance;
+    surveyTolerance = Waypoint.HeightTolerance.NONE;
+  }
+
+  /** Gives the next leg the time to climb or descend to terrain of this elevation. */
+  void setTerrain(double elevationMeters) {
+    terrainSeconds += verticalSpeeds.computeSeconds(elevationMeters - terrainMeters);
+    terrainMeters = elevationMeters;
+  }
+
+  void resetTerrain() {
+    setTerrain(homeElevationMeters);
   }
 
   Height convertFromHome(double meters) {
+    resetTerrain();
     Double groundMeters = context.options().groundElevationMeters();
     if (groundMeters == null) {
       return context.convertFromTakeOff(meters);
@@ -128,12 +224,19 @@ final class MissionPath {
           "the home position (plannedHomePosition) has the placeholder altitude 0, but the ground is at %s m; set its altitude, or omit --ground-elevation-m if the ground is level with it",
           groundMeters);
     }
-    return new Height(homeElevationMeters + meters, Height.Reference.SEA_LEVEL);
+    return new Height(getTakeOffElevation() + meters, Height.Reference.SEA_LEVEL);
   }
 
   double measureAboveHome(Height height) {
     return height.meters()
-        - (height.reference() == Height.Reference.GROUND ? 0 : homeElevationMeters);
+        - (height.reference() == Height.Reference.GROUND ? 0 : getTakeOffElevation());
+  }
+
+  private double getTakeOffElevation() {
+    Double groundMeters = context.options().groundElevationMeters();
+    return groundMeters == null || homeElevationMeters == 0
+        ? homeElevationMeters
+        : Math.max(groundMeters, homeElevationMeters);
   }
 
   Feature createRoute() {
@@ -146,11 +249,55 @@ final class MissionPath {
           "%s returns to launch, which may lead to %s; replace it with waypoints and a landing",
           returnItemPath, alternateDestination);
     }
+    List<Waypoint> route = airframe.hasWings() ? widenTurns() : waypoints;
     return new Feature.Route(
-        "mission", waypoints, context.options().start(), context.options().end());
+        "mission",
+        airframe == MavlinkInterpreter.Airframe.FIXED_WING
+            ? route
+            : SpeedProfile.delayMission(route, context.options()),
+        context.options().start(),
+        context.options().end(),
+        new Feature.Timing(false, hasAirspeeds, flownWaypointCount));
   }
 
-  private Waypoint.Leg createLeg(boolean isReturn) {
-    return new Waypoint.Leg(speed, verticalSpeeds, null, heightToleranceMeters, isReturn);
+  /** A turn that starts at a waypoint ends one chord from it, which is a diameter in a reversal. */
+  private List<Waypoint> widenTurns() {
+    List<Corner> corners = Corner.listCorners(waypoints);
+    List<Waypoint> route = new ArrayList<>(waypoints);
+    for (int index = 1; index + 1 < waypoints.size(); index++) {
+      Waypoint waypoint = waypoints.get(index);
+      double turnSpeed =
+          Stream.of(waypoint.leg().speed(), waypoints.get(index + 1).leg().speed())
+              .filter(Objects::nonNull)
+              .mapToDouble(SpeedRange::maximum)
+              .max()
+              .orElse(0);
+      double radiusMeters =
+          Math.max(MavlinkInterpreter.TURN_RADIUS_METERS, turnSpeed * turnSpeed / TURN_ACCELERATION)
+              * Math.max(1, 2 * Math.sin(corners.get(index).turnRadians() / 2));
+      route.set(
+          index,
+          new Waypoint(
+              waypoint.location(),
+              waypoint.height(),
+              Math.max(waypoint.radiusMeters(), radiusMeters),
+              waypoint.leg(),
+              waypoint.hold()));
+    }
+    return route;
+  }
+
+  private Waypoint.Leg createLeg(Waypoint.LegType type, Waypoint.HeightTolerance tolerance) {
+    Waypoint.Leg leg =
+        new Waypoint.Leg(
+            speed,
+            verticalSpeeds,
+            null,
+            baseTolerance.addTolerance(tolerance).addTolerance(exitTolerance),
+            type,
+            new TimeRange(0, terrainSeconds));
+    terrainSeconds = 0;
+    exitTolerance = Waypoint.HeightTolerance.NONE;
+    return leg;
   }
 }

@@ -49,17 +49,19 @@ final class MissionReader {
             .map(JsonField::readSpeed)
             .reduce(SpeedRange::includeRange)
             .orElse(null);
+    MavlinkInterpreter.Airframe airframe = readAirframe(mission);
     path =
         new MissionPath(
-            context, home.readLatitudeLongitude(), home.getElement(2).readNumber(0), speed);
+            context,
+            airframe,
+            home.readLatitudeLongitude(),
+            home.getElement(2).readNumber(0),
+            speed);
     if (!root.getField("rallyPoints").getField("points").listOptionalElements().isEmpty()) {
       path.setAlternateDestination("any rally point");
     }
     interpreter =
-        new MavlinkInterpreter(
-            path,
-            readFirmware(mission.getField("firmwareType")),
-            readAirframe(mission.getField("vehicleType")));
+        new MavlinkInterpreter(path, readFirmware(mission.getField("firmwareType")), airframe);
   }
 
   Feature readMission() {
@@ -101,12 +103,21 @@ final class MissionReader {
         || survey.getField("FollowTerrain").readBoolean(false)) {
       height =
           new Height(camera.getField("DistanceToSurface").readNumber(), Height.Reference.GROUND);
-      path.setHeightTolerance(Math.abs(survey.getField("TerrainAdjustTolerance").readNumber(0)));
+      path.setHeightTolerance(readTerrainTolerance(survey));
     }
     for (JsonField item : items.listElements()) {
       readSimpleItem(item, height);
     }
-    path.setHeightTolerance(0);
+    path.endHeightTolerance();
+  }
+
+  /** To keep to a rate limit, the planner raises waypoints by a height that it does not save. */
+  private static Waypoint.HeightTolerance readTerrainTolerance(JsonField survey) {
+    double meters = Math.abs(survey.getField("TerrainAdjustTolerance").readNumber(0));
+    boolean hasRateLimit =
+        Stream.of("TerrainAdjustMaxClimbRate", "TerrainAdjustMaxDescentRate")
+            .anyMatch(name -> survey.getField(name).readNumber(0) != 0);
+    return new Waypoint.HeightTolerance(meters, hasRateLimit ? Double.POSITIVE_INFINITY : meters);
   }
 
   private void readLandingPattern(JsonField item) {
@@ -126,7 +137,7 @@ final class MissionReader {
           approach.readLatitudeLongitude(),
           height,
           interpreter.readCircleRadius(item.getField("loiterRadius")),
-          0,
+          Waypoint.Hold.NONE,
           0);
     } else {
       path.addWaypoint(
@@ -203,9 +214,10 @@ final class MissionReader {
   }
 
   /** Reads a MAV_TYPE value. */
-  private static MavlinkInterpreter.Airframe readAirframe(JsonField type) {
+  private static MavlinkInterpreter.Airframe readAirframe(JsonField mission) {
+    JsonField type = mission.getField("vehicleType");
     return switch ((int) type.readNumber(0)) {
-      case 0 -> MavlinkInterpreter.Airframe.UNKNOWN;
+      case 0 -> MavlinkInterpreter.inferAirframe(mission.getField("items").listElements());
       case 1 -> MavlinkInterpreter.Airframe.FIXED_WING;
       case 2, 3, 4, 13, 14, 15, 29, 35, 43 -> MavlinkInterpreter.Airframe.ROTORCRAFT;
       case 19, 20, 21, 22, 23, 24, 25 -> MavlinkInterpreter.Airframe.VTOL;

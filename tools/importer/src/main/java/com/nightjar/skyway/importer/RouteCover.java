@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.RequestException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,19 +19,26 @@ final class RouteCover {
   /** Makes the window of the landing include the instant at which it ends. */
   private static final double END_TOLERANCE_SECONDS = 0.001;
 
+  /**
+   * The ratio of ground speed to airspeed in the strongest wind in which an aircraft can return.
+   */
+  private static final double MAX_TAILWIND_FACTOR = 2;
+
   /** Times are seconds after take-off. */
   private record Piece(
       CellSet cells, long layerMask, double earliestSeconds, double latestSeconds) {}
-
-  private record TimeRange(double minimumSeconds, double maximumSeconds) {}
 
   private final ImportContext context;
   private final CellCover cellCover;
   private final LayerConverter layers;
   private final List<Piece> pieces = new ArrayList<>();
+
+  /** The indexes of the pieces that end on the ground, where the flight may end. */
+  private final BitSet landingIndexes = new BitSet();
+
+  private double tailwindFactor = 1;
   private double earliestSeconds;
   private double latestSeconds;
-  private double cruiseSeconds;
   private boolean hasUnknownSpeed;
 
   RouteCover(ImportContext context, CellCover cellCover, LayerConverter layers) {
@@ -48,14 +56,29 @@ final class RouteCover {
     if (route.start() == null) {
       throw RequestException.createInvalid("the route has no take-off time; pass --start");
     }
+    if (route.timing().hasAirspeeds() && route.end() != null) {
+      tailwindFactor = MAX_TAILWIND_FACTOR;
+    }
     Waypoint previous = new Waypoint(route.waypoints().getFirst().location(), null);
     double heightMeters = 0;
-    for (Waypoint waypoint : route.waypoints()) {
+    double minimumSeconds = 0;
+    for (int index = 0; index < route.waypoints().size(); index++) {
+      Waypoint waypoint = route.waypoints().get(index);
       double nextMeters =
-          waypoint.leg().isReturn()
+          waypoint.leg().type() == Waypoint.LegType.RETURN
               ? layers.getCeilingMeters()
               : layers.convertWaypointHeight(waypoint.height());
-      addLeg(previous, heightMeters, waypoint, nextMeters);
+      double legSeconds = addLeg(previous, heightMeters, waypoint, nextMeters);
+      if (index < route.timing().flownWaypointCount()) {
+        minimumSeconds += legSeconds;
+      }
+      if (index == 0 && route.timing().startsAirborne()) {
+        Piece climb = pieces.getFirst();
+        pieces.set(
+            0,
+            new Piece(
+                climb.cells(), climb.layerMask(), -climb.latestSeconds(), climb.latestSeconds()));
+      }
       previous = waypoint;
       heightMeters = nextMeters;
     }
@@ -64,21 +87,30 @@ final class RouteCover {
         heightMeters,
         new Waypoint(previous.location(), null, new Waypoint.Leg(previous.leg().speed())),
         0);
-    reservePieces(route.start(), route.end(), reservations);
+    reservePieces(route.start(), route.end(), minimumSeconds, reservations);
   }
 
-  /** Autopilots differ in where along a leg they change height, so all of it takes all heights. */
-  private void addLeg(Waypoint origin, double originMeters, Waypoint target, double targetMeters) {
+  /**
+   * Autopilots differ in where along a leg they change height, so all of it takes all heights.
+   * Returns the least seconds that the leg and its hold take in still air.
+   */
+  private double addLeg(
+      Waypoint origin, double originMeters, Waypoint target, double targetMeters) {
     Waypoint.Leg leg = target.leg();
     long layerMask =
         layers.getFlightLayerMask(
-            Math.min(originMeters, targetMeters) - leg.heightToleranceMeters(),
-            Math.max(originMeters, targetMeters) + leg.heightToleranceMeters());
+            Math.min(originMeters, targetMeters) - leg.heightTolerance().belowMeters(),
+            Math.max(originMeters, targetMeters) + leg.heightTolerance().aboveMeters());
     SpeedRange speed = leg.speed() != null ? leg.speed() : SpeedRange.findOption(context.options());
+    boolean isGap = leg.type() == Waypoint.LegType.GAP;
     // A track's timestamps include its climbs.
     if (leg.durationSeconds() == null || speed != null) {
-      latestSeconds += leg.verticalSpeeds().computeSeconds(targetMeters - originMeters);
+      double lowestMeters = isGap ? 0 : Math.min(originMeters, targetMeters);
+      latestSeconds +=
+          leg.verticalSpeeds().computeSeconds(lowestMeters - originMeters)
+              + leg.verticalSpeeds().computeSeconds(targetMeters - lowestMeters);
     }
+    latestSeconds += leg.delay().maximumSeconds();
     double lengthMeters = Shape.measureMeters(origin.location(), target.location());
     hasUnknownSpeed |=
         speed == null
@@ -103,6 +135,7 @@ final class RouteCover {
     double wideningMeters = target.radiusMeters() - origin.radiusMeters();
     long pieceCount = 1 + (long) (lengthMeters / cellCover.getEdgeMeters());
     cellCover.requireBudget(pieceCount);
+    int firstPieceIndex = pieces.size();
     for (long index = 0; index < pieceCount; index++) {
       double startFraction = (double) index / pieceCount;
       double endFraction = (index + 1.0) / pieceCount;
@@ -115,6 +148,13 @@ final class RouteCover {
       addPiece(
           shape, layerMask, time.minimumSeconds() / pieceCount, time.maximumSeconds() / pieceCount);
     }
+    if (isGap) {
+      double gapStartSeconds = pieces.get(firstPieceIndex).earliestSeconds();
+      pieces
+          .subList(firstPieceIndex, pieces.size())
+          .replaceAll(piece -> new Piece(piece.cells(), layerMask, gapStartSeconds, latestSeconds));
+      landingIndexes.set(firstPieceIndex, pieces.size());
+    }
     if (!target.hold().equals(Waypoint.Hold.NONE)) {
       addPiece(
           Shape.createCircle(target.location(), target.radiusMeters() + marginMeters),
@@ -123,6 +163,10 @@ final class RouteCover {
           target.hold().seconds()
               + (speed == null ? 0 : target.hold().circlingMeters() / speed.minimum()));
     }
+    if (originMeters > 0 && targetMeters == 0) {
+      landingIndexes.set(pieces.size() - 1);
+    }
+    return time.minimumSeconds() + leg.delay().minimumSeconds() + target.hold().minimumSeconds();
   }
 
   /** A leg that has both a speed and a recorded duration may follow either. */
@@ -147,11 +191,11 @@ final class RouteCover {
   private void addPiece(Shape shape, long layerMask, double minimumSeconds, double maximumSeconds) {
     latestSeconds += maximumSeconds * 1.01;
     pieces.add(new Piece(cellCover.coverShape(shape), layerMask, earliestSeconds, latestSeconds));
-    earliestSeconds += minimumSeconds * 0.99;
-    cruiseSeconds += minimumSeconds;
+    earliestSeconds += minimumSeconds * 0.99 / tailwindFactor;
   }
 
-  private void reservePieces(Instant start, @Nullable Instant end, ReservationSet reservations) {
+  private void reservePieces(
+      Instant start, @Nullable Instant end, double minimumSeconds, ReservationSet reservations) {
     double startSeconds = Windows.convertToSeconds(start);
     double marginSeconds = context.options().margins().seconds();
     if (end == null) {
@@ -169,21 +213,27 @@ final class RouteCover {
       return;
     }
     double endSeconds = Windows.convertToSeconds(end);
-    if (endSeconds - startSeconds <= cruiseSeconds) {
+    if (endSeconds <= startSeconds
+        || endSeconds - startSeconds < minimumSeconds - END_TOLERANCE_SECONDS) {
       throw RequestException.createInvalid(
           "the route takes at least %.0f s, but there are %.0f s from its start to its end; check --start, --end and --speed-mps",
-          cruiseSeconds, endSeconds - startSeconds);
+          minimumSeconds, endSeconds - startSeconds);
     }
     // The aircraft may be delayed anywhere, provided that it can still land by the end time.
-    for (int index = 0; index < pieces.size(); index++) {
+    double remainingSeconds = 0;
+    double nextEarliestSeconds = earliestSeconds;
+    for (int index = pieces.size() - 1; index >= 0; index--) {
       Piece piece = pieces.get(index);
-      double remainingSeconds =
-          index + 1 < pieces.size() ? earliestSeconds - pieces.get(index + 1).earliestSeconds() : 0;
+      if (landingIndexes.get(index)) {
+        remainingSeconds = 0;
+      }
       reservations.addVolume(
           piece.cells(),
           piece.layerMask(),
           startSeconds + piece.earliestSeconds() - marginSeconds,
           endSeconds - remainingSeconds + marginSeconds);
+      remainingSeconds += nextEarliestSeconds - piece.earliestSeconds();
+      nextEarliestSeconds = piece.earliestSeconds();
     }
   }
 }

@@ -4,7 +4,9 @@ import com.uber.h3core.util.LatLng;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ final class Volume4dReader {
   List<Feature> readFeatures(JsonField root) {
     List<JsonField> owners = root.findObjectsWithField(VOLUME_LISTS);
     if (owners.isEmpty()) {
-      return readArea(root, findVolumes(root)).map(List::<Feature>of).orElse(List.of());
+      return readUnnamedLists(root);
     }
     List<Feature> features = new ArrayList<>();
     Set<String> listedPaths = new HashSet<>();
@@ -49,6 +51,20 @@ final class Volume4dReader {
         throw volume.createError("every Volume4D in one of " + VOLUME_LISTS);
       }
     }
+    return features;
+  }
+
+  /** Reads each array of volumes as one flight or constraint, whatever its name. */
+  private List<Feature> readUnnamedLists(JsonField root) {
+    Map<String, List<JsonField>> volumesByPath = new LinkedHashMap<>();
+    for (JsonField volume : findVolumes(root)) {
+      volumesByPath
+          .computeIfAbsent(volume.path().replaceFirst("\\[\\d+]$", ""), _ -> new ArrayList<>())
+          .add(volume);
+    }
+    List<Feature> features = new ArrayList<>();
+    volumesByPath.forEach((path, volumes) ->
+        readArea(new JsonField(path, root.node()), volumes).ifPresent(features::add));
     return features;
   }
 

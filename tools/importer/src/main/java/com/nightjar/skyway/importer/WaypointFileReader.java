@@ -45,9 +45,11 @@ final class WaypointFileReader {
             .mapToObj(index -> convertRow(rows.get(index), index - 1))
             .toList();
     JsonField home = items.getFirst().getField("params");
+    MavlinkInterpreter.Airframe airframe = MavlinkInterpreter.inferAirframe(items);
     MissionPath path =
         new MissionPath(
             context,
+            airframe,
             Shape.createLocation(
                 "the home position",
                 home.getElement(4).readNumber(),
@@ -55,8 +57,7 @@ final class WaypointFileReader {
             home.getElement(6).readNumber(0),
             null);
     MavlinkInterpreter interpreter =
-        new MavlinkInterpreter(
-            path, MavlinkInterpreter.Firmware.UNKNOWN, MavlinkInterpreter.Airframe.UNKNOWN);
+        new MavlinkInterpreter(path, MavlinkInterpreter.Firmware.UNKNOWN, airframe);
     items.stream().skip(1).forEach(item -> interpreter.executeItem(item, null));
     return path.createRoute();
   }

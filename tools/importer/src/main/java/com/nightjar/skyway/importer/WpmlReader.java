@@ -32,21 +32,19 @@ final class WpmlReader {
           """);
   private static final AllowList TURN_CHILDREN =
       AllowList.parseNames("waypointTurnMode waypointTurnDampingDist");
-  private static final AllowList SHORT_ACTIONS =
-      AllowList.parseNames(
-          """
-          takePhoto startRecord stopRecord focus zoom customDirName gimbalRotate rotateYaw
-          gimbalEvenlyRotate accurateShoot orientedShoot recordPointCloud gimbalAngleLock
-          gimbalAngleUnlock startSmartOblique stopSmartOblique startTimeLapse stopTimeLapse
-          startContinuousShooting stopContinuousShooting setFocusType
-          """);
-  private static final double PANORAMA_SECONDS = 120;
 
   /** The file does not state the speed of the return, which is a setting of the aircraft. */
   private static final SpeedRange RETURN_SPEED = new SpeedRange(5, 15);
 
+  /** A range of waypoint indexes, and the duration that the file states for it, or 0. */
+  private record Wayline(int firstIndex, int endIndex, double durationSeconds) {}
+
   private final ImportContext context;
   private final List<Waypoint> waypoints = new ArrayList<>();
+  private final List<Wayline> waylines = new ArrayList<>();
+
+  /** The height of the take-off point above the ground, or null if either elevation is unknown. */
+  private @Nullable Double takeOffMeters;
 
   WpmlReader(ImportContext context) {
     this.context = context;
@@ -72,43 +70,93 @@ final class WpmlReader {
           }
         });
     SpeedRange transitSpeed = config.getField("globalTransitionalSpeed").readOptionalSpeed();
+    TextField takeOffPoint =
+        config.getField("takeOffRefPoint").isPresent()
+            ? config.getField("takeOffRefPoint")
+            : template.getChild("Document").getChild("missionConfig").getField("takeOffRefPoint");
+    Double groundMeters = context.options().groundElevationMeters();
+    if (groundMeters != null && takeOffPoint.isPresent() && takeOffPoint.readTuple(",")[2] != 0) {
+      takeOffMeters = takeOffPoint.readTuple(",")[2] - groundMeters;
+    }
     document.listChildren("Folder").forEach(wayline -> readWayline(wayline, transitSpeed));
     if (waypoints.isEmpty()) {
       throw RequestException.createInvalid("%s has no Folder with a Placemark", document.path());
     }
-    LatLng home =
-        readHome(
-            template.getChild("Document").getChild("missionConfig").getField("takeOffRefPoint"));
+    LatLng home = readHome(takeOffPoint);
     waypoints.addFirst(
         new Waypoint(
-            home,
-            new Height(
-                config.getField("takeOffSecurityHeight").readNumber(0), Height.Reference.GROUND)));
+            home, convertFromTakeOff(config.getField("takeOffSecurityHeight").readNumber(0))));
     TextField finishAction = config.getField("finishAction");
     switch (finishAction.text()) {
       case "autoLand" -> {}
-      case "goHome" ->
-          waypoints.add(
-              new Waypoint(
-                  home,
-                  null,
-                  new Waypoint.Leg(
-                      RETURN_SPEED
-                          .includeRange(transitSpeed)
-                          .includeRange(waypoints.getLast().leg().speed()),
-                      Waypoint.VerticalSpeeds.DEFAULT,
-                      null,
-                      0,
-                      true)));
+      case "goHome" -> addReturn(home, config.getField("globalRTHHeight"), transitSpeed);
       default ->
           throw finishAction.createError(
               "goHome or autoLand, because the flight must end on the ground");
     }
     return new Feature.Route(
         document.readName("mission"),
-        waypoints,
+        addStatedDurations(SpeedProfile.delayMission(waypoints, context.options())),
         context.options().start(),
         context.options().end());
+  }
+
+  private void addReturn(LatLng home, TextField height, @Nullable SpeedRange transitSpeed) {
+    double ceilingMeters = new LayerConverter(context).getCeilingMeters();
+    if (convertFromTakeOff(height.readNumber(0)).meters() > ceilingMeters && height.isPresent()) {
+      throw height.createError(
+          "a return below the airspace's ceiling of %.0f m above the ground"
+              .formatted(ceilingMeters));
+    }
+    Waypoint.Leg lastLeg = waypoints.getLast().leg();
+    SpeedRange speed = RETURN_SPEED.includeRange(transitSpeed).includeRange(lastLeg.speed());
+    waypoints.add(
+        new Waypoint(
+            home,
+            null,
+            new Waypoint.Leg(speed, null, lastLeg.heightTolerance(), Waypoint.LegType.RETURN)));
+  }
+
+  /** Delays the start of each wayline by the part of its stated duration that nothing explains. */
+  private List<Waypoint> addStatedDurations(List<Waypoint> mission) {
+    List<Waypoint> route = new ArrayList<>(mission);
+    for (Wayline wayline : waylines) {
+      // The take-off precedes the waylines.
+      List<Waypoint> points = route.subList(wayline.firstIndex() + 1, wayline.endIndex() + 1);
+      double seconds = wayline.durationSeconds();
+      for (int index = 0; index < points.size(); index++) {
+        Waypoint point = points.get(index);
+        SpeedRange speed = point.leg().speed();
+        seconds -= point.hold().seconds();
+        if (index > 0 && speed != null) {
+          seconds -=
+              point.leg().delay().maximumSeconds()
+                  + Shape.measureMeters(points.get(index - 1).location(), point.location())
+                      / speed.minimum();
+        }
+      }
+      if (seconds > 0 && !points.isEmpty()) {
+        points.set(0, points.getFirst().addDelay(new TimeRange(0, seconds)));
+      }
+    }
+    return route;
+  }
+
+  private Height convertFromTakeOff(double meters) {
+    if (takeOffMeters == null) {
+      return context.convertFromTakeOff(meters);
+    }
+    context.addWarning(
+        "takeOffRefPoint is %.1f m above the ground, if --ground-elevation-m is above the WGS84 ellipsoid"
+            .formatted(takeOffMeters));
+    return new Height(meters + Math.max(0, takeOffMeters), Height.Reference.GROUND);
+  }
+
+  /**
+   * The aircraft measures from its real take-off, which may be the planned one or on the ground.
+   */
+  private Waypoint.HeightTolerance getTakeOffTolerance() {
+    return new Waypoint.HeightTolerance(takeOffMeters == null ? 0 : Math.abs(takeOffMeters), 0);
   }
 
   private LatLng readHome(TextField point) {
@@ -125,7 +173,12 @@ final class WpmlReader {
     wayline.requireKnownChildren(WAYLINE_CHILDREN);
     List<XmlElement> points = wayline.listChildren("Placemark");
     List<LatLng> locations = points.stream().map(WpmlReader::readLocation).toList();
-    double[] holdSeconds = readHoldSeconds(wayline, points);
+    Waypoint.Hold[] holds = WpmlActions.readHolds(wayline, points);
+    waylines.add(
+        new Wayline(
+            waypoints.size(),
+            waypoints.size() + points.size(),
+            wayline.getField("duration").readNonNegative(Waypoint.Hold.MAX_SECONDS)));
     TextField heightMode = wayline.getField("executeHeightMode");
     SpeedRange waylineSpeed = wayline.getField("autoFlightSpeed").readOptionalSpeed();
     SpeedRange speed = transitSpeed;
@@ -137,13 +190,18 @@ final class WpmlReader {
         throw point.getField("index").createError("waypoints in ascending order");
       }
       previousIndex = point.getField("index").readNumber();
+      boolean isRelative = waypoints.isEmpty() || heightMode.text().equals("relativeToStartPoint");
       waypoints.add(
           new Waypoint(
               locations.get(index),
               readHeight(heightMode, point.getField("executeHeight").readNumber()),
               readTurnRadius(point, locations, index),
-              new Waypoint.Leg(speed),
-              new Waypoint.Hold(holdSeconds[index], 0)));
+              new Waypoint.Leg(
+                  speed,
+                  null,
+                  isRelative ? getTakeOffTolerance() : Waypoint.HeightTolerance.NONE,
+                  Waypoint.LegType.DIRECT),
+              holds[index].addHold(readStop(point))));
       // A waypoint's speed applies to the leg that leaves it.
       SpeedRange pointSpeed = point.getField("waypointSpeed").readOptionalSpeed();
       speed = pointSpeed != null ? pointSpeed : waylineSpeed;
@@ -153,10 +211,20 @@ final class WpmlReader {
   private Height readHeight(TextField mode, double meters) {
     return switch (mode.text()) {
       case "WGS84" -> new Height(meters, Height.Reference.ELLIPSOID);
-      case "relativeToStartPoint" -> context.convertFromTakeOff(meters);
+      case "relativeToStartPoint" -> convertFromTakeOff(meters);
       case "realTimeFollowSurface" -> new Height(meters, Height.Reference.GROUND);
       default -> throw mode.createError("WGS84, relativeToStartPoint or realTimeFollowSurface");
     };
+  }
+
+  private static Waypoint.Hold readStop(XmlElement point) {
+    return point
+        .findChild("waypointTurnParam")
+        .map(turn ->
+            turn.getField("waypointTurnMode").text().startsWith("toPointAndStop")
+                ? Waypoint.Hold.STOP
+                : Waypoint.Hold.NONE)
+        .orElse(Waypoint.Hold.OPTIONAL_STOP);
   }
 
   private double readTurnRadius(XmlElement point, List<LatLng> locations, int index) {
@@ -194,58 +262,6 @@ final class WpmlReader {
     return Math.max(Shape.measureMeters(previous, corner), Shape.measureMeters(corner, next))
         * Math.sin(Math.min(Math.PI / 2, Shape.measureTurnRadians(previous, corner, next)))
         / 4;
-  }
-
-  /** A group's time at all its waypoints is charged to its first, which delays all later ones. */
-  private static double[] readHoldSeconds(XmlElement wayline, List<XmlElement> points) {
-    double[] seconds = new double[points.size() + 1];
-    seconds[0] =
-        wayline.findChild("startActionGroup").map(WpmlReader::readGroupSeconds).orElse(0.0);
-    for (int index = 0; index < points.size(); index++) {
-      for (XmlElement group : points.get(index).listChildren("actionGroup")) {
-        double firstIndex = group.getField("actionGroupStartIndex").readNumber(index);
-        double lastIndex = group.getField("actionGroupEndIndex").readNumber(firstIndex);
-        seconds[Math.clamp((long) firstIndex, 0, index)] +=
-            readGroupSeconds(group) * Math.clamp(lastIndex - firstIndex + 1, 1, points.size());
-      }
-    }
-    return seconds;
-  }
-
-  private static double readGroupSeconds(XmlElement group) {
-    boolean isStationary =
-        group
-            .findChild("actionTrigger")
-            .map(trigger -> trigger.getField("actionTriggerType"))
-            .map(type ->
-                switch (type.text()) {
-                  case "reachPoint" -> true;
-                  case "betweenAdjacentPoints", "multipleTiming", "multipleDistance" -> false;
-                  default -> throw type.createError("a trigger of WPML 1.0");
-                })
-            .orElse(true);
-    double seconds = 0;
-    for (XmlElement action : group.listChildren("action")) {
-      TextField function = action.getField("actionActuatorFunc");
-      if (SHORT_ACTIONS.containsName(function.text())) {
-        seconds += Waypoint.Hold.ACTION_SECONDS + readActionSeconds(action, "gimbalRotateTime");
-      } else if (isStationary && function.text().equals("hover")) {
-        seconds += readActionSeconds(action, "hoverTime");
-      } else if (isStationary && function.text().equals("panoShot")) {
-        seconds += PANORAMA_SECONDS;
-      } else {
-        throw function.createError(
-            "a camera or gimbal action, or hover with the trigger reachPoint");
-      }
-    }
-    return isStationary ? seconds : 0;
-  }
-
-  private static double readActionSeconds(XmlElement action, String name) {
-    return action
-        .findChild("actionActuatorFuncParam")
-        .map(parameters -> parameters.getField(name).readNonNegative(Waypoint.Hold.MAX_SECONDS))
-        .orElse(0.0);
   }
 
   private static LatLng readLocation(XmlElement point) {

@@ -27,6 +27,9 @@ record XmlElement(String path, Element element) {
       DocumentBuilderFactory factory = DocumentBuilderFactory.newDefaultNSInstance();
       factory.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
       factory.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
+      // These limits also count predefined entities such as &lt;, which cannot expand.
+      factory.setAttribute("jdk.xml.maxGeneralEntitySizeLimit", "0");
+      factory.setAttribute("jdk.xml.totalEntitySizeLimit", "0");
       DocumentBuilder builder = factory.newDocumentBuilder();
       // The parser's own handler prints each error to standard error before it throws.
       builder.setErrorHandler(new DefaultHandler());

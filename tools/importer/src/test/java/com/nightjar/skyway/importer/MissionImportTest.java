@@ -39,13 +39,13 @@ class MissionImportTest {
        "CameraCalc": {"DistanceToSurface": 400, "AdjustedFootprintFrontal": 30},
        "polygon": [[47.4, 8.54], [47.42, 8.54], [47.42, 8.57], [47.4, 8.57]]}
       """;
-  private static final int ARDUPILOT = 3;
-  private static final int PX4 = 12;
-  private static final int FIXED_WING = 1;
-  private static final int QUADROTOR = 2;
-  private static final String EAST = createItem(16, "0,0,0,0,47.4,8.54,70");
-  private static final String LAND = createItem(21, "0,0,0,0,0,0,0");
-  private static final String RETURN = createItem(20, "0,0,0,0,0,0,0");
+  static final int ARDUPILOT = 3;
+  static final int PX4 = 12;
+  static final int FIXED_WING = 1;
+  static final int QUADROTOR = 2;
+  static final String EAST = createItem(16, "0,0,0,0,47.4,8.54,70");
+  static final String LAND = createItem(21, "0,0,0,0,0,0,0");
+  static final String RETURN = createItem(20, "0,0,0,0,0,0,0");
 
   private final ImportFixture fixture = new ImportFixture();
 
@@ -194,11 +194,11 @@ class MissionImportTest {
             firmwareType, vehicleType, createItem(22, "0,0,0,0,0,0,70"), String.join(",", items));
   }
 
-  private static String createItem(int command, String parameters) {
+  static String createItem(int command, String parameters) {
     return "{\"command\":%d,\"frame\":3,\"params\":[%s]}".formatted(command, parameters);
   }
 
-  private static String createSurvey(String items) {
+  static String createSurvey(String items) {
     return """
     {"complexItemType": "survey", "TransectStyleComplexItem": {
       "CameraCalc": {"DistanceMode": 3, "DistanceToSurface": 45}, "Items": [%s]}}

@@ -254,9 +254,16 @@ final class Endpoints {
   }
 
   private CompletableFuture<byte[]> getAirspace(Request request, RequestContext context) {
-    return request.getParameter("version") == null
-        ? services.configurations().formatAirspace(context)
-        : services.configurations().formatAirspace(context, request.getLongParameter("version", 0));
+    Long timeNanos = request.getTimeParameter("time");
+    if (request.getParameter("version") == null) {
+      return services.configurations().formatAirspaceAt(context, timeNanos);
+    }
+    if (timeNanos != null) {
+      throw RequestException.createInvalid("expected only one of version and time");
+    }
+    return services
+        .configurations()
+        .formatAirspace(context, request.getLongParameter("version", 0));
   }
 
   private CompletableFuture<Response> getGrid(Request request, RequestContext context) {

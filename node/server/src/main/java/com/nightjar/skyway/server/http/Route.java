@@ -42,7 +42,7 @@ enum Route {
   LIST_QUARANTINE("GET", "/v1/quarantine", "after", "limit", "consistency"),
   GET_FEED("GET", "/v1/feed", "after", "consistency"),
   GET_STATE("GET", "/v1/state", "consistency"),
-  GET_AIRSPACE("GET", "/v1/airspace", "version", "consistency"),
+  GET_AIRSPACE("GET", "/v1/airspace", "version", "time", "consistency"),
   GET_CONFIGURATION("GET", "/v1/configuration", "consistency"),
   LIST_VIOLATIONS("POST", "/v1/configuration/violations", "consistency"),
   GET_ROUTING("POST", "/v1/routing"),

@@ -89,9 +89,22 @@ public final class ConfigurationService {
             workers);
   }
 
-  /** Returns the airspace file with the capacities of the present slot. */
-  public CompletableFuture<byte[]> formatAirspace(RequestContext context) {
-    return awaitRequest(context).thenApplyAsync(_ -> formatCurrentAirspace(), workers);
+  /**
+   * Returns the airspace file with the capacities at {@code timeNanos}, or else of the present
+   * slot.
+   */
+  public CompletableFuture<byte[]> formatAirspaceAt(
+      RequestContext context, @Nullable Long timeNanos) {
+    return awaitRequest(context)
+        .thenApplyAsync(
+            _ ->
+                formatSlotAirspace(
+                    timeNanos == null
+                        ? getCurrentSlot()
+                        : layouts
+                            .getAirspace()
+                            .getStartSlot(TimeUnit.NANOSECONDS.toSeconds(timeNanos))),
+            workers);
   }
 
   /** Returns the airspace file as it is once all changes through {@code version} have started. */
@@ -178,9 +191,8 @@ public final class ConfigurationService {
     return indexed.rules();
   }
 
-  private byte[] formatCurrentAirspace() {
+  private byte[] formatSlotAirspace(long slot) {
     AirspaceRules rules = getRules();
-    long slot = getCurrentSlot();
     long endSlot = rules.findNextStartSlot(slot);
     AirspaceFile file = currentFile;
     if (file == null || !file.rules().equals(rules) || file.endSlot() != endSlot) {

@@ -51,6 +51,9 @@ export function describeStaleness({ error, answerMillis, ownNode, dataAgeMillis 
       ),
     "Closures and withdrawals may be missing. Open the console in another region.",
   ];
+  if (error?.status === 403) {
+    return createElement("strong", {}, `The cluster refuses your requests: ${error.message}.`);
+  }
   if (error) {
     const problem = error.status === 0 ? "does not answer" : `does not report: ${error.message}`;
     return describeProblem(`The node ${problem}`, Date.now() - answerMillis + dataAgeMillis);
@@ -80,7 +83,7 @@ export function createSummary(monitor) {
     createFigure("Verdict, p99", formatPercentile(traffic.p99BoundMillis)),
     createFigure("Floor", formatMillis(traffic.floorMillis)),
     createFigure("Admitted", formatCount(state?.admitted)),
-    createFigure("Excluded", formatCount(state?.excluded)),
+    createFigure("Excluded, reviews", formatCount(state?.excluded)),
     createFigure("Quarantined", formatCount(state?.quarantined)),
   ];
 }

@@ -13,12 +13,13 @@ import {
 import { loadInto, replaceContent } from "./dom-update.js";
 import { formatCount, formatTime } from "./format.js";
 import { PlanDetail } from "./plan-detail.js";
-import { createPlanTable, refreshEntries } from "./plan-state.js";
+import { createPlanTable, isReview, refreshEntries } from "./plan-state.js";
 import { repeatWhileVisible } from "./polling.js";
 import { listRecentPlans } from "./recent-plans.js";
 
 const RECENT_PLAN_COUNT = 15;
 const RECENT_EXCLUSION_COUNT = 5;
+const SCANNED_EXCLUSION_COUNT = 150;
 const MAX_RESULT_COUNT = 50;
 const SCANNED_PLAN_COUNT = 5000;
 const ID_PATTERN = /^[0-9a-f]{48}$/i;
@@ -26,12 +27,15 @@ const ID_PATTERN = /^[0-9a-f]{48}$/i;
 async function listRecentSections() {
   const note = `As of ${formatTime(getServiceMillis())} UTC. Their states stay current.`;
   const [excluded, all] = await Promise.all([
-    listRecentPlans(RECENT_EXCLUSION_COUNT, { status: "excluded" }),
+    listRecentPlans(SCANNED_EXCLUSION_COUNT, { status: "excluded" }),
     listRecentPlans(RECENT_PLAN_COUNT),
   ]);
   return [
     { title: "Recent plans", entries: all, note },
-    { title: "Recently excluded", entries: excluded },
+    {
+      title: "Recently excluded",
+      entries: excluded.filter((entry) => !isReview(entry)).slice(0, RECENT_EXCLUSION_COUNT),
+    },
   ];
 }
 
@@ -152,6 +156,12 @@ export class PlansPage {
   }
 
   async #createList() {
-    return Promise.all((await this.#loadSections(this.#search)).map(createSection));
+    const search = this.#search;
+    const sections = await this.#loadSections(search);
+    if (sections[0].entries.length === 0 && search === this.#search) {
+      // A copy is not in the cache, so the next refresh searches again.
+      this.#search = { ...search };
+    }
+    return Promise.all(sections.map(createSection));
   }
 }

@@ -10,7 +10,8 @@ import { listRecentPlans } from "./recent-plans.js";
 import { createReviewForm, needsReview } from "./review-form.js";
 
 const PAGE_SIZE = 100;
-const RECENT_PLAN_COUNT = 20;
+const RECENT_REVIEW_COUNT = 20;
+const SCANNED_PLAN_COUNT = 5000;
 
 export class QuarantinePage {
   element;
@@ -19,7 +20,7 @@ export class QuarantinePage {
   #detail;
   #selectedId;
   #pageCount = 1;
-  /** The newest quarantined plans, and each plan that the queue has shown. */
+  /** The reviewed among the newest quarantined plans, and each plan that the queue has shown. */
   #entryById;
   #queue = createElement("div", { id: "queue", class: "stack" });
   #form = createElement("div", { id: "review-form" });
@@ -69,10 +70,9 @@ export class QuarantinePage {
   /** Returns the known plans that have a review, the latest review first. */
   async #listReviewed(openEntries) {
     this.#entryById ??= new Map(
-      (await listRecentPlans(RECENT_PLAN_COUNT, { status: "quarantined" })).map((entry) => [
-        entry.id,
-        entry,
-      ]),
+      (await listRecentPlans(SCANNED_PLAN_COUNT, { status: "quarantined" }))
+        .filter(({ review }) => review)
+        .map((entry) => [entry.id, entry]),
     );
     const openIds = new Set(openEntries.map(({ id }) => id));
     const changedEntries = await Promise.all(
@@ -86,7 +86,8 @@ export class QuarantinePage {
     const getReviewMillis = ({ review }) => Date.parse(review.reviewed_at);
     return [...this.#entryById.values()]
       .filter(({ review }) => review)
-      .sort((first, second) => getReviewMillis(second) - getReviewMillis(first));
+      .sort((first, second) => getReviewMillis(second) - getReviewMillis(first))
+      .slice(0, RECENT_REVIEW_COUNT);
   }
 
   async #createQueue() {

@@ -26,7 +26,12 @@ function parseDraft(text) {
 }
 
 /** A dry run must have the caller's name, also for the authority. */
-async function checkRevision(plan, { operator }) {
+async function checkRevision(plan, owner, { operator }) {
+  if (plan.operator !== owner) {
+    throw new Error(
+      `operator is "${plan.operator}", expected "${owner}" as in the quarantined plan.`,
+    );
+  }
   const answer = await callApi("/v1/plans/check", { body: { ...plan, operator } });
   const isSaved = await readPlan(answer.id).catch(ignoreStatus(404));
   const prefix = isSaved
@@ -89,7 +94,7 @@ export function createReviewForm({ id, plan }, identity, outcome, onReview) {
       "div",
       { class: "toolbar" },
       createAction("Check", { id: "check-revision" }, () =>
-        checkRevision(parseDraft(editor.value), identity),
+        checkRevision(parseDraft(editor.value), plan.operator, identity),
       ),
       createAction("File revision", { id: "file-revision", class: "primary" }, () =>
         postReview({ action: "revise", plan: parseDraft(editor.value) }),

@@ -36,9 +36,10 @@ export function readIdentity() {
 }
 
 function describeRefusal({ message }) {
-  const summary = /expired/i.test(message)
-    ? "The token has expired. Sign in with a new one."
-    : "This cluster does not accept the token. Check that it was issued for this cluster.";
+  const summary =
+    (/expired/i.test(message) && "The token has expired. Sign in with a new one.") ||
+    (/revoked/i.test(message) && "The token was revoked. Sign in with a new one.") ||
+    "This cluster does not accept the token. Check that it was issued for this cluster.";
   return [
     createErrorMessage(new Error(summary)),
     createElement("details", {}, createElement("summary", {}, "The node's reason"), message),

@@ -65,6 +65,7 @@ paths:
     post:
       operationId: checkPlan
       summary: Returns the verdict that a plan would get now. Nothing is saved.
+      description: It needs the scopes of filing the plan. Scope authority suffices for reservations and constraints.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Consistency"
@@ -309,6 +310,7 @@ paths:
       summary: Returns the airspace file with the present capacities, and every default stated.
       parameters:
         - {name: version, in: query, description: The capacities once all changes through this version have started., schema: {type: integer, minimum: 0}}
+        - {name: time, in: query, description: The capacities at this RFC 3339 time. It excludes version., schema: {type: string}}
         - {$ref: "#/components/parameters/Consistency"}
       responses:
         "200":

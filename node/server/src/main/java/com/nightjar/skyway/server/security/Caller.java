@@ -36,6 +36,16 @@ public record Caller(
     return new Caller(operator, scopes, expiry, issueTime, check);
   }
 
+  /** Returns the caller of a dry run. The authority may try whatever it can file as a revision. */
+  public Caller withDryRunScopes() {
+    if (!isAuthority()) {
+      return this;
+    }
+    Set<Scope> dryRunScopes = EnumSet.of(Scope.PLANS, Scope.CONSTRAINTS);
+    dryRunScopes.addAll(scopes);
+    return new Caller(operator, dryRunScopes, expiry, issueTime, accessCheck);
+  }
+
   public boolean isAuthority() {
     return scopes.contains(Scope.AUTHORITY);
   }

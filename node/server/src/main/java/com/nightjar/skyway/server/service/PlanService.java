@@ -127,7 +127,7 @@ public final class PlanService {
 
   /** Returns the verdict that {@code plan} would get now, and saves nothing. */
   public CompletableFuture<CheckAnswer> checkPlan(RequestContext context, Plan plan) {
-    EncodedPlan encodedPlan = encodePermittedPlan(context.caller(), plan);
+    EncodedPlan encodedPlan = encodePermittedPlan(context.caller().withDryRunScopes(), plan);
     PlanId id = encodedPlan.id();
     return authorizeTargets(context, plan)
         .thenCompose(targets -> replica.runQuery(context, createDryRun(plan, encodedPlan, targets)))

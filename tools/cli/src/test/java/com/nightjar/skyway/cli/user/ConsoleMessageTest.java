@@ -96,12 +96,14 @@ final class ConsoleMessageTest {
     changeOperator("\"suspended\": true");
     assertThat(browser.waitForText("#warning", "is suspended")).doesNotContain("another region");
     changeOperator(
-        "\"tokens_revoked_before\": \"%s\"".formatted(Instant.now().plusSeconds(1).truncatedTo(ChronoUnit.SECONDS)));
+        "\"tokens_revoked_before\": \"%s\""
+            .formatted(Instant.now().plusSeconds(1).truncatedTo(ChronoUnit.SECONDS)));
     browser.waitForText("main .error", "The token was revoked");
   }
 
   private static PlanId quarantinePlan(String reference) throws Exception {
-    return fixture.submitPlan("city", reference, QUARANTINED, formatConstraint(QUARANTINED_CONSTRAINT));
+    return fixture.submitPlan(
+        "city", reference, QUARANTINED, formatConstraint(QUARANTINED_CONSTRAINT));
   }
 
   private static void changeOperator(String settings) throws Exception {
@@ -109,7 +111,7 @@ final class ConsoleMessageTest {
         "admin",
         "change",
         ADMITTED,
-        "\"change\": {\"base_version\": %d, \"operator\": {\"name\": \"bolt\", %s}}"
+        "\"change\": {\"base_version\": %d, \"operator\": {\"operator\": \"bolt\", %s}}"
             .formatted(configurationVersion++, settings));
   }
 }

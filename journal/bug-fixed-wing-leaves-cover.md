@@ -1,0 +1,19 @@
+# A fixed wing left its cells and layers
+
+Reports: files 20, known 12
+Status: partly fixed
+
+Found by an independent tester (a model) of the importers. A reversal ended 160 m from the track where 95 m were held, and a `.waypoints` file lacked
+the climb along the launch heading. It was already known that the vertical margin is below the error of a fixed wing, and that `hoehe` got only a
+warning.
+
+Cause: the turn radius ignored the angle and the speed, and `.waypoints` names no airframe.
+
+Fix: a turn holds its chord at a radius that grows with the speed, and a fixed wing gets 5 m more above and below. A take-off pitch or a landing
+pattern marks a probable fixed wing, for which both airframes are covered. Attributes of routes are also checked against common words of other
+European languages. No autopilot was run.
+
+Still open: a fixed wing's `.waypoints` with a pitch of 0 cannot be told from a rotorcraft's, and no word list is complete. `lower_limit` stays
+unread, but its polygon takes all layers.
+
+Tests: `MissionCoverTest` and `AttributeCheckTest`. Cost: a wider cover, and so a new plan id. A fixed wing now holds at least two layers of 30 m.

@@ -20,7 +20,7 @@ export class QuarantinePage {
   #detail;
   #selectedId;
   #pageCount = 1;
-  /** The reviewed among the newest quarantined plans, and each plan that the queue has shown. */
+  /** The newest and the reviewed quarantined plans, and each plan that the queue has shown. */
   #entryById;
   #queue = createElement("div", { id: "queue", class: "stack" });
   #form = createElement("div", { id: "review-form" });
@@ -67,14 +67,18 @@ export class QuarantinePage {
     );
   }
 
-  /** Returns the known plans that have a review, the latest review first. */
-  async #listReviewed(openEntries) {
-    this.#entryById ??= new Map(
-      (await listRecentPlans(SCANNED_PLAN_COUNT, { status: "quarantined" }))
-        .filter(({ review }) => review)
-        .map((entry) => [entry.id, entry]),
-    );
+  /** Returns the known plans that have a review, the latest first. `queueEnd` is the `next_after` of `openEntries`. */
+  async #listReviewed(openEntries, queueEnd) {
     const openIds = new Set(openEntries.map(({ id }) => id));
+    if (!this.#entryById) {
+      const recentEntries = await listRecentPlans(SCANNED_PLAN_COUNT, { status: "quarantined" });
+      // A plan that the loaded part of the queue omits has a review.
+      const reviewedEntries = recentEntries
+        .filter(({ id, position }) => !openIds.has(id) && !(position > queueEnd))
+        .slice(0, PAGE_SIZE);
+      const entries = [...recentEntries.slice(0, RECENT_REVIEW_COUNT), ...reviewedEntries];
+      this.#entryById = new Map(entries.map((entry) => [entry.id, entry]));
+    }
     const changedEntries = await Promise.all(
       [...this.#entryById.values()]
         .filter(({ id, review }) => !review && !openIds.has(id))
@@ -114,7 +118,7 @@ export class QuarantinePage {
       ),
       createCard(
         "Recently reviewed",
-        await createPlanTable(await this.#listReviewed(openEntries), "quarantine"),
+        await createPlanTable(await this.#listReviewed(openEntries, after), "quarantine"),
       ),
     ];
   }

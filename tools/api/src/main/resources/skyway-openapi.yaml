@@ -1117,7 +1117,16 @@ components:
       properties:
         node: {type: string, description: The node that answers.}
         generation: {type: integer, description: Rises with each layout change.}
-        session_key: {type: string, description: "Names the cluster in a session file, from generation 1 on."}
+        session_key: {type: string, description: "Names the cluster in a session file. A successor inherits it."}
+        lost_ranges:
+          type: array
+          description: Restores have lost the plans strictly between these positions.
+          items:
+            type: object
+            required: [after, before]
+            properties:
+              after: {type: string}
+              before: {type: string}
         topology:
           type: object
           properties:

@@ -81,6 +81,13 @@ public final class CellSet implements Comparable<CellSet> {
     return Arrays.binarySearch(cells, cell) >= 0;
   }
 
+  /** Returns the common cells, with one lookup for each cell of the smaller set. */
+  public CellSet intersectCells(CellSet other) {
+    return size() <= other.size()
+        ? new CellSet(stream().filter(other::contains).toArray())
+        : other.intersectCells(this);
+  }
+
   public LongStream stream() {
     return Arrays.stream(cells);
   }

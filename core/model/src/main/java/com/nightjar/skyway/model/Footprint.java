@@ -42,9 +42,19 @@ public final class Footprint {
   private final List<Interval<CorridorClause>> clauses = new ArrayList<>();
 
   public Footprint(Plan plan, Airspace airspace) {
+    this(plan, airspace, /* includesCells= */ true);
+  }
+
+  private Footprint(Plan plan, Airspace airspace, boolean includesCells) {
     this.plan = plan;
     this.airspace = airspace;
-    plan.reservations().forEach(reservation -> addReservation(reservation, airspace));
+    ReservedTriples.visitTriples(
+        plan.reservations(),
+        airspace,
+        triple -> {
+          addTriple(triple, includesCells);
+          return true;
+        });
     for (Constraint constraint : plan.constraints()) {
       long startSlot = airspace.getStartSlot(constraint.window());
       long endSlot = airspace.getEndSlot(constraint.window());
@@ -55,6 +65,11 @@ public final class Footprint {
             clauses.add(new Interval<>(startSlot, endSlot, CorridorClause.of(corridor, airspace)));
       }
     }
+  }
+
+  /** Returns a footprint without {@link #getLayerMasks}, which the corridor rule does not need. */
+  public static Footprint createWithoutCells(Plan plan, Airspace airspace) {
+    return new Footprint(plan, airspace, /* includesCells= */ false);
   }
 
   /** Returns what a cap adds to the capacity or noise rule in a cell and slot that it covers. */
@@ -168,19 +183,18 @@ public final class Footprint {
     return new CorridorDemand(slotClauses, reservedCorridors.getOrDefault(location, new BitSet()));
   }
 
-  private void addReservation(Reservation reservation, Airspace airspace) {
-    long endSlot = airspace.getEndSlot(reservation.window());
-    for (int index = 0; index < reservation.cells().size(); index++) {
-      long cell = reservation.cells().getCell(index);
-      for (long slot = airspace.getStartSlot(reservation.window()); slot < endSlot; slot++) {
-        layerMasks.merge(
-            new CellSlot(slot, cell), reservation.layerMask(), (first, second) -> first | second);
-        for (Airspace.CorridorIndex corridor : airspace.listCorridors(cell)) {
-          reservedCorridors
-              .computeIfAbsent(new NetworkSlot(slot, corridor.networkIndex()), _ -> new BitSet())
-              .set(corridor.corridorIndex());
-        }
-      }
+  private void addTriple(ReservedTriples.Triple triple, boolean includesCells) {
+    if (includesCells) {
+      layerMasks.merge(
+          new CellSlot(triple.slot(), triple.cell()),
+          1L << triple.layer(),
+          (first, second) -> first | second);
+    }
+    for (Airspace.CorridorIndex corridor : airspace.listCorridors(triple.cell())) {
+      reservedCorridors
+          .computeIfAbsent(
+              new NetworkSlot(triple.slot(), corridor.networkIndex()), _ -> new BitSet())
+          .set(corridor.corridorIndex());
     }
   }
 }

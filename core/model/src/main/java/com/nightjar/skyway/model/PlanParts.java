@@ -24,8 +24,7 @@ public final class PlanParts {
    * targets.
    */
   public static Plan selectCellPart(Plan plan, CellSet cells) {
-    UnaryOperator<CellSet> restrict =
-        own -> CellSet.of(cells.stream().filter(own::contains).toArray());
+    UnaryOperator<CellSet> restrict = cells::intersectCells;
     return plan.withEffects(
         restrictReservations(plan, restrict),
         streamCellConstraints(plan)

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.model;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -133,9 +132,7 @@ final class SerialCellRules {
    * Returns, for the capacity and the noise rule, the first limited location with the least room.
    */
   List<GuardFigure> listTightestFigures(Footprint footprint, Predicate<AdmittedPlan> isCounted) {
-    Comparator<GuardFigure> order =
-        Comparator.<GuardFigure>comparingLong(figure -> figure.limit() - figure.load())
-            .thenComparing(GuardFigure::location, Conflict.REPORT_ORDER);
+
     Map<Rule, GuardFigure> figureByRule = new EnumMap<>(Rule.class);
     visitLocations(
         footprint,
@@ -148,7 +145,7 @@ final class SerialCellRules {
             figureByRule.merge(
                 location.rule(),
                 new GuardFigure(location, total.load(), limit),
-                BinaryOperator.minBy(order));
+                BinaryOperator.minBy(GuardFigure.ROOM_ORDER));
           }
         });
     return List.copyOf(figureByRule.values());

@@ -53,6 +53,10 @@ public record WeeklySchedule(String timeZone, List<Period> periods, UtcOffsets o
     }
   }
 
+  private interface OffsetRangePredicate {
+    boolean testRange(long startSeconds, long endSeconds, long offsetSeconds);
+  }
+
   /** Makes the periods canonical, or raises {@link RequestException}. */
   public WeeklySchedule {
     periods = mergePeriods(periods);
@@ -90,14 +94,59 @@ public record WeeklySchedule(String timeZone, List<Period> periods, UtcOffsets o
 
   /** Returns whether the schedule has an instant of the Unix seconds [startSeconds, endSeconds). */
   public boolean overlapsSeconds(long startSeconds, long endSeconds) {
+    return findInOffsetRanges(
+        startSeconds,
+        endSeconds,
+        (start, end, offset) -> overlapsLocalTime(start + offset, end - start));
+  }
+
+  /**
+   * Returns the rising, disjoint intervals of the schedule in the Unix seconds [startSeconds,
+   * endSeconds).
+   */
+  public List<Window> listIntervals(long startSeconds, long endSeconds) {
+    List<Window> intervals = new ArrayList<>();
+    findInOffsetRanges(
+        startSeconds,
+        endSeconds,
+        (start, end, offset) -> {
+          addIntervals(start, end, offset, intervals);
+          return false;
+        });
+    return intervals;
+  }
+
+  private void addIntervals(
+      long startSeconds, long endSeconds, long offsetSeconds, List<Window> intervals) {
+    for (long weekStart =
+            startSeconds
+                - Math.floorMod(startSeconds + offsetSeconds + EPOCH_SECOND_OF_WEEK, WEEK_SECONDS);
+        weekStart < endSeconds;
+        weekStart += WEEK_SECONDS) {
+      for (Period period : periods) {
+        long dayStart = weekStart + (period.day().getValue() - 1L) * DAY_SECONDS;
+        long start = Math.max(startSeconds, dayStart + period.startSecond());
+        long end = Math.min(endSeconds, dayStart + period.endSecond());
+        if (start < end) {
+          intervals.add(Window.ofSeconds(start, end));
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code predicate} holds for one of the ranges between changes of the offset.
+   */
+  private boolean findInOffsetRanges(
+      long startSeconds, long endSeconds, OffsetRangePredicate predicate) {
     long seconds = startSeconds;
     while (seconds < endSeconds) {
       Instant time = Instant.ofEpochSecond(seconds);
       ZoneOffsetTransition transition = offsets.rules().nextTransition(time);
       long offsetEndSeconds =
           transition == null ? endSeconds : Math.min(endSeconds, transition.toEpochSecond());
-      long localSeconds = seconds + offsets.rules().getOffset(time).getTotalSeconds();
-      if (overlapsLocalTime(localSeconds, offsetEndSeconds - seconds)) {
+      if (predicate.testRange(
+          seconds, offsetEndSeconds, offsets.rules().getOffset(time).getTotalSeconds())) {
         return true;
       }
       seconds = offsetEndSeconds;

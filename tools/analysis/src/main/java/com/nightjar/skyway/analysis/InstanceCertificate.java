@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.GuardFigure;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
@@ -15,7 +16,11 @@ import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +46,11 @@ public record InstanceCertificate(
   /** Returns the certificate of a plan that passed the guard, given its {@link RelatedPlans}. */
   public static InstanceCertificate of(
       DecidedPlan plan, List<DecidedPlan> related, Airspace airspace) {
+    return of(plan, related, new PlanSlicer(airspace, () -> {}));
+  }
+
+  public static InstanceCertificate of(
+      DecidedPlan plan, List<DecidedPlan> related, PlanSlicer slicer) {
     Evidence evidence = plan.evidence();
     return new InstanceCertificate(
         plan.getId(),
@@ -49,13 +59,7 @@ public record InstanceCertificate(
         Positions.formatPosition(evidence.frontier()),
         evidence.worstCaseUnits(),
         related.stream().filter(other -> other.position() > evidence.frontier()).count(),
-        replayPlans(related, airspace)
-            .listTightestFigures(
-                CertificateChecker.selectGuardedPart(plan.plan().decodePlan(), plan.position()),
-                evidence.frontier())
-            .stream()
-            .map(figure -> createFigure(figure, airspace))
-            .toList());
+        listTightestFigures(plan, related, slicer));
   }
 
   /**
@@ -75,7 +79,8 @@ public record InstanceCertificate(
       return "plan %s did not pass the guard on this replica".formatted(plan.getId());
     }
     String defect =
-        new CertificateChecker(replayPlans(related, airspace))
+        new CertificateChecker(
+                replayPlans(related, index -> related.get(index).plan().decodePlan(), airspace))
             .findDefect(plan.plan().decodePlan(), plan.position(), plan.evidence());
     return defect != null ? defect : findDifference(of(plan, related, airspace));
   }
@@ -93,10 +98,35 @@ public record InstanceCertificate(
         .orElse(null);
   }
 
-  private static SerialRule replayPlans(List<DecidedPlan> related, Airspace airspace) {
+  private static List<Figure> listTightestFigures(
+      DecidedPlan plan, List<DecidedPlan> related, PlanSlicer slicer) {
+    Plan guardedPart =
+        CertificateChecker.selectGuardedPart(plan.plan().decodePlan(), plan.position());
+    Map<Rule, GuardFigure> figureByRule = new EnumMap<>(Rule.class);
+    slicer.visitCellSlices(
+        Stream.concat(
+                related.stream().map(other -> other.plan().decodePlan()), Stream.of(guardedPart))
+            .toList(),
+        parts ->
+            replayPlans(related, parts::get, slicer.getAirspace())
+                .listTightestFigures(parts.getLast(), plan.evidence().frontier())
+                .forEach(figure ->
+                    figureByRule.merge(
+                        figure.location().rule(),
+                        figure,
+                        BinaryOperator.minBy(GuardFigure.ROOM_ORDER))));
+    return figureByRule.values().stream()
+        .map(figure -> createFigure(figure, slicer.getAirspace()))
+        .toList();
+  }
+
+  private static SerialRule replayPlans(
+      List<DecidedPlan> related, IntFunction<Plan> getContent, Airspace airspace) {
     SerialRule rule = new SerialRule(airspace);
-    related.forEach(
-        other -> rule.assumeAdmitted(other.getId(), other.plan().decodePlan(), other.position()));
+    for (int index = 0; index < related.size(); index++) {
+      rule.assumeAdmitted(
+          related.get(index).getId(), getContent.apply(index), related.get(index).position());
+    }
     return rule;
   }
 

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
@@ -151,8 +152,38 @@ final class PlanRouter {
                     deadline.unixMicros(),
                     Math.min(submission.waitMillis(), MAX_WAIT_MILLIS)),
                 () -> handleExpiry(submission, targets, deadline, handler),
-                handler),
+                ResponseHandlers.createHandler(
+                    answer -> confirmAtSession(answer, submission.session(), handler),
+                    handler::onError)),
         handler);
+  }
+
+  /**
+   * A copy that waited for its original is answered at that one's decision, which may precede
+   * {@code session}.
+   */
+  private void confirmAtSession(
+      Acknowledgement answer, long session, ResponseHandler<Acknowledgement> handler) {
+    if (answer.position() >= session
+        || !Verdict.ADMITTED.equals(answer.verdict())
+        || answer.replacedBy() != null) {
+      handler.onResult(answer);
+      return;
+    }
+    queries.runQuery(
+        new Query.PlanById(answer.id()),
+        ReadBound.ofSession(session),
+        ResponseHandlers.createHandler(
+            read ->
+                handler.onResult(
+                    new Acknowledgement(
+                        answer.id(),
+                        answer.session(),
+                        answer.position(),
+                        answer.verdict(),
+                        read.value().replacedBy(),
+                        answer.rivalFlights())),
+            handler::onError));
   }
 
   /** Takes one target at a time, because all together can have millions of zones. */

@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
@@ -25,6 +26,7 @@ import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.AreaLoad;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.PlanFilter;
@@ -81,6 +83,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
   private long nowMicros = START_MICROS;
   private long expiryMicros = -1;
   private int readCount;
+  private Acknowledgement acknowledgement;
   private final StatusRegistry registry =
       new StatusRegistry(config, this::getMonotonicMicros, START_MICROS);
   private final Outbox outbox = new Outbox(config, this, registry);
@@ -243,6 +246,22 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
   }
 
   @Test
+  void reportsReplacementBelowSessionOfResentPlan() {
+    DecidedPlan flight = createFlight("acme", "a", CellSet.of(CELL));
+    PlanId cancellation = decidePlan(createCancellation("acme", List.of(flight)), 7).getId();
+    acknowledgement = Acknowledgement.of(flight, null);
+    answerRead =
+        read ->
+            new ReadResult<>(
+                read.bound().position(),
+                new PlanState(flight, false, read.bound().position() < 7 ? null : cancellation));
+
+    submitPlan(flight.plan().decodePlan(), 7);
+
+    assertThat(results).containsExactly(Acknowledgement.of(flight, cancellation));
+  }
+
+  @Test
   void readsFlightOfContingencyAtSession() {
     DecidedPlan flight = createFlight("acme", "a", CellSet.of(CELL));
     DecidedPlan cancellation = decidePlan(createCancellation("acme", List.of(flight)), 7);
@@ -305,6 +324,9 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
     if (request instanceof PartitionRequest.Submit submit) {
       submittedOperators.add(PlanCodec.decodeOperator(submit.plan().content()));
       expiryMicros = submit.expiryMicros();
+      if (acknowledgement != null) {
+        handler.onResult((T) acknowledgement);
+      }
       return;
     }
     readCount++;

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the services' answers to messages. */
 final class AnswerEncoder {
+  /** A page with the plans' content ends here. Its objects take several times as much memory. */
+  private static final long MAX_PAGE_BYTES = 16 << 20;
+
   private AnswerEncoder() {}
 
   static SkywayProto.Verdict encodeSubmission(SubmitAnswer answer) {
@@ -135,8 +138,19 @@ final class AnswerEncoder {
   static SkywayProto.PlanPage encodeListing(ListingAnswer answer) {
     SkywayProto.PlanPage.Builder builder =
         SkywayProto.PlanPage.newBuilder().setAppliedSet(encodeAppliedSet(answer.appliedSet()));
-    answer.plans().forEach(plan -> builder.addPlans(encodeListedPlan(plan)));
     setIfPresent(answer.nextAfter(), builder::setNextAfter);
+    long byteCount = 0;
+    for (ListedPlan plan : answer.plans()) {
+      var message = encodeListedPlan(plan);
+      builder.addPlans(message);
+      byteCount += message.getSerializedSize();
+      if (byteCount >= MAX_PAGE_BYTES
+          && plan.plan() != null
+          && builder.getPlansCount() < answer.plans().size()) {
+        builder.setNextAfter(plan.position());
+        break;
+      }
+    }
     setIfPresent(answer.archivedThrough(), builder::setArchivedThrough);
     return builder.build();
   }

@@ -1,18 +1,43 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.BufferBudget;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Passes a call's {@code authorization} metadata to its service method, which checks it. */
+/**
+ * Checks a call's {@code authorization} metadata before any message is read, and passes it to the
+ * service method, which checks it for each request.
+ */
 final class AuthorizationInterceptor implements ServerInterceptor {
   private static final Metadata.Key<String> METADATA_KEY =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final Context.Key<String> CONTEXT_KEY = Context.key("authorization");
+
+  private static final Context.Key<BufferBudget.Lease> LEASE_KEY = Context.key("answer-lease");
+
+  /** The estimated size of the library's objects for one call. */
+  private static final int CALL_BYTES = 3 << 10;
+
+  private final ApiServices services;
+  private final GrpcConnections connections;
+
+  AuthorizationInterceptor(ApiServices services, GrpcConnections connections) {
+    this.services = services;
+    this.connections = connections;
+  }
+
+  /** Returns the lease for the answer of the call whose service method is running. */
+  static BufferBudget.@Nullable Lease getAnswerLease() {
+    return LEASE_KEY.get();
+  }
 
   /** Returns the value for the call whose service method is running. */
   static @Nullable String getAuthorization() {
@@ -22,7 +47,27 @@ final class AuthorizationInterceptor implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    return Contexts.interceptCall(
-        Context.current().withValue(CONTEXT_KEY, headers.get(METADATA_KEY)), call, headers, next);
+    GrpcConnections.Connection connection = connections.findConnection(call.getAttributes());
+    if (connection == null) {
+      call.close(Status.UNAVAILABLE, new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    String authorization = headers.get(METADATA_KEY);
+    GuardedCall<Q, R> guarded =
+        new GuardedCall<>(call, services, connection, estimateBytes(headers));
+    InboundTracer.setListener(guarded::recordInput);
+    guarded.startAuthentication(services.authenticator().authenticateCaller(authorization));
+    return guarded.guardListener(
+        Contexts.interceptCall(
+            Context.current()
+                .withValues(CONTEXT_KEY, authorization, LEASE_KEY, guarded.getAnswerLease()),
+            guarded,
+            headers,
+            next));
+  }
+
+  /** The library drops the other headers once the call has started. */
+  private static int estimateBytes(Metadata headers) {
+    return CALL_BYTES + Objects.requireNonNullElse(headers.get(METADATA_KEY), "").length();
   }
 }

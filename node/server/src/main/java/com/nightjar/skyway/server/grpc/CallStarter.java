@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.grpc;
 
 import com.google.protobuf.Message;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.BufferBudget;
 import com.nightjar.skyway.server.service.RequestContext;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +16,8 @@ final class CallStarter {
   private final ApiServices services;
   private final EventExecutor executor;
   private final @Nullable String authorization = AuthorizationInterceptor.getAuthorization();
+  private final BufferBudget.@Nullable Lease answerLease =
+      AuthorizationInterceptor.getAnswerLease();
 
   /** Must be called in the service method. {@code executor} is the thread that owns the call. */
   CallStarter(ApiServices services, EventExecutor executor) {
@@ -56,7 +58,12 @@ final class CallStarter {
     Function<Caller, CompletableFuture<T>> admitter =
         caller -> {
           RequestContext context =
-              new RequestContext(caller, CommonFields.parseSession(request), executor, arrivalNanos)
+              new RequestContext(
+                      caller,
+                      CommonFields.parseSession(request),
+                      executor,
+                      arrivalNanos,
+                      answerLease)
                   .withConsistency(CommonFields.parseConsistency(request));
           Supplier<CompletableFuture<T>> call =
               () ->
@@ -71,13 +78,12 @@ final class CallStarter {
     if (isInline) {
       return authenticateCaller().thenCompose(admitter);
     }
-    try {
-      services.requestBudget().reserveBytes(byteCount);
-    } catch (RequestException exception) {
-      return CompletableFuture.failedFuture(exception);
-    }
+    BufferBudget.Lease lease = services.bufferBudget().createLease();
     return authenticateCaller()
-        .thenCompose(admitter)
-        .whenComplete((_, _) -> services.requestBudget().releaseBytes(byteCount));
+        .thenCompose(caller -> {
+          lease.reserveRequest(RequestContext.getAccount(caller), byteCount);
+          return admitter.apply(caller);
+        })
+        .whenComplete((_, _) -> lease.close());
   }
 }

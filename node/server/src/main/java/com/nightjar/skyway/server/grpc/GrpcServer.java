@@ -25,7 +25,8 @@ public final class GrpcServer implements AutoCloseable {
   private final Server server;
 
   /** Returns once the port is bound. */
-  public GrpcServer(ApiServices services, EventLoopGroup eventLoops) throws IOException {
+  public GrpcServer(ApiServices services, EventLoopGroup eventLoops, GrpcConnections connections)
+      throws IOException {
     Topology.Node node = services.config().getNode();
     long idleMillis = services.config().idleTimeout().toMillis();
     NettyServerBuilder builder =
@@ -35,6 +36,7 @@ public final class GrpcServer implements AutoCloseable {
             .workerEventLoopGroup(eventLoops)
             .channelType(EpollServerSocketChannel.class)
             .directExecutor()
+            .addStreamTracerFactory(InboundTracer.FACTORY)
             .maxInboundMessageSize(PlanValidator.MAX_REQUEST_BYTES)
             .maxInboundMetadataSize(MAX_METADATA_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALL_COUNT_PER_CONNECTION)
@@ -44,7 +46,8 @@ public final class GrpcServer implements AutoCloseable {
             .permitKeepAliveTime(MIN_CLIENT_KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
             .addService(
                 ServerInterceptors.intercept(
-                    new GrpcService(services, eventLoops), new AuthorizationInterceptor()));
+                    new GrpcService(services, eventLoops),
+                    new AuthorizationInterceptor(services, connections)));
     ApiSecurity security = services.config().security();
     if (security != null) {
       builder.sslContext(security.createSslContext(ApplicationProtocolNames.HTTP_2));

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.grpc.GrpcConnections;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.DefaultChannelPromise;
@@ -10,6 +11,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * The event loops of the API. A new connection goes to the one with the fewest. As many threads run
@@ -32,6 +35,7 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
 
   private final ApiEventLoop[] loops;
   private final Runnable onPollEnd;
+  private volatile Consumer<Channel> onGrpcConnection = _ -> {};
   private volatile int threadCount;
   private volatile long pollIntervalNanos;
 
@@ -73,6 +77,13 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
     onPollEnd.run();
   }
 
+  /** Returns the registry of the gRPC connections that are accepted from now on. */
+  GrpcConnections trackGrpcConnections(Duration idleTimeout) {
+    GrpcConnections connections = new GrpcConnections(grpcLimit::markAuthenticated, idleTimeout);
+    onGrpcConnection = connections::addChannel;
+    return connections;
+  }
+
   ConnectionLimit getHttpLimit() {
     return httpLimit;
   }
@@ -96,10 +107,13 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
         isAccepted
             && channel.localAddress() instanceof InetSocketAddress address
             && address.getPort() == grpcPort;
-    if (isAccepted && !(isGrpc ? grpcLimit : httpLimit).tryAddChannel(channel, !isGrpc)) {
+    if (isAccepted && !(isGrpc ? grpcLimit : httpLimit).tryAddChannel(channel)) {
       channel.unsafe().closeForcibly();
       // The acceptor would log a warning for each failed registration.
       return new DefaultChannelPromise(channel, ImmediateEventExecutor.INSTANCE).setSuccess();
+    }
+    if (isGrpc) {
+      onGrpcConnection.accept(channel);
     }
     LoopUsage usage =
         usages.stream()

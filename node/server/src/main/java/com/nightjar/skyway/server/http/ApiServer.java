@@ -191,7 +191,11 @@ public final class ApiServer implements AutoCloseable {
           binding.cause());
     }
     if (node.grpcPort() != 0) {
-      grpcServer = new GrpcServer(services, eventLoops);
+      grpcServer =
+          new GrpcServer(
+              services,
+              eventLoops,
+              eventLoops.trackGrpcConnections(services.config().idleTimeout()));
     }
   }
 }

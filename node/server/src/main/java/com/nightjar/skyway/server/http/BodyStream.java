@@ -16,6 +16,11 @@ interface BodyStream extends AutoCloseable {
   /** Produces the next chunk, on any thread. Calls do not overlap. */
   CompletableFuture<Chunk> readChunk();
 
+  /** Returns whether each chunk needs a reservation, because the stream has none that covers it. */
+  default boolean needsChunkReservation() {
+    return false;
+  }
+
   /** Is called exactly once, possibly while a chunk is being produced. */
   @Override
   void close();

@@ -34,7 +34,7 @@ final class ConnectionLimit {
   }
 
   /** Counts {@code channel} until it closes, or returns false at the limit. */
-  synchronized boolean tryAddChannel(Channel channel, boolean isEvictable) {
+  synchronized boolean tryAddChannel(Channel channel) {
     // An eviction completes on another thread, so it starts below the limit.
     if (openCount >= maxCount - maxCount / 4 && !evictableChannels.isEmpty()) {
       var _ = evictableChannels.removeFirst().close();
@@ -43,9 +43,7 @@ final class ConnectionLimit {
       return false;
     }
     openCount++;
-    if (isEvictable) {
-      evictableChannels.add(channel);
-    }
+    evictableChannels.add(channel);
     channel.closeFuture().addListener(_ -> removeChannel(channel));
     return true;
   }

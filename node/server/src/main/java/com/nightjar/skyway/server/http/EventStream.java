@@ -27,6 +27,11 @@ final class EventStream implements BodyStream {
   }
 
   @Override
+  public boolean needsChunkReservation() {
+    return true;
+  }
+
+  @Override
   public void close() {
     subscription.close();
   }

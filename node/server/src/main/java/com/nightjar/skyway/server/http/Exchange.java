@@ -1,13 +1,20 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.service.BufferBudget;
 import com.nightjar.skyway.server.service.Failures;
+import com.nightjar.skyway.server.service.RequestContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +28,8 @@ abstract class Exchange {
    */
   private static final long LINGER_SECONDS = 5;
 
+  private static final long SMALL_EXCESS_TIMEOUT_MILLIS = 250;
+
   private enum State {
     RECEIVING,
     RESPONDING,
@@ -32,17 +41,27 @@ abstract class Exchange {
   private final Router router;
   private final Channel channel;
   private final EventExecutor eventLoop;
-  private final RequestBody body;
+  private final RequestBody body = new RequestBody();
+  private final ExchangeBudget budget;
+  private final BufferBudget.Lease answerLease;
   private State state = State.RECEIVING;
   private @Nullable RequestHead head;
   private @Nullable BodyStream openStream;
+  private int bodyCapacity;
+  private long receivedBytes;
+  private boolean hasResponse;
+  private boolean isLastWrite;
+
+  /** Why the token is not valid. The body is then discarded. */
+  private @Nullable Throwable tokenRejection;
 
   Exchange(Router router, Channel channel, boolean isHeadMethod) {
     this.isHeadMethod = isHeadMethod;
     this.router = router;
     this.channel = channel;
     eventLoop = channel.eventLoop();
-    body = new RequestBody(router.getRequestBudget());
+    budget = new ExchangeBudget(router.createLease(), this::hasManyStreams);
+    answerLease = router.createLease();
   }
 
   /** Sends the interim response 100. */
@@ -64,6 +83,21 @@ abstract class Exchange {
 
   abstract void resumeTimer();
 
+  /** Returns whether the connection has more open streams than a browser or a probe needs. */
+  abstract boolean hasManyStreams();
+
+  final boolean isTokenless() {
+    return budget.isTokenless();
+  }
+
+  /** Closes the socket without the handlers' final messages, which the client may never read. */
+  final void closeConnection() {
+    ChannelHandlerContext first = channel.pipeline().firstContext();
+    if (first != null) {
+      var _ = first.close();
+    }
+  }
+
   final boolean isResponding() {
     return state == State.RESPONDING;
   }
@@ -73,17 +107,63 @@ abstract class Exchange {
   }
 
   /** {@code contentLength} is 0 if the request declares none. */
-  final void receiveHead(RequestHead requestHead, long contentLength, boolean expectsContinue) {
+  final void receiveHead(
+      RequestHead requestHead, long contentLength, boolean hasBody, boolean expectsContinue) {
+    head = requestHead;
     try {
       RequestBody.requireLengthWithinLimit(contentLength);
     } catch (RequestException exception) {
       refuseRequest(exception);
       return;
     }
-    head = requestHead;
-    if (expectsContinue) {
+    if (hasBody) {
+      authenticateHead(requestHead);
+    }
+    if (expectsContinue && state == State.RECEIVING) {
       writeContinue();
     }
+  }
+
+  /** Finds the account that pays for the body, before any of it is buffered. */
+  private void authenticateHead(RequestHead requestHead) {
+    CompletableFuture<Caller> authentication = router.authenticateCaller(requestHead);
+    if (authentication.isDone()) {
+      var _ = authentication.handle(this::finishAuthentication);
+    } else {
+      chargeAccount(BufferBudget.UNVERIFIED_ACCOUNT);
+      var _ = authentication.handleAsync(this::finishAuthentication, eventLoop);
+    }
+  }
+
+  private Exchange finishAuthentication(@Nullable Caller caller, @Nullable Throwable failure) {
+    if (caller == null && state == State.RECEIVING) {
+      tokenRejection = failure;
+      body.releaseBody();
+      bodyCapacity = 0;
+    }
+    if (!hasResponse) {
+      chargeAccount(
+          caller == null ? BufferBudget.TOKENLESS_ACCOUNT : RequestContext.getAccount(caller));
+    }
+    return this;
+  }
+
+  private void chargeAccount(String account) {
+    budget.setAccount(account);
+    if (state == State.RESPONDING) {
+      budget.chargeCompleteRequest();
+    } else if (state == State.RECEIVING) {
+      try {
+        reserveBody(bodyCapacity);
+      } catch (RequestException exception) {
+        refuseRequest(exception);
+      }
+    }
+  }
+
+  private void reserveBody(int capacity) {
+    budget.reserveRequest((long) Objects.requireNonNull(head).byteCount() + capacity);
+    bodyCapacity = capacity;
   }
 
   /** Copies {@code content}, and starts the request after its last part. */
@@ -92,7 +172,11 @@ abstract class Exchange {
       return;
     }
     try {
-      body.appendContent(content, isLast);
+      receivedBytes += content.readableBytes();
+      RequestBody.requireLengthWithinLimit(receivedBytes);
+      if (tokenRejection == null) {
+        body.appendContent(content, isLast, this::reserveBody);
+      }
     } catch (RequestException exception) {
       refuseRequest(exception);
       return;
@@ -101,12 +185,16 @@ abstract class Exchange {
       RequestHead requestHead = Objects.requireNonNull(head);
       head = null;
       state = State.RESPONDING;
+      budget.chargeCompleteRequest();
       suspendTimer();
       router.getOpenRequests().recordRequest();
       RequestTrace trace = new RequestTrace(requestHead.getHeader(RequestLog.REQUEST_ID_HEADER));
       var _ =
           router
-              .handleRequest(requestHead, body.takeBytes(), channel, trace)
+              .handleRequest(
+                  requestHead,
+                  body.takeBytes(),
+                  new Router.Origin(channel, trace, answerLease, tokenRejection))
               // whenComplete would wrap each refusal in an exception with a stack trace.
               .handle((result, failure) -> {
                 sendResponse(trace, result, failure);
@@ -117,9 +205,17 @@ abstract class Exchange {
 
   /** Answers before the request has ended. */
   final void refuseRequest(RequestException exception) {
+    RequestTrace trace =
+        new RequestTrace(head == null ? null : head.getHeader(RequestLog.REQUEST_ID_HEADER));
     cancelExchange();
-    var _ = writeResponse(router.completeResponse(new RequestTrace(null), null, exception));
-    var _ = eventLoop.schedule(this::abortExchange, LINGER_SECONDS, TimeUnit.SECONDS);
+    Response response = router.completeResponse(trace, null, exception);
+    var _ = writeWithinBudget(response.content().remaining(), () -> writeResponse(response));
+    if (budget.isTokenless() && exception.getCode() == ErrorCode.OVERLOADED) {
+      // Its refused streams would hold memory too.
+      eventLoop.execute(this::closeConnection);
+    } else {
+      var _ = eventLoop.schedule(this::abortExchange, LINGER_SECONDS, TimeUnit.SECONDS);
+    }
   }
 
   /** Releases the request and the response, of which nothing more is read or written. */
@@ -127,6 +223,7 @@ abstract class Exchange {
     state = State.DISCARDING;
     head = null;
     body.releaseBody();
+    budget.releaseBytes();
     closeStream();
   }
 
@@ -138,7 +235,22 @@ abstract class Exchange {
     }
     router.getOpenRequests().recordResponse();
     resumeTimer();
-    Response response = router.completeResponse(trace, result, failure);
+    hasResponse = true;
+    if (result == null || result.stream() == null) {
+      answerLease.close();
+    }
+    budget.setAccount(
+        Objects.requireNonNullElse(trace.getOperator(), BufferBudget.TOKENLESS_ACCOUNT));
+    RequestException refusal =
+        result != null
+                && trace.isRefusable()
+                && !ExchangeBudget.isSmallOutput(result.content().remaining())
+            ? budget.tryReserveOutput(result.content().remaining())
+            : null;
+    Response response =
+        refusal == null
+            ? router.completeResponse(trace, result, failure)
+            : router.completeResponse(trace, null, refusal);
     if (isHeadMethod && response.stream() != null) {
       response.stream().close();
       response =
@@ -149,13 +261,37 @@ abstract class Exchange {
               response.content(),
               null);
     }
-    body.releaseBody();
     openStream = response.stream();
+    isLastWrite = openStream == null;
     if (state == State.DISCARDING) {
-      closeStream();
+      cancelExchange();
     } else {
-      awaitWrite(writeResponse(response));
+      startResponse(response);
     }
+  }
+
+  private void startResponse(Response response) {
+
+    awaitWrite(writeWithinBudget(response.content().remaining(), () -> writeResponse(response)));
+  }
+
+  /** Output beyond the budget is still written, but is dropped unless the client takes it soon. */
+  private Future<?> writeWithinBudget(long byteCount, Supplier<Future<?>> startWrite) {
+    boolean isReserved = budget.tryReserveOutput(byteCount) == null;
+    Future<?> write = startWrite.get();
+    if (!isReserved && !write.isDone()) {
+      boolean isSmall = ExchangeBudget.isSmallOutput(byteCount);
+      // Small writes can follow each other quickly, and a stream's reset would be one more.
+      Future<?> timeout =
+          eventLoop.schedule(
+              isSmall ? this::closeConnection : this::abortExchange,
+              isSmall
+                  ? SMALL_EXCESS_TIMEOUT_MILLIS
+                  : TimeUnit.SECONDS.toMillis(BufferBudget.EXCESS_TIMEOUT_SECONDS),
+              TimeUnit.MILLISECONDS);
+      write.addListener(_ -> timeout.cancel(false));
+    }
+    return write;
   }
 
   private void sendChunk(BodyStream.@Nullable Chunk chunk, @Nullable Throwable failure) {
@@ -165,10 +301,13 @@ abstract class Exchange {
       var _ = Failures.getRequestException(Objects.requireNonNull(failure));
       abortExchange();
     } else if (state != State.DISCARDING) {
-      if (chunk.isLast()) {
-        closeStream();
-      }
-      awaitWrite(writeChunk(chunk));
+      isLastWrite = chunk.isLast();
+      awaitWrite(
+          writeWithinBudget(
+              Objects.requireNonNull(openStream).needsChunkReservation()
+                  ? chunk.content().readableBytes()
+                  : 0,
+              () -> writeChunk(chunk)));
     }
   }
 
@@ -187,15 +326,22 @@ abstract class Exchange {
     }
     if (!write.isSuccess()) {
       abortExchange();
-    } else if (openStream == null) {
+    } else if (isLastWrite) {
+      budget.releaseBytes();
+      closeStream();
       finishExchange();
     } else {
+      budget.releaseBytes();
       suspendTimer();
-      var _ = openStream.readChunk().whenCompleteAsync(this::sendChunk, eventLoop);
+      var _ =
+          Objects.requireNonNull(openStream)
+              .readChunk()
+              .whenCompleteAsync(this::sendChunk, eventLoop);
     }
   }
 
   private void closeStream() {
+    answerLease.close();
     if (openStream != null) {
       openStream.close();
       openStream = null;

@@ -111,9 +111,16 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         return;
       }
       if (message instanceof HttpRequest request) {
+        long contentLength = HttpUtil.getContentLength(request, 0L);
         current.receiveHead(
-            new RequestHead(request.method().name(), request.uri(), request.headers()::get),
-            HttpUtil.getContentLength(request, 0L),
+            new RequestHead(
+                request.method().name(),
+                request.uri(),
+                request.headers()::get,
+                request.uri().length()
+                    + RequestHead.estimateBytes(request.headers().iteratorCharSequence())),
+            contentLength,
+            contentLength > 0 || HttpUtil.isTransferEncodingChunked(request),
             HttpUtil.is100ContinueExpected(request));
       }
       if (message instanceof HttpContent content) {
@@ -157,6 +164,11 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       this.context = context;
       isKeepAlive =
           request.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(request);
+    }
+
+    @Override
+    boolean hasManyStreams() {
+      return false;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.service.BufferBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -35,6 +36,7 @@ final class Http2Handler extends Http2ConnectionHandler {
   private static final int STREAM_WINDOW_BYTES = 1 << 20;
   private static final int CONNECTION_WINDOW_BYTES = 2 << 20;
   private static final int MAX_STREAM_COUNT = 4096;
+  private static final int MAX_EXEMPT_STREAM_COUNT = 8;
 
   /** The default HPACK table holds about 8 tokens. A gateway would resend each of its others. */
   private static final int HEADER_TABLE_BYTES = 64 << 10;
@@ -195,7 +197,7 @@ final class Http2Handler extends Http2ConnectionHandler {
       Http2Stream stream = connection().stream(streamId);
       Http2Exchange exchange = stream.getProperty(exchangeKey);
       if (exchange == null) {
-        exchange = startExchange(context, stream, headers);
+        exchange = startExchange(context, stream, headers, !isLast);
       }
       if (isLast) {
         exchange.receiveContent(Unpooled.EMPTY_BUFFER, true);
@@ -219,7 +221,7 @@ final class Http2Handler extends Http2ConnectionHandler {
     }
 
     private Http2Exchange startExchange(
-        ChannelHandlerContext context, Http2Stream stream, Http2Headers headers)
+        ChannelHandlerContext context, Http2Stream stream, Http2Headers headers, boolean hasBody)
         throws Http2Exception {
       CharSequence method = headers.method();
       // CONNECT has no path.
@@ -234,8 +236,13 @@ final class Http2Handler extends Http2ConnectionHandler {
       connectionTimeout.suspendTimer();
       scheduleCheck(context);
       exchange.receiveHead(
-          new RequestHead(method.toString(), target.toString(), headers::get),
+          new RequestHead(
+              method.toString(),
+              target.toString(),
+              headers::get,
+              RequestHead.estimateBytes(headers.iterator())),
           headers.getLong(HttpHeaderNames.CONTENT_LENGTH, 0),
+          hasBody,
           headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true));
       return exchange;
     }
@@ -256,6 +263,11 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     boolean isIdle(long nowNanos) {
       return !isTimerSuspended && nowNanos - progressNanos >= connectionTimeout.getTimeoutNanos();
+    }
+
+    @Override
+    boolean hasManyStreams() {
+      return connection().numActiveStreams() > MAX_EXEMPT_STREAM_COUNT;
     }
 
     @Override
@@ -298,7 +310,16 @@ final class Http2Handler extends Http2ConnectionHandler {
         // prevents.
         releaseExchange(stream);
         scheduleFlush(context);
-        var _ = resetStream(context, stream.id(), Http2Error.CANCEL.code(), context.newPromise());
+        Future<?> reset =
+            resetStream(context, stream.id(), Http2Error.CANCEL.code(), context.newPromise());
+        if (isTokenless()) {
+          Future<?> timeout =
+              context
+                  .executor()
+                  .schedule(
+                      this::closeConnection, BufferBudget.EXCESS_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+          reset.addListener(_ -> timeout.cancel(false));
+        }
       }
     }
 

@@ -11,20 +11,21 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Streams an object whose first field is a long array, serializing each chunk as a scheduled step.
- */
+/** Streams an object whose lists may be long, serializing each chunk as a scheduled step. */
 final class JsonArrayStream implements BodyStream {
   private static final int CHUNK_BYTES = 128 << 10;
 
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private final JsonGenerator generator;
-  private final Iterator<?> elements;
-  private final Map<String, ?> trailingFields;
+  private final Iterator<? extends Map.Entry<String, ?>> trailingFields;
   private final ReadScheduler scheduler;
   private final RequestContext context;
   private final Runnable closeAction;
+
+  /** The rest of the open array, or null once the object has ended. */
+  private @Nullable Iterator<?> elements;
 
   JsonArrayStream(
       String arrayName,
@@ -34,7 +35,7 @@ final class JsonArrayStream implements BodyStream {
       RequestContext context,
       Runnable closeAction) {
     this.elements = elements.iterator();
-    this.trailingFields = trailingFields;
+    this.trailingFields = trailingFields.entrySet().iterator();
     this.scheduler = scheduler;
     this.context = context;
     this.closeAction = closeAction;
@@ -60,22 +61,36 @@ final class JsonArrayStream implements BodyStream {
 
   private Chunk serializeChunk() {
     try {
-      while (elements.hasNext() && output.size() < CHUNK_BYTES) {
-        generator.writeObject(elements.next());
-      }
-      if (!elements.hasNext()) {
-        generator.writeEndArray();
-        for (Map.Entry<String, ?> field : trailingFields.entrySet()) {
-          generator.writeObjectField(field.getKey(), field.getValue());
+      while (elements != null && output.size() < CHUNK_BYTES) {
+        if (elements.hasNext()) {
+          generator.writeObject(elements.next());
+        } else {
+          elements = startNextArray();
         }
-        generator.writeEndObject();
-        generator.close();
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    Chunk chunk = new Chunk(output.toByteArray(), !elements.hasNext());
+    Chunk chunk = new Chunk(output.toByteArray(), elements == null);
     output.reset();
     return chunk;
+  }
+
+  /**
+   * Ends the open array, and writes the fields up to the next one's elements or the object's end.
+   */
+  private @Nullable Iterator<?> startNextArray() throws IOException {
+    generator.writeEndArray();
+    while (trailingFields.hasNext()) {
+      Map.Entry<String, ?> field = trailingFields.next();
+      if (field.getValue() instanceof List<?> list) {
+        generator.writeArrayFieldStart(field.getKey());
+        return list.iterator();
+      }
+      generator.writeObjectField(field.getKey(), field.getValue());
+    }
+    generator.writeEndObject();
+    generator.close();
+    return null;
   }
 }

@@ -3,15 +3,15 @@ package com.nightjar.skyway.server.http;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.server.service.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
-/** Collects a request's body, within the size limit and the node's budget. */
+/** Collects a request's body, whose length the caller has checked. */
 final class RequestBody {
-  /** A buffer up to this size is not charged, so that large bodies cannot crowd out usual plans. */
-  private static final int UNCHARGED_BYTES = 16 << 10;
+
+  private static final int SHARED_BUFFER_BYTES = 16 << 10;
 
   private static final byte[] EMPTY = new byte[0];
 
@@ -20,7 +20,7 @@ final class RequestBody {
       new FastThreadLocal<>() {
         @Override
         protected byte[] initialValue() {
-          return new byte[UNCHARGED_BYTES];
+          return new byte[SHARED_BUFFER_BYTES];
         }
       };
 
@@ -32,7 +32,7 @@ final class RequestBody {
   record Bytes(byte[] array, int length) {
     /** Returns bytes that stay valid. Only a small body can be in the shared buffer. */
     Bytes detachBytes() {
-      return length > UNCHARGED_BYTES ? this : new Bytes(Arrays.copyOf(array, length), length);
+      return length > SHARED_BUFFER_BYTES ? this : new Bytes(Arrays.copyOf(array, length), length);
     }
 
     <T> T parseJson(JsonInput.ValueReader<T> reader) {
@@ -40,14 +40,8 @@ final class RequestBody {
     }
   }
 
-  private final MemoryBudget budget;
   private byte[] bytes = EMPTY;
   private int length;
-  private long chargedBytes;
-
-  RequestBody(MemoryBudget budget) {
-    this.budget = budget;
-  }
 
   static void requireLengthWithinLimit(long byteCount) {
     if (byteCount > PlanValidator.MAX_REQUEST_BYTES) {
@@ -57,24 +51,22 @@ final class RequestBody {
     }
   }
 
-  void appendContent(ByteBuf content, boolean isLast) {
+  /** {@code reserveCapacity} gets the size of a new buffer first, and may raise an exception. */
+  void appendContent(ByteBuf content, boolean isLast, IntConsumer reserveCapacity) {
     int newLength = length + content.readableBytes();
-    requireLengthWithinLimit(newLength);
-    if (isLast && length == 0 && newLength <= UNCHARGED_BYTES) {
+
+    if (isLast && length == 0 && newLength <= SHARED_BUFFER_BYTES) {
       bytes = SHARED_BUFFER.get();
     } else if (newLength > bytes.length) {
       int capacity = Math.clamp(2L * bytes.length, newLength, PlanValidator.MAX_REQUEST_BYTES);
-      if (capacity > UNCHARGED_BYTES) {
-        budget.reserveBytes(capacity - chargedBytes);
-        chargedBytes = capacity;
-      }
+      reserveCapacity.accept(capacity);
       bytes = Arrays.copyOf(bytes, capacity);
     }
     content.readBytes(bytes, length, newLength - length);
     length = newLength;
   }
 
-  /** Returns the body and empties the buffer. It stays charged until {@link #releaseBody}. */
+  /** Returns the body and empties the buffer. */
   Bytes takeBytes() {
     Bytes body = new Bytes(bytes, length);
     bytes = EMPTY;
@@ -83,10 +75,7 @@ final class RequestBody {
   }
 
   void releaseBody() {
-    if (chargedBytes > 0) {
-      budget.releaseBytes(chargedBytes);
-    }
-    chargedBytes = 0;
+
     bytes = EMPTY;
     length = 0;
   }

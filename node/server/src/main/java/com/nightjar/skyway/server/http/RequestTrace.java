@@ -25,6 +25,21 @@ final class RequestTrace {
     return operator != null;
   }
 
+  /**
+   * Returns whether the answer may become a refusal. Writes, monitoring and control keep theirs.
+   */
+  boolean isRefusable() {
+    return route != null
+        && route.requiresAdmission()
+        && route != Route.SUBMIT_PLAN
+        && route != Route.SUBMIT_FLIGHT
+        && route != Route.REVIEW_PLAN;
+  }
+
+  @Nullable String getOperator() {
+    return operator;
+  }
+
   long getStartNanos() {
     return startNanos;
   }

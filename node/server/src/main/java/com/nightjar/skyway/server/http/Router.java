@@ -5,8 +5,8 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.BufferBudget;
 import com.nightjar.skyway.server.service.Failures;
-import com.nightjar.skyway.server.service.MemoryBudget;
 import com.nightjar.skyway.server.service.OpenRequests;
 import com.nightjar.skyway.server.service.RequestContext;
 import io.micrometer.core.instrument.Counter;
@@ -60,17 +60,32 @@ final class Router {
     return services.openRequests();
   }
 
-  MemoryBudget getRequestBudget() {
-    return services.requestBudget();
+  BufferBudget.Lease createLease() {
+    return services.bufferBudget().createLease();
   }
+
+  CompletableFuture<Caller> authenticateCaller(RequestHead head) {
+    return services
+        .authenticator()
+        .authenticateCaller(head.getHeader(HttpHeaderNames.AUTHORIZATION));
+  }
+
+  /**
+   * What a request has besides its head and body. {@code rejection} is a token's earlier failure.
+   */
+  record Origin(
+      Channel channel,
+      RequestTrace trace,
+      BufferBudget.Lease answerLease,
+      @Nullable Throwable rejection) {}
 
   /** Starts a request on the event loop of {@code channel}. The future completes on any thread. */
   CompletableFuture<Response> handleRequest(
-      RequestHead head, RequestBody.Bytes body, Channel channel, RequestTrace trace) {
+      RequestHead head, RequestBody.Bytes body, Origin origin) {
     try {
       Target target = findTarget(head);
       return target != null
-          ? authenticateRequest(new Request(head, target, body), channel, trace)
+          ? authenticateRequest(new Request(head, target, body), origin)
           : serveWithoutRoute(head);
     } catch (RuntimeException exception) {
       return CompletableFuture.failedFuture(exception);
@@ -132,8 +147,9 @@ final class Router {
     return Math.floorMod(head.target().hashCode(), RECENT_TARGET_COUNT);
   }
 
-  private CompletableFuture<Response> authenticateRequest(
-      Request request, Channel channel, RequestTrace trace) {
+  private CompletableFuture<Response> authenticateRequest(Request request, Origin origin) {
+    Channel channel = origin.channel();
+    RequestTrace trace = origin.trace();
     RequestHead head = request.head();
     // An insecure cluster has no token to keep the pages of other sites from filing plans.
     String fetchSite = head.getHeader(FETCH_SITE_HEADER);
@@ -150,15 +166,22 @@ final class Router {
     }
     long session = RequestContext.parseSession("Skyway-Session", head.getHeader(SESSION_HEADER));
     CompletableFuture<Caller> authentication =
-        services.authenticator().authenticateCaller(head.getHeader(HttpHeaderNames.AUTHORIZATION));
+        origin.rejection() == null
+            ? authenticateCaller(head)
+            : CompletableFuture.failedFuture(origin.rejection());
     BiFunction<Caller, Request, CompletableFuture<Response>> admitter =
         (caller, authenticated) -> {
           connectionLimit.markAuthenticated(channel);
           trace.recordAuthentication(
-              authenticated.target().route(), Objects.requireNonNullElse(caller.operator(), ""));
+              authenticated.target().route(), RequestContext.getAccount(caller));
           return admitRequest(
               authenticated,
-              new RequestContext(caller, session, channel.eventLoop(), trace.getStartNanos()),
+              new RequestContext(
+                  caller,
+                  session,
+                  channel.eventLoop(),
+                  trace.getStartNanos(),
+                  origin.answerLease()),
               trace);
         };
     if (authentication.state() == Future.State.SUCCESS) {

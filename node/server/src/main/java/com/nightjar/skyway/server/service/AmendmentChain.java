@@ -8,13 +8,13 @@ import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the replacements of a flight to the one that is active. */
 final class AmendmentChain {
-  private static final int MAX_LENGTH = 1000;
 
   private final ReplicaCalls replica;
   private final RequestContext context;
@@ -29,7 +29,7 @@ final class AmendmentChain {
     this.replica = replica;
     this.context = context;
     nextId = firstId;
-    bound = ReadBound.ofSession(position);
+    bound = new ReadBound(Math.max(position, context.session()), context.getBound().mode());
   }
 
   /**
@@ -45,28 +45,48 @@ final class AmendmentChain {
   }
 
   /**
-   * Yields null if {@code id} is null, or if the flight was cancelled or withdrawn by {@code
-   * position}.
+   * Yields null if {@code id} is null, or if the flight was cancelled or withdrawn. It reads at or
+   * above {@code position}, with the session and consistency of {@code context}.
    */
   static CompletableFuture<@Nullable PlanId> findCurrent(
       ReplicaCalls replica, RequestContext context, @Nullable PlanId id, long position) {
     AmendmentChain chain = new AmendmentChain(replica, context, id, position);
-    CompletableFuture<Boolean> end = Futures.repeatStep(chain::readNextPlan);
-    if (!end.isDone()) {
-      replica.flushRequests();
-    }
-    return end.thenApply(_ -> chain.current);
+    return Futures.repeatStep(chain::readNextPlan).thenApply(_ -> chain.current);
   }
 
   private CompletableFuture<Boolean> readNextPlan() {
-    if (nextId == null || ++length > MAX_LENGTH) {
+    if (nextId == null) {
       return CompletableFuture.completedFuture(false);
     }
     Query.PlanById query = new Query.PlanById(nextId);
-    return (length <= 2
-            ? replica.runQuery(context, query, bound)
-            : replica.runStep(context, query, bound, /* isContinuation= */ true))
-        .thenApply(result -> visitPlan(result.value()));
+    length++;
+    // A replacement is permanent, so only the end of the chain needs a majority's confirmation.
+    return readPlan(query, ReadBound.ofSession(bound.position()))
+        .thenCompose(result ->
+            bound.mode() == ReadBound.Mode.LATEST && isActive(result.value())
+                ? readPlan(query, bound)
+                : CompletableFuture.completedFuture(result))
+        .thenApply(result -> {
+          boolean continues = visitPlan(result.value());
+          context.requireCurrent(result.isStale() && current != null);
+          return continues;
+        });
+  }
+
+  private CompletableFuture<ReadResult<PlanState>> readPlan(
+      Query.PlanById query, ReadBound readBound) {
+    if (length > 2) {
+      return replica.runStep(context, query, readBound, /* isContinuation= */ true);
+    }
+    CompletableFuture<ReadResult<PlanState>> result = replica.runQuery(context, query, readBound);
+    replica.flushRequests();
+    return result;
+  }
+
+  private static boolean isActive(PlanState state) {
+    return state.decided() != null
+        && state.decided().verdict().status() == Status.ADMITTED
+        && state.replacedBy() == null;
   }
 
   private boolean visitPlan(PlanState state) {

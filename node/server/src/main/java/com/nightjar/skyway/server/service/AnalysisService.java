@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.analysis.CertificateAnswer;
 import com.nightjar.skyway.analysis.InstanceCertificate;
+import com.nightjar.skyway.analysis.PlanSlicer;
 import com.nightjar.skyway.analysis.RelatedPlans;
 import com.nightjar.skyway.analysis.order.PlanOrder;
 import com.nightjar.skyway.analysis.order.PlanOrderAnswer;
@@ -24,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -37,18 +37,18 @@ public final class AnalysisService {
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
-  private final Executor workers;
+  private final AnalysisRunner analyses;
   private final ConfigurationService configurations;
 
   AnalysisService(
       Supplier<Airspace> airspace,
       ReplicaCalls replica,
       ConfigurationService configurations,
-      Executor workers) {
+      AnalysisRunner analyses) {
     this.airspace = airspace;
     this.configurations = configurations;
     this.replica = replica;
-    this.workers = workers;
+    this.analyses = analyses;
   }
 
   public CompletableFuture<CertificateAnswer> getCertificate(RequestContext context, PlanId id) {
@@ -63,7 +63,7 @@ public final class AnalysisService {
                     .formatted(id));
           }
           return new CertificateAnswer(
-              InstanceCertificate.of(plan, related, airspace.get()),
+              InstanceCertificate.of(plan, related, createSlicer(context)),
               context.caller().mayReadAll()
                   ? related.stream().map(CertificateAnswer.Member::of).toList()
                   : null,
@@ -82,7 +82,7 @@ public final class AnalysisService {
                   .map(DecidedPlan::getId)
                   .collect(Collectors.toSet());
           return new PlanOrderAnswer(
-              PlanOrder.of(plan, related, airspace.get()).redactIds(visibleIds::contains),
+              PlanOrder.of(plan, related, createSlicer(context)).redactIds(visibleIds::contains),
               AppliedSet.of(plan.position()));
         });
   }
@@ -91,6 +91,10 @@ public final class AnalysisService {
     if (id.isChange()) {
       throw new RequestException(ErrorCode.NOT_FOUND, "no flight or constraint has id " + id);
     }
+  }
+
+  private PlanSlicer createSlicer(RequestContext context) {
+    return new PlanSlicer(airspace.get(), context::requireOpen);
   }
 
   private <T> CompletableFuture<T> analyzePlan(
@@ -104,20 +108,23 @@ public final class AnalysisService {
         .thenCompose(result -> {
           DecidedPlan plan = result.value().decided();
           if (plan == null) {
+            context.requireCurrent(result.isStale());
             throw new UnknownPlanException(
                 "no decided plan has id " + id, AppliedSet.of(result.through()));
           }
           context.caller().authorizeReading(plan);
-          return RelatedPlans.collectPlans(
-                  plan, airspace.get(), new StoreSource(context, plan.position()))
-              .thenCombineAsync(
-                  configurations.awaitConfiguration(plan.position()),
-                  (related, configuration) ->
-                      createAnswer.apply(
-                          plan,
-                          RelatedPlans.addRuleChanges(
-                              plan, related, configuration, airspace.get())),
-                  workers);
+          return analyses.runAnalysis(
+              context,
+              () ->
+                  RelatedPlans.collectPlans(
+                          plan, airspace.get(), new StoreSource(context, plan.position()))
+                      .thenCombineAsync(
+                          configurations.awaitConfiguration(plan.position()),
+                          (related, configuration) ->
+                              RelatedPlans.addRuleChanges(
+                                  plan, related, configuration, airspace.get()),
+                          analyses.getExecutor()),
+              related -> createAnswer.apply(plan, related));
         });
   }
 
@@ -194,7 +201,7 @@ public final class AnalysisService {
             }
             return List.copyOf(records);
           },
-          workers);
+          analyses.getExecutor());
     }
   }
 }

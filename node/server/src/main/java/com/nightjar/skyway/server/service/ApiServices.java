@@ -31,18 +31,18 @@ public record ApiServices(
     QuarantineService quarantine,
     RecoveryService recovery,
     StatusService statuses,
-    MemoryBudget requestBudget,
+    BufferBudget bufferBudget,
     ResponseBudget responseBudget,
     ReadScheduler scheduler,
     ScheduledExecutorService schedulerThread,
     WorkerPool workers,
+    WorkerPool analysisWorkers,
     WorkerPool securityWorkers)
     implements AutoCloseable {
 
   /** A request larger than this is parsed and validated on the workers. */
   public static final int MAX_INLINE_REQUEST_BYTES = RequestCost.MAX_INLINE_BYTES;
 
-  private static final long MAX_BUFFERED_REQUEST_BYTES = 128L << 20;
   private static final long QUOTA_POLL_INTERVAL_MILLIS = 100;
 
   public static ApiServices create(
@@ -60,6 +60,9 @@ public record ApiServices(
     ReplicaCalls calls = new ReplicaCalls(replica, airspace.get(), scheduler);
     WorkerPool workers = new WorkerPool("skyway-api-worker");
     WorkerPool securityWorkers = new WorkerPool("skyway-api-security");
+    WorkerPool analysisWorkers = new WorkerPool("skyway-api-analysis");
+    AnalysisRunner analyses = new AnalysisRunner(scheduler, analysisWorkers);
+    ResponseBudget responseBudget = new ResponseBudget();
     AdmissionGate admission = new AdmissionGate(registry);
     var _ =
         schedulerThread.scheduleWithFixedDelay(
@@ -79,8 +82,8 @@ public record ApiServices(
         admission,
         new OpenRequests(),
         plans,
-        new ReadService(airspace, config, calls, configurations, workers),
-        new AnalysisService(airspace, calls, configurations, workers),
+        new ReadService(airspace, config, calls, configurations, analyses),
+        new AnalysisService(airspace, calls, configurations, analyses),
         configurations,
         listings,
         new FeedService(airspace, calls, scheduler, workers),
@@ -88,11 +91,12 @@ public record ApiServices(
         new QuarantineService(airspace, calls, listings, plans),
         new RecoveryService(replica),
         new StatusService(config, replica, plans, workers),
-        new MemoryBudget("request bodies", MAX_BUFFERED_REQUEST_BYTES),
-        new ResponseBudget(),
+        new BufferBudget(responseBudget),
+        responseBudget,
         scheduler,
         schedulerThread,
         workers,
+        analysisWorkers,
         securityWorkers);
   }
 
@@ -116,6 +120,7 @@ public record ApiServices(
     statuses.close();
     schedulerThread.shutdownNow();
     workers.close();
+    analysisWorkers.close();
     securityWorkers.close();
   }
 }

@@ -3,7 +3,6 @@ package com.nightjar.skyway.server.service;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
@@ -11,6 +10,7 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -31,6 +31,12 @@ final class ClosureFinder {
   /** The periods of a weekly schedule are listed this far, which is beyond every reservation. */
   private static final long SCHEDULE_SECONDS =
       PlanValidator.MAX_FUTURE_SECONDS + 2 * PlanValidator.MAX_PAST_SECONDS;
+
+  // The estimated sizes of a ClosedArea, of a cell's name, and of the buffers that send many of
+  // them.
+  private static final long PERIOD_BYTES = 96;
+  private static final long CELL_BYTES = 64;
+  private static final long MAX_BUFFER_BYTES = 1 << 20;
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
@@ -53,6 +59,7 @@ final class ClosureFinder {
         new Query.ActivePlans(area.cells(), area.window(), /* requiresConstraint= */ true);
     List<ClosedArea> closed = new ArrayList<>();
     AtomicLong cellCount = new AtomicLong();
+    AtomicLong byteCount = new AtomicLong();
     return replica
         .runQuery(context, query, bound)
         .thenCompose(result ->
@@ -71,11 +78,7 @@ final class ClosureFinder {
                           Closures.listClosures(record.decided().plan().decodePlan())) {
                         Constraint.CellConstraint part =
                             restrictClosure(closure, area.window())
-                                .withCells(
-                                    CellSet.of(
-                                        area.cells().stream()
-                                            .filter(closure.cells()::contains)
-                                            .toArray()));
+                                .withCells(area.cells().intersectCells(closure.cells()));
                         if (part.cells().size() > 0 && isSelected.test(part)) {
                           List<ClosedArea> periods = describeClosure(id, part);
                           PlanValidator.requireLimit(
@@ -83,8 +86,11 @@ final class ClosureFinder {
                               cellCount.addAndGet((long) periods.size() * part.cells().size()),
                               PlanValidator.MAX_QUERY_ENTRY_COUNT);
                           closed.addAll(periods);
+                          byteCount.addAndGet(estimateBytes(periods));
                         }
                       }
+                      context.reserveAnswer(
+                          byteCount.get() + Math.min(MAX_BUFFER_BYTES, 16 * byteCount.get()));
                       return true;
                     })
                 .thenApply(_ -> new ReadResult<>(result.through(), closed, result.isStale(), 0)));
@@ -128,6 +134,15 @@ final class ClosureFinder {
         });
   }
 
+  /** The periods of one closure share its cells and reason. */
+  private static long estimateBytes(List<ClosedArea> periods) {
+    return periods.isEmpty()
+        ? 0
+        : periods.size() * PERIOD_BYTES
+            + periods.getFirst().cells().size() * CELL_BYTES
+            + (long) Character.BYTES * periods.getFirst().reason().length();
+  }
+
   /** Restricts {@code closure} to the slots of {@code window}. The result's window may be empty. */
   private Constraint.CellConstraint restrictClosure(
       Constraint.CellConstraint closure, Window window) {
@@ -152,30 +167,35 @@ final class ClosureFinder {
             .stream()
             .boxed()
             .toList();
-    boolean isContinuous = closure.terms().schedule() == null;
-    long slot = airspace.get().getStartSlot(closure.window());
-    long endSlot =
-        Math.min(
-            airspace.get().getEndSlot(closure.window()),
-            isContinuous ? Long.MAX_VALUE : slot + airspace.get().getEndSlot(SCHEDULE_SECONDS));
-    List<ClosedArea> periods = new ArrayList<>();
-    while (slot < endSlot) {
-      long runEnd = isContinuous ? endSlot : slot;
-      while (runEnd < endSlot && closure.coversSlot(runEnd, airspace.get())) {
-        runEnd++;
-      }
-      if (runEnd > slot) {
-        periods.add(
+    return listRuns(closure, airspace.get()).stream()
+        .map(run ->
             new ClosedArea(
                 id,
                 cells,
                 layers,
-                Instant.ofEpochSecond(airspace.get().getSlotStartSeconds(slot)),
-                Instant.ofEpochSecond(airspace.get().getSlotStartSeconds(runEnd)),
-                closure.terms().reason()));
-      }
-      slot = runEnd + 1;
+                Instant.ofEpochSecond(run.getStartSeconds()),
+                Instant.ofEpochSecond(run.getEndSeconds()),
+                closure.terms().reason()))
+        .toList();
+  }
+
+  private static List<Window> listRuns(Constraint closure, Airspace airspace) {
+    Window window = airspace.alignWindow(closure.window());
+    WeeklySchedule schedule = closure.terms().schedule();
+    if (schedule == null) {
+      return window.startNanos() < window.endNanos() ? List.of(window) : List.of();
     }
-    return periods;
+    long endSeconds =
+        Math.min(
+            window.getEndSeconds(),
+            airspace.getSlotStartSeconds(
+                airspace.getEndSlot(window.getStartSeconds() + SCHEDULE_SECONDS)));
+    List<Window> runs = new ArrayList<>();
+    for (Window interval : schedule.listIntervals(window.getStartSeconds(), endSeconds)) {
+      Window slots = airspace.alignWindow(interval);
+      boolean isAdjacent = !runs.isEmpty() && slots.startNanos() <= runs.getLast().endNanos();
+      runs.add(isAdjacent ? new Window(runs.removeLast().startNanos(), slots.endNanos()) : slots);
+    }
+    return runs;
   }
 }

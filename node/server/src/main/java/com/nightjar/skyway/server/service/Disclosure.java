@@ -17,10 +17,11 @@ import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.security.Caller;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -87,14 +88,19 @@ final class Disclosure {
             .flatMap(conflict -> conflict.core().stream())
             .distinct()
             .toList();
+    Set<PlanId> visibleIds = ConcurrentHashMap.newKeySet();
     return replica
-        .readDecidedPlans(context, ids, ReadBound.ofSession(position))
-        .thenApply(members ->
-            members.values().stream()
-                    .filter(member -> isIdVisible(context.caller(), member))
-                    .map(DecidedPlan::getId)
-                    .collect(Collectors.toSet())
-                ::contains);
+        .visitDecidedPlans(
+            context,
+            ids,
+            ReadBound.ofSession(position),
+            /* isContinuation= */ true,
+            member -> {
+              if (isIdVisible(context.caller(), member)) {
+                visibleIds.add(member.getId());
+              }
+            })
+        .thenApply(_ -> visibleIds::contains);
   }
 
   private PlanRecord redactRecord(Caller caller, PlanRecord record, Predicate<PlanId> isVisible) {

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -87,10 +88,16 @@ final class FeedPage {
         bound.mode() != ReadBound.Mode.UNORDERED && !replica.getArchivedRange().isEmpty();
     Iterator<PlanRecord> activeRecords =
         records.stream().filter(FeedPage::hasActiveClosure).iterator();
+    Map<PlanId, String> ownerByTarget = new ConcurrentHashMap<>();
     return replica
-        .readDecidedPlans(context, targetIds, bound)
+        .visitDecidedPlans(
+            context,
+            targetIds,
+            bound,
+            /* isContinuation= */ true,
+            target -> ownerByTarget.put(target.getId(), getOwner(target)))
         .thenAccept(
-            targets -> records.forEach(record -> addVerdict(record, targets, mayLackTargets)))
+            _ -> records.forEach(record -> addVerdict(record, ownerByTarget, mayLackTargets)))
         .thenCompose(_ ->
             Futures.visitAll(
                 activeRecords,
@@ -99,7 +106,7 @@ final class FeedPage {
                         context,
                         record.decided(),
                         flight ->
-                            getNotices(record, flight)
+                            getNotices(record, getOwner(flight))
                                 .forEach(notice -> notice.covered().add(flight.getId())))))
         .thenApply(_ -> this);
   }
@@ -114,33 +121,33 @@ final class FeedPage {
   }
 
   private void addVerdict(
-      PlanRecord record, Map<PlanId, DecidedPlan> targets, boolean mayLackTargets) {
+      PlanRecord record, Map<PlanId, String> ownerByTarget, boolean mayLackTargets) {
     if (record.decided().getId().isChange()) {
       return;
     }
-    var _ = getNotices(record, record.decided());
+    var _ = getNotices(record, getOwner(record.decided()));
     for (PlanId id : listReplaced(record.decided())) {
-      DecidedPlan target = targets.get(id);
-      if (target == null && !mayLackTargets) {
+      String owner = ownerByTarget.get(id);
+      if (owner == null && !mayLackTargets) {
         throw new RequestException(
             ErrorCode.UNAVAILABLE, "the replaced plan " + id + " cannot be read");
       }
-      getNotices(record, target == null ? record.decided() : target)
+      getNotices(record, owner == null ? getOwner(record.decided()) : owner)
           .forEach(notice -> notice.replaced().add(id));
     }
   }
 
-  /**
-   * Creates or finds the notices of {@code record} for the authority and for the owner of {@code
-   * plan}.
-   */
-  private List<Notice> getNotices(PlanRecord record, DecidedPlan plan) {
+  /** Creates or finds the notices of {@code record} for the authority and for {@code owner}. */
+  private List<Notice> getNotices(PlanRecord record, String owner) {
     SortedMap<Long, Notice> ownerNotices =
-        noticesByOperator.computeIfAbsent(
-            PlanCodec.decodeHeader(plan.plan().content()).operator(), _ -> new TreeMap<>());
+        noticesByOperator.computeIfAbsent(owner, _ -> new TreeMap<>());
     return List.of(
         allNotices.computeIfAbsent(record.getPosition(), _ -> new Notice(record)),
         ownerNotices.computeIfAbsent(record.getPosition(), _ -> new Notice(record)));
+  }
+
+  private static String getOwner(DecidedPlan plan) {
+    return PlanCodec.decodeOperator(plan.plan().content());
   }
 
   private static List<PlanId> listReplaced(DecidedPlan plan) {

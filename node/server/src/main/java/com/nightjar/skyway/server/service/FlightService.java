@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class FlightService {
   public static final long DEFAULT_MAX_DELAY_SECONDS = 1800;
 
+  /** A client may assume after a minute that a flight which it cannot find was not filed. */
+  private static final long MAX_CONVERSION_WAIT_MILLIS = 30_000;
+
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final ReadScheduler scheduler;
@@ -74,6 +77,13 @@ public final class FlightService {
         () ->
             CompletableFuture.supplyAsync(
                 () -> {
+                  context.requireOpen();
+                  if (context.getRemainingMillis(MAX_CONVERSION_WAIT_MILLIS) == 0) {
+                    throw new RequestException(
+                        ErrorCode.OVERLOADED,
+                        "the conversion waited over %d ms behind the operator's reads; the plan is not saved"
+                            .formatted(MAX_CONVERSION_WAIT_MILLIS));
+                  }
                   long startNanos = System.nanoTime();
                   CoordinateConverter.Result result =
                       CoordinateConverter.convertToReservations(
@@ -159,8 +169,7 @@ public final class FlightService {
                 window == null
                     ? ClearanceAnswer.Denial.NO_RESERVATIONS
                     : ClearanceAnswer.Denial.ENDED;
-            return createClearance(
-                context, decided, ReadBound.ofSession(decided.position()), denial, List.of());
+            return createClearance(context, decided, latest, denial, List.of());
           }
           AreaRequest rest =
               new AreaRequest(

@@ -38,6 +38,10 @@ public final class ListingService {
   private static final long MAX_RETAINED_BYTES = 32 << 20;
 
   private static final long CORE_MEMBER_BYTES = 3L * Long.BYTES;
+
+  /** While a plan is sent, its JSON text and the buffers for it take this many times its size. */
+  private static final long BUFFER_FACTOR = 32;
+
   private static final long DAY_SECONDS = 86_400;
 
   /** Each day, and in an inquiry each zone on each day, is one lookup in the index. */
@@ -56,6 +60,18 @@ public final class ListingService {
   /** Lists the plans that the caller may read and that meet the criteria. */
   public CompletableFuture<ListingAnswer> listPlans(
       RequestContext context, PageRequest page, ListRequest request, boolean includesPlan) {
+    return listPlans(context, page, request, includesPlan, /* requiresCurrent= */ false);
+  }
+
+  /**
+   * {@code requiresCurrent} is for a caller that reports a changing state even of inactive plans.
+   */
+  CompletableFuture<ListingAnswer> listPlans(
+      RequestContext context,
+      PageRequest page,
+      ListRequest request,
+      boolean includesPlan,
+      boolean requiresCurrent) {
     Caller caller = context.caller();
     String operator =
         request.operator() != null || caller.mayReadAll() ? request.operator() : caller.operator();
@@ -89,7 +105,8 @@ public final class ListingService {
             record ->
                 caller.mayRead(record.decided())
                     && (request.includesChanges() || !record.decided().getId().isChange())
-                    && (record.isActive() || !request.requiresActive())));
+                    && (record.isActive() || !request.requiresActive())),
+        requiresCurrent);
   }
 
   public CompletableFuture<ListingAnswer> findPlans(
@@ -106,8 +123,8 @@ public final class ListingService {
             page.limit(),
             includesPlan,
             record ->
-                context.caller().mayRead(record.decided())
-                    && !record.decided().getId().isChange()));
+                context.caller().mayRead(record.decided()) && !record.decided().getId().isChange()),
+        /* requiresCurrent= */ true);
   }
 
   /** Lists the active plans that reserve or constrain {@code area}, apart from rivals' flights. */
@@ -144,7 +161,7 @@ public final class ListingService {
         "zones times days",
         Zones.listCellZones(area.cells()).length * countDays(area.window()),
         MAX_LOOKUP_COUNT);
-    return readPage(createListing(filter, request), page);
+    return readPage(createListing(filter, request), page, /* requiresCurrent= */ false);
   }
 
   /** A rival's flight that also has constraints is listed only where those are. */
@@ -165,7 +182,8 @@ public final class ListingService {
                 || filter.isConstrainedBy(record.decided().plan().decodePlan(), airspace.get())));
   }
 
-  private CompletableFuture<ListingAnswer> readPage(Query.Listing listing, Page page) {
+  private CompletableFuture<ListingAnswer> readPage(
+      Query.Listing listing, Page page, boolean requiresCurrent) {
     RequestContext context = page.context;
     return replica
         .awaitPosition(context, listing.filter(), listing.after(), context.getBound())
@@ -173,11 +191,10 @@ public final class ListingService {
             replica
                 .scanListing(context, listing, ReadBound.ofExact(start.through()), page::addRecord)
                 .thenCompose(isComplete -> {
-                  boolean impliesAbsence =
-                      page.records.isEmpty() || listing.filter() instanceof PlanFilter.ByLabel;
                   context.requireCurrent(
                       start.isStale()
-                          && (impliesAbsence
+                          && (requiresCurrent
+                              || page.records.isEmpty()
                               || page.records.stream().anyMatch(PlanRecord::isActive)));
                   return page.createAnswer(
                       start.through(), isComplete, findArchivedThrough(listing));
@@ -216,6 +233,7 @@ public final class ListingService {
     private final Predicate<PlanRecord> isSelected;
     private final List<PlanRecord> records = new ArrayList<>();
     private long retainedBytes;
+    private long maxRecordBytes;
 
     Page(
         RequestContext context, int limit, boolean includesPlan, Predicate<PlanRecord> isSelected) {
@@ -233,9 +251,11 @@ public final class ListingService {
       PlanRecord retained = includesPlan ? record : dropContent(record);
       Conflict conflict = record.decided().verdict().conflict();
       records.add(retained);
-      retainedBytes +=
+      long recordBytes =
           retained.decided().plan().content().length
               + (conflict == null ? 0 : CORE_MEMBER_BYTES * conflict.core().size());
+      retainedBytes += recordBytes;
+      maxRecordBytes = Math.max(maxRecordBytes, recordBytes);
       if (retainedBytes >= MAX_RETAINED_BYTES && !includesPlan) {
         throw RequestException.createLimitExceeded(
             "limit is %d, but the conflict cores of %d plans exceed a page of %d bytes",
@@ -246,6 +266,7 @@ public final class ListingService {
 
     CompletableFuture<ListingAnswer> createAnswer(
         long through, boolean isComplete, @Nullable String archivedThrough) {
+      context.reserveAnswer(retainedBytes + BUFFER_FACTOR * maxRecordBytes);
       String nextAfter =
           isComplete ? null : Positions.formatPosition(records.getLast().getPosition());
       return disclosure

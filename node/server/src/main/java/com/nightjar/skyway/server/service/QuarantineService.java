@@ -63,7 +63,8 @@ public final class QuarantineService {
                 Math.max(page.limit(), PageRequest.DEFAULT_LIMIT),
                 /* omitsArchived= */ true),
             request,
-            /* includesPlan= */ true)
+            /* includesPlan= */ true,
+            /* requiresCurrent= */ true)
         .thenCompose(listing -> {
           List<PlanId> ids = listing.plans().stream().map(ListedPlan::id).toList();
           return Reviews.findReviews(

@@ -32,9 +32,9 @@ import com.nightjar.skyway.server.security.Caller;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads of one plan, of occupancy and of the state's summary. */
@@ -45,7 +45,7 @@ public final class ReadService {
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
-  private final Executor workers;
+  private final AnalysisRunner analyses;
   private final LayoutService layouts;
   private final long originPosition;
   private final Disclosure disclosure;
@@ -57,14 +57,14 @@ public final class ReadService {
       ApiConfig config,
       ReplicaCalls replica,
       ConfigurationService configurations,
-      Executor workers) {
+      AnalysisRunner analyses) {
     this.airspace = airspace;
     this.configurations = configurations;
     layouts = config.layouts();
     originPosition = config.originPosition();
     closures = new ClosureFinder(airspace, replica);
     disclosure = new Disclosure(airspace, replica);
-    this.workers = workers;
+    this.analyses = analyses;
 
     this.replica = replica;
   }
@@ -91,20 +91,21 @@ public final class ReadService {
               .awaitConfiguration(
                   decided.verdict().conflict() == null ? Positions.ORIGIN : decided.position())
               .thenCompose(_ ->
-                  readRelatedPlans(context, decided)
-                      .thenApply(related -> requireRelatedPlans(decided, related)))
-              .thenApplyAsync(
-                  related ->
-                      new ExplainedPlan(
-                          Explainer.explainPlan(
-                              decided,
-                              related,
-                              configurations.getRules(),
-                              member -> Disclosure.isIdVisible(context.caller(), member),
-                              originPosition),
-                          result.value().replacedBy(),
-                          createAppliedSet(result)),
-                  workers);
+                  analyses.runAnalysis(
+                      context,
+                      () ->
+                          readRelatedPlans(context, decided)
+                              .thenApply(related -> requireRelatedPlans(decided, related)),
+                      related ->
+                          new ExplainedPlan(
+                              Explainer.explainPlan(
+                                  decided,
+                                  related,
+                                  configurations.getRules(),
+                                  member -> Disclosure.isIdVisible(context.caller(), member),
+                                  originPosition),
+                              result.value().replacedBy(),
+                              createAppliedSet(result))));
         });
   }
 
@@ -196,17 +197,24 @@ public final class ReadService {
     ReadBound bound = ReadBound.ofSession(decided.position());
     PlanId target =
         decided.verdict().conflict() == null ? null : decided.verdict().conflict().target();
-    return target != null
-        ? replica
-            .runQuery(context, new Query.PlanById(target), bound)
-            .thenApply(result -> Map.of(target, result.value()))
-        : replica
-            .readDecidedPlans(context, Explainer.listRelatedIds(decided), bound)
-            .thenApply(plans ->
-                plans.values().stream()
-                    .collect(
-                        Collectors.toMap(
-                            DecidedPlan::getId, plan -> new PlanState(plan, false, null))));
+    if (target != null) {
+      return replica
+          .runStep(context, new Query.PlanById(target), bound, /* isContinuation= */ true)
+          .thenApply(result -> Map.of(target, result.value()));
+    }
+    Map<PlanId, PlanState> stateById = new ConcurrentHashMap<>();
+    AtomicLong byteCount = new AtomicLong();
+    return replica
+        .visitDecidedPlans(
+            context,
+            Explainer.listRelatedIds(decided),
+            bound,
+            /* isContinuation= */ true,
+            plan -> {
+              context.reserveAnswer(byteCount.addAndGet(plan.plan().content().length));
+              stateById.put(plan.getId(), new PlanState(plan, false, null));
+            })
+        .thenApply(_ -> stateById);
   }
 
   private CompletableFuture<PlanAnswer> createPlanAnswer(
@@ -257,7 +265,7 @@ public final class ReadService {
                   caller.mayRead(decided)
                       ? AmendmentChain.findStart(id, replacedBy, plan.conflict())
                       : null,
-                  decided.position())
+                  Math.max(result.through(), decided.position()))
               .thenCombine(
                   Reviews.findReview(replica, context, decided, result.through()),
                   (current, review) ->

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.service;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
@@ -20,14 +21,19 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 
 /**
@@ -42,6 +48,12 @@ final class ReplicaCalls {
   private static final int MAX_DIRECT_LOOKUP_COUNT = 16;
 
   private static final int STEP_ID_COUNT = 128;
+
+  /** All accounts share the thread, so a visitor that takes longer continues in a further step. */
+  private static final long MAX_VISIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** An HTTP/1.1 client can leave unnoticed, so its queries of an engine expire after this wait. */
+  private static final long MAX_QUEUE_SECONDS = 30;
 
   /** The assumed cost of a query that is too small to report one. */
   private static final long SMALL_QUERY_MICROS = 50;
@@ -101,8 +113,9 @@ final class ReplicaCalls {
   /** Runs a query of any size through the scheduler. */
   <T> CompletableFuture<ReadResult<T>> runStep(
       RequestContext context, Query<T> query, ReadBound bound, boolean isContinuation) {
-    return scheduler.runStep(
-        context.account(),
+    return scheduleCall(
+        context,
+        query,
         isContinuation,
         () -> {
           CompletableFuture<ReadResult<T>> result = callReplica(query, bound, Runnable::run);
@@ -115,8 +128,9 @@ final class ReplicaCalls {
   /** Runs {@code queries} together, as one step of the scheduler. */
   <T> CompletableFuture<List<ReadResult<T>>> runBatch(
       RequestContext context, List<? extends Query<T>> queries, ReadBound bound) {
-    return scheduler.runStep(
-        context.account(),
+    return scheduleCall(
+        context,
+        queries.getFirst(),
         /* isContinuation= */ false,
         () -> {
           List<CompletableFuture<ReadResult<T>>> calls =
@@ -150,15 +164,24 @@ final class ReplicaCalls {
       Query.Listing listing,
       ReadBound bound,
       Predicate<PlanRecord> visitor) {
+    return scanListing(context, listing, bound, /* isContinuation= */ false, visitor);
+  }
+
+  private CompletableFuture<Boolean> scanListing(
+      RequestContext context,
+      Query.Listing listing,
+      ReadBound bound,
+      boolean isContinuation,
+      Predicate<PlanRecord> visitor) {
     AtomicLong cursor = new AtomicLong(listing.after());
     AtomicBoolean isComplete = new AtomicBoolean();
     return Futures.repeatStep(
             () -> {
               Query.Listing step = listing.selectPage(cursor.get(), listing.limit());
-              return runStep(context, step, bound, cursor.get() != listing.after())
+              return runStep(
+                      context, step, bound, isContinuation || cursor.get() != listing.after())
                   .thenApply(result -> {
-                    cursor.set(result.value().completeThrough());
-                    isComplete.set(result.value().records().stream().allMatch(visitor));
+                    isComplete.set(visitPage(result.value(), visitor, cursor));
                     return isComplete.get()
                         && cursor.get() < Math.min(result.through(), listing.until());
                   });
@@ -167,8 +190,27 @@ final class ReplicaCalls {
   }
 
   /**
+   * Returns false if {@code visitor} does. Otherwise sets {@code cursor} to the position reached.
+   */
+  private static boolean visitPage(
+      PlanPage page, Predicate<PlanRecord> visitor, AtomicLong cursor) {
+    long startNanos = System.nanoTime();
+    for (PlanRecord record : page.records()) {
+      if (!visitor.test(record)) {
+        return false;
+      }
+      if (System.nanoTime() - startNanos > MAX_VISIT_NANOS) {
+        cursor.set(record.getPosition());
+        return true;
+      }
+    }
+    cursor.set(page.completeThrough());
+    return true;
+  }
+
+  /**
    * Visits, as {@link #scanListing} does, the plans of the filters that {@code createFilter} makes
-   * from parts of {@code keys}.
+   * from parts of {@code keys}. The request holds the keys, so its steps precede new requests.
    */
   <K> CompletableFuture<Boolean> scanKeys(
       RequestContext context,
@@ -176,6 +218,17 @@ final class ReplicaCalls {
       Function<List<K>, PlanFilter> createFilter,
       ReadBound bound,
       Predicate<PlanRecord> visitor) {
+    return scanKeys(context, keys, createFilter, bound, /* isContinuation= */ true, visitor);
+  }
+
+  private <K> CompletableFuture<Boolean> scanKeys(
+      RequestContext context,
+      List<K> keys,
+      Function<List<K>, PlanFilter> createFilter,
+      ReadBound bound,
+      boolean isContinuation,
+      Predicate<PlanRecord> visitor) {
+    AtomicBoolean hasStarted = new AtomicBoolean(isContinuation);
     Iterator<List<K>> parts = keys.stream().gather(Gatherers.windowFixed(STEP_ID_COUNT)).iterator();
     return Futures.visitAll(
         parts,
@@ -185,10 +238,14 @@ final class ReplicaCalls {
                 new Query.Listing(
                     createFilter.apply(part), Positions.ORIGIN, Long.MAX_VALUE, STEP_PLAN_COUNT),
                 bound,
+                hasStarted.getAndSet(true),
                 visitor));
   }
 
-  /** Visits the plans that {@code query} found. */
+  /**
+   * Visits the plans that {@code query} found. Their listing may reach another replica, which omits
+   * those that it has not decided, so a missing plan fails the read.
+   */
   CompletableFuture<Boolean> scanActivePlans(
       RequestContext context,
       Query.ActivePlans query,
@@ -197,12 +254,33 @@ final class ReplicaCalls {
       Predicate<PlanRecord> visitor) {
     List<Long> positions = result.value();
     int index = Collections.binarySearch(positions, after);
+    List<Long> expected = positions.subList(Math.abs(index + 1), positions.size());
+    Iterator<Long> remaining = expected.iterator();
     return scanKeys(
-        context,
-        positions.subList(Math.abs(index + 1), positions.size()),
-        part -> new PlanFilter.AtPositions(part, query.cells()),
-        ReadBound.ofExact(result.through()),
-        visitor);
+            context,
+            expected,
+            part -> new PlanFilter.AtPositions(part, query.cells()),
+            ReadBound.ofExact(result.through()),
+            record -> {
+              long position = remaining.next();
+              if (record.getPosition() != position) {
+                throw createMissingPlanError(position);
+              }
+              return visitor.test(record);
+            })
+        .thenApply(isComplete -> {
+          if (isComplete && remaining.hasNext()) {
+            throw createMissingPlanError(remaining.next());
+          }
+          return isComplete;
+        });
+  }
+
+  private static RequestException createMissingPlanError(long position) {
+    return new RequestException(
+        ErrorCode.UNAVAILABLE,
+        "the replica that answered has not decided the active plan at position "
+            + Positions.formatPosition(position));
   }
 
   /**
@@ -212,29 +290,53 @@ final class ReplicaCalls {
   CompletableFuture<Map<PlanId, DecidedPlan>> readDecidedPlans(
       RequestContext context, List<PlanId> ids, ReadBound bound) {
     Map<PlanId, DecidedPlan> planById = new ConcurrentHashMap<>();
-    return addDecidedPlans(context, ids, ReadBound.NONE, planById)
-        .thenCompose(_ ->
-            addDecidedPlans(
-                context,
-                ids.stream().filter(id -> !planById.containsKey(id)).toList(),
-                bound,
-                planById))
+    return visitDecidedPlans(
+            context,
+            ids,
+            bound,
+            /* isContinuation= */ false,
+            plan -> planById.put(plan.getId(), plan))
         .thenApply(_ -> planById);
   }
 
-  private CompletableFuture<?> addDecidedPlans(
+  /** Visits the plans of {@link #readDecidedPlans}, on any threads, and retains none. */
+  CompletableFuture<?> visitDecidedPlans(
       RequestContext context,
       List<PlanId> ids,
       ReadBound bound,
-      Map<PlanId, DecidedPlan> planById) {
+      boolean isContinuation,
+      Consumer<DecidedPlan> visitor) {
+    Set<PlanId> visitedIds = ConcurrentHashMap.newKeySet();
+    return lookUpPlans(
+            context,
+            ids,
+            ReadBound.NONE,
+            isContinuation,
+            visitor.andThen(plan -> visitedIds.add(plan.getId())))
+        .thenCompose(_ ->
+            lookUpPlans(
+                context,
+                ids.stream().filter(id -> !visitedIds.contains(id)).toList(),
+                bound,
+                /* isContinuation= */ true,
+                visitor));
+  }
+
+  private CompletableFuture<?> lookUpPlans(
+      RequestContext context,
+      List<PlanId> ids,
+      ReadBound bound,
+      boolean isContinuation,
+      Consumer<DecidedPlan> visitor) {
     if (ids.size() > MAX_DIRECT_LOOKUP_COUNT || bound.mode() == ReadBound.Mode.UNORDERED) {
       return scanKeys(
           context,
           ids,
           PlanFilter.ByIds::new,
           bound,
+          isContinuation,
           record -> {
-            planById.put(record.decided().getId(), record.decided());
+            visitor.accept(record.decided());
             return true;
           });
     }
@@ -243,11 +345,69 @@ final class ReplicaCalls {
             ids.stream()
                 .map(id ->
                     runQuery(context, new Query.PlanById(id), bound)
-                        .thenAccept(
-                            result -> planById.computeIfAbsent(id, _ -> result.value().decided())))
+                        .thenAccept(result ->
+                            Optional.ofNullable(result.value().decided()).ifPresent(visitor)))
                 .toArray(CompletableFuture<?>[]::new));
     replica.flushRequests();
     return lookups;
+  }
+
+  /**
+   * Runs {@code call} in the account's turn, unless it starts a request whose client has left. An
+   * engine may wait seconds for a verdict, so such a query takes the turn only to start and to pay.
+   * In between, it holds up only the account's queries of its kind.
+   */
+  private <T> CompletableFuture<T> scheduleCall(
+      RequestContext context,
+      Query<?> query,
+      boolean isContinuation,
+      Supplier<CompletableFuture<T>> call,
+      ToLongFunction<T> getCostNanos) {
+    String account = context.account();
+    Supplier<CompletableFuture<T>> start =
+        () -> {
+          if (!isContinuation) {
+            context.requireOpen();
+          }
+          return call.get();
+        };
+    if (query.readsHistory() || account.equals(ReadScheduler.NODE_ACCOUNT)) {
+      return scheduler.runStep(account, isContinuation, start, getCostNanos);
+    }
+    String kind =
+        query instanceof Query.ActivePlans area && area.requiresConstraint()
+            ? "Constraints"
+            : query.getClass().getSimpleName();
+    long queuedNanos = System.nanoTime();
+    Supplier<CompletableFuture<T>> startIfRecent =
+        () -> {
+          if (!isContinuation
+              && System.nanoTime() - queuedNanos > TimeUnit.SECONDS.toNanos(MAX_QUEUE_SECONDS)) {
+            throw new RequestException(
+                ErrorCode.OVERLOADED,
+                "the read waited over %d s behind the operator's other reads"
+                    .formatted(MAX_QUEUE_SECONDS));
+          }
+          return start.get();
+        };
+    return scheduler.runStep(
+        "\0" + kind + " " + account,
+        isContinuation,
+        () ->
+            scheduler
+                .runStep(
+                    account,
+                    isContinuation,
+                    () -> CompletableFuture.completedFuture(startIfRecent.get()),
+                    _ -> 0)
+                .thenCompose(Function.identity())
+                .thenCompose(result ->
+                    scheduler.runStep(
+                        account,
+                        /* isContinuation= */ true,
+                        () -> CompletableFuture.completedFuture(result),
+                        getCostNanos)),
+        _ -> 0);
   }
 
   private <T> CompletableFuture<ReadResult<T>> callReplica(

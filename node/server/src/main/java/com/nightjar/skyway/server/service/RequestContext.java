@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param account the share of the {@link ReadScheduler} that pays for the request. Only the names
  *     of internal accounts contain NUL
  * @param arrivalNanos the {@link System#nanoTime} at which the request arrived
+ * @param answerLease holds the memory of the answer, and is closed once that is sent or the client
+ *     has left. It is null for work without a client
  */
 public record RequestContext(
     Caller caller,
@@ -27,35 +29,67 @@ public record RequestContext(
     Executor executor,
     Consistency consistency,
     String account,
-    long arrivalNanos) {
+    long arrivalNanos,
+    BufferBudget.@Nullable Lease answerLease) {
   /** Creates the context of work that starts now. */
   public RequestContext(
       Caller caller, long session, Executor executor, Consistency consistency, String account) {
-    this(caller, session, executor, consistency, account, System.nanoTime());
+    this(caller, session, executor, consistency, account, System.nanoTime(), null);
   }
 
   public RequestContext(Caller caller, long session, Executor executor, long arrivalNanos) {
+    this(caller, session, executor, arrivalNanos, null);
+  }
+
+  public RequestContext(
+      Caller caller,
+      long session,
+      Executor executor,
+      long arrivalNanos,
+      BufferBudget.@Nullable Lease answerLease) {
     this(
         caller,
         session,
         executor,
         Consistency.DEFAULT,
-        Objects.requireNonNullElse(caller.operator(), "").replace('\0', ' '),
-        arrivalNanos);
+        getAccount(caller),
+        arrivalNanos,
+        answerLease);
+  }
+
+  public static String getAccount(Caller caller) {
+    return Objects.requireNonNullElse(caller.operator(), "").replace('\0', ' ');
   }
 
   public RequestContext withConsistency(Consistency newConsistency) {
-    return new RequestContext(caller, session, executor, newConsistency, account, arrivalNanos);
+    return new RequestContext(
+        caller, session, executor, newConsistency, account, arrivalNanos, answerLease);
   }
 
   RequestContext withSession(long newSession) {
-    return new RequestContext(caller, newSession, executor, consistency, account, arrivalNanos);
+    return new RequestContext(
+        caller, newSession, executor, consistency, account, arrivalNanos, answerLease);
   }
 
   /** Returns what is left of {@code waitMillis}, counted from the request's arrival. */
   long getRemainingMillis(long waitMillis) {
     return Math.max(
         0, waitMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos));
+  }
+
+  /** States that the answer now holds {@code byteCount}, or raises {@link RequestException}. */
+  void reserveAnswer(long byteCount) {
+    if (answerLease != null && byteCount > BufferBudget.MAX_SMALL_BYTES) {
+      answerLease.reserveAnswer(account, byteCount);
+    }
+  }
+
+  /** Ends a read whose client has left or has lost its access. */
+  void requireOpen() {
+    if (answerLease != null) {
+      answerLease.requireOpen();
+    }
+    caller.accessCheck().run();
   }
 
   ReadBound getBound() {

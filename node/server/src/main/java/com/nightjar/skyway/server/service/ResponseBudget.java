@@ -10,6 +10,7 @@ public final class ResponseBudget {
   private static final long MAX_BYTES = 256L << 20;
   private static final long BUFFER_BYTES = 32 << 10;
   private static final long OCCUPANCY_ENTRY_BYTES = 56;
+  private static final long GRID_CELL_BYTES = 256;
   private static final long LISTED_PLAN_BYTES = 1024;
 
   private final SharedQuota quota = new SharedQuota("bytes of unsent answers", MAX_BYTES);
@@ -24,5 +25,14 @@ public final class ResponseBudget {
   public Runnable reserveResponse(RequestContext context, ListingAnswer answer) {
     return quota.reserveAmount(
         context.account(), BUFFER_BYTES + answer.plans().size() * LISTED_PLAN_BYTES);
+  }
+
+  /** Returns the action that releases the reservation, to be run once. */
+  public Runnable reserveResponse(RequestContext context, GridAnswer answer) {
+    return reserveBytes(context.account(), BUFFER_BYTES + answer.cells().size() * GRID_CELL_BYTES);
+  }
+
+  Runnable reserveBytes(String account, long byteCount) {
+    return quota.reserveAmount(account, byteCount);
   }
 }

@@ -28,14 +28,14 @@ final class ConnectionLimitTest {
       channel = addChannel();
       limit.markAuthenticated(channel);
     }
-    assertThat(limit.tryAddChannel(new EmbeddedChannel(), true)).isFalse();
+    assertThat(limit.tryAddChannel(new EmbeddedChannel())).isFalse();
     channel.close().syncUninterruptibly();
-    assertThat(limit.tryAddChannel(new EmbeddedChannel(), true)).isTrue();
+    assertThat(limit.tryAddChannel(new EmbeddedChannel())).isTrue();
   }
 
   private Channel addChannel() {
     Channel channel = new EmbeddedChannel();
-    assertThat(limit.tryAddChannel(channel, true)).isTrue();
+    assertThat(limit.tryAddChannel(channel)).isTrue();
     return channel;
   }
 }

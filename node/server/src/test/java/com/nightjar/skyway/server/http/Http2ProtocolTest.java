@@ -1,29 +1,16 @@
 package com.nightjar.skyway.server.http;
 
+import static com.nightjar.skyway.server.http.Http2TestConnection.createHeaders;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.model.OccupancyEntry;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
-import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
-import io.netty.handler.codec.http2.Http2Headers;
-import java.io.DataInputStream;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -39,7 +26,7 @@ class Http2ProtocolTest {
   @Test
   void answersRequestWithoutBody() throws Exception {
     try (TestServer server = TestServer.startInsecure();
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       connection.writeHeaders(1, createHeaders("GET", "/v1/health"), true);
       assertThat(connection.readEvents(2))
           .containsExactly("1 200", "1 {\"status\":\"serving\"} end");
@@ -51,7 +38,7 @@ class Http2ProtocolTest {
   @Test
   void decodesHeadersFromTableAboveDefaultSize() throws Exception {
     try (TestServer server = TestServer.startInsecure();
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       connection.writeFrame(Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0, new byte[0]);
       connection.encoder.maxHeaderTableSize(64 << 10);
       for (int index = 0; index < 200; index++) {
@@ -68,7 +55,7 @@ class Http2ProtocolTest {
   @Test
   void keepsInterleavedBodiesApart() throws Exception {
     try (TestServer server = TestServer.startInsecure();
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       connection.writeHeaders(
           1, createHeaders("POST", "/v1/plans").add("expect", "100-continue"), false);
       assertThat(connection.readEvent()).isEqualTo("1 100");
@@ -84,7 +71,7 @@ class Http2ProtocolTest {
   @Test
   void refusesDeclaredBodyPastLimitAndServesNextStream() throws Exception {
     try (TestServer server = TestServer.startInsecure();
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       connection.writeHeaders(
           1, createHeaders("POST", "/v1/plans").addInt("content-length", 2 << 20), false);
       assertThat(connection.readEvents(2).getFirst()).isEqualTo("1 413");
@@ -97,14 +84,14 @@ class Http2ProtocolTest {
   @Test
   void sendsGoAwayAtShutdownAndAnswersRequestInProgress() throws Exception {
     try (TestServer server = TestServer.startInsecure();
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
       connection.writeRequest(1, "/v1/plans", PLAN);
       connection.writeHeaders(3, createHeaders("HEAD", "/v1/health"), true);
       assertThat(connection.readEvent()).isEqualTo("3 200 end");
       server.drainConnections();
       assertThat(connection.readEvent()).isEqualTo("0 go away");
-      assertThatIOException().isThrownBy(() -> new Connection(server).close());
+      assertThatIOException().isThrownBy(() -> new Http2TestConnection(server).close());
       resumption.complete(null);
       assertThat(connection.readEvents(2).getLast()).startsWith("1 ").contains("admitted");
     }
@@ -113,7 +100,7 @@ class Http2ProtocolTest {
   @Test
   void answersRequestInProgressAfterResetOfStreamThatCrossedGoAway() throws Exception {
     try (TestServer server = TestServer.startInsecure();
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
       connection.writeRequest(1, "/v1/plans", PLAN);
       connection.writeHeaders(3, createHeaders("HEAD", "/v1/live"), true);
@@ -132,7 +119,7 @@ class Http2ProtocolTest {
   @Test
   void drainsUntilDelayedResponseIsWritten() throws Exception {
     TestServer server = TestServer.startInsecure();
-    try (Connection connection = new Connection(server)) {
+    try (Http2TestConnection connection = new Http2TestConnection(server)) {
       try (server) {
         CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
         connection.writeRequest(1, "/v1/plans", PLAN);
@@ -151,7 +138,7 @@ class Http2ProtocolTest {
   @Test
   void keepsConnectionAfterManyCancelledStreams() throws Exception {
     try (TestServer server = TestServer.startInsecure();
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       for (int streamId = 1; streamId < 2_000; streamId += 2) {
         connection.writeHeaders(streamId, createHeaders("POST", "/v1/plans"), false);
         connection.writeReset(streamId);
@@ -164,7 +151,7 @@ class Http2ProtocolTest {
   @Test
   void resetsStreamWithoutMethod() throws Exception {
     try (TestServer server = TestServer.startInsecure();
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       connection.writeHeaders(1, new DefaultHttp2Headers().scheme("http").path("/"), true);
       assertThat(connection.readEvent()).isEqualTo("1 reset");
     }
@@ -173,7 +160,7 @@ class Http2ProtocolTest {
   @Test
   void resetsIdleStreamButNotOneThatWaitsForVerdict() throws Exception {
     try (TestServer server = TestServer.startInsecure(Duration.ofMillis(500));
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       CompletableFuture<Void> resumption = server.getReplica().pauseAnswers();
       connection.writeRequest(1, "/v1/plans", PLAN);
       connection.writeRequest(3, "/v1/plans", PLAN);
@@ -188,7 +175,7 @@ class Http2ProtocolTest {
   @Test
   void releasesUnreadAnswerWhenItsStreamIsReset() throws Exception {
     try (TestServer server = TestServer.startInsecure();
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       server
           .getReplica()
           .setOccupancy(
@@ -206,7 +193,7 @@ class Http2ProtocolTest {
   @Test
   void closesConnectionWhoseClientStopsReading() throws Exception {
     try (TestServer server = TestServer.startInsecure(Duration.ofMillis(300));
-        Connection connection = new Connection(server)) {
+        Http2TestConnection connection = new Http2TestConnection(server)) {
       server
           .getReplica()
           .setOccupancy(
@@ -225,104 +212,6 @@ class Http2ProtocolTest {
               Thread.sleep(100);
             }
           });
-    }
-  }
-
-  private static Http2Headers createHeaders(String method, String path) {
-    return new DefaultHttp2Headers().method(method).scheme("http").authority("x").path(path);
-  }
-
-  /** A client that enlarges a flow-control window only in {@link #writeWindowUpdate}. */
-  private static final class Connection implements AutoCloseable {
-    private static final int END_STREAM = 1;
-    private static final int END_HEADERS = 4;
-
-    private final Socket socket;
-    private final DefaultHttp2HeadersEncoder encoder = new DefaultHttp2HeadersEncoder();
-    private final DefaultHttp2HeadersDecoder decoder = new DefaultHttp2HeadersDecoder();
-
-    Connection(TestServer server) throws IOException {
-      socket = new Socket(InetAddress.getLoopbackAddress(), server.getNode().apiPort());
-      socket.setSoTimeout(30_000);
-      socket
-          .getOutputStream()
-          .write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(StandardCharsets.UTF_8));
-      writeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[0]);
-    }
-
-    void writeRequest(int streamId, String path, byte[] body) throws IOException, Http2Exception {
-      writeHeaders(streamId, createHeaders("POST", path), false);
-      writeData(streamId, body, true);
-    }
-
-    void writeHeaders(int streamId, Http2Headers headers, boolean isLast)
-        throws IOException, Http2Exception {
-      ByteBuf block = Unpooled.buffer();
-      encoder.encodeHeaders(streamId, headers, block);
-      writeFrame(
-          Http2FrameTypes.HEADERS,
-          END_HEADERS | (isLast ? END_STREAM : 0),
-          streamId,
-          ByteBufUtil.getBytes(block));
-    }
-
-    void writeData(int streamId, byte[] data, boolean isLast) throws IOException {
-      writeFrame(Http2FrameTypes.DATA, isLast ? END_STREAM : 0, streamId, data);
-    }
-
-    void writeReset(int streamId) throws IOException {
-      writeFrame(Http2FrameTypes.RST_STREAM, 0, streamId, new byte[] {0, 0, 0, 8});
-    }
-
-    void writeWindowUpdate(int streamId, int byteCount) throws IOException {
-      byte[] payload = ByteBuffer.allocate(Integer.BYTES).putInt(byteCount).array();
-      writeFrame(Http2FrameTypes.WINDOW_UPDATE, 0, streamId, payload);
-    }
-
-    /** Returns the next frame that concerns a request, as its stream and a description. */
-    String readEvent() throws IOException, Http2Exception {
-      DataInputStream input = new DataInputStream(socket.getInputStream());
-      int lengthAndType = input.readInt();
-      String suffix = (input.readByte() & END_STREAM) != 0 ? " end" : "";
-      int streamId = input.readInt();
-      byte[] payload = input.readNBytes(lengthAndType >>> 8);
-      return switch ((byte) lengthAndType) {
-        case Http2FrameTypes.DATA ->
-            streamId + " " + new String(payload, StandardCharsets.UTF_8) + suffix;
-        case Http2FrameTypes.HEADERS ->
-            streamId
-                + " "
-                + decoder.decodeHeaders(streamId, Unpooled.wrappedBuffer(payload)).status()
-                + suffix;
-        case Http2FrameTypes.RST_STREAM -> streamId + " reset";
-        case Http2FrameTypes.GO_AWAY -> "0 go away";
-        default -> readEvent();
-      };
-    }
-
-    List<String> readEvents(int count) throws IOException, Http2Exception {
-      List<String> events = new ArrayList<>();
-      while (events.size() < count) {
-        events.add(readEvent());
-      }
-      return events;
-    }
-
-    /** Skips to the head of the next response. */
-    String readStatus() throws IOException, Http2Exception {
-      String event = readEvent();
-      return event.matches("\\d+ \\d{3}") ? event : readStatus();
-    }
-
-    @Override
-    public void close() throws IOException {
-      socket.close();
-    }
-
-    private void writeFrame(byte type, int flags, int streamId, byte[] payload) throws IOException {
-      ByteBuffer frame = ByteBuffer.allocate(9 + payload.length);
-      frame.putInt(payload.length << 8 | type).put((byte) flags).putInt(streamId).put(payload);
-      socket.getOutputStream().write(frame.array());
     }
   }
 }

@@ -171,7 +171,7 @@ final class TestClient {
     return reply;
   }
 
-  private static SSLContext createSslContext(Path caCertificate)
+  static SSLContext createSslContext(Path caCertificate)
       throws IOException, GeneralSecurityException {
     KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
     store.load(null, null);

@@ -37,8 +37,12 @@ public final class PartialOrderBuilder {
 
   /** {@code plans} are consecutive and in position order. */
   public PartialOrderBuilder(Airspace airspace, List<DecidedPlan> plans) {
+    this(plans.stream().map(plan -> new Vertex(plan, airspace)).toList(), airspace);
+  }
+
+  PartialOrderBuilder(List<Vertex> range, Airspace airspace) {
     this.airspace = airspace;
-    this.range = plans.stream().map(plan -> new Vertex(plan, airspace)).toList();
+    this.range = range;
     for (Vertex vertex : range) {
       targets.addAll(vertex.footprint.getPlan().replaces());
       Window window = vertex.footprint.getPlan().findEnclosingWindow();

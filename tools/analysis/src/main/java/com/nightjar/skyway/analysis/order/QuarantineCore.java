@@ -62,7 +62,12 @@ final class QuarantineCore {
       content.replaces().forEach(linkerById::remove);
       if (content.constraints().stream()
           .anyMatch(Constraint.CorridorConstraint.class::isInstance)) {
-        linkerById.put(other.getId(), new Vertex(other, airspace));
+        linkerById.put(
+            other.getId(),
+            new Vertex(
+                other,
+                new Footprint(
+                    content.withEffects(List.of(), content.constraints(), List.of()), airspace)));
       }
     }
     return List.copyOf(linkerById.values());

@@ -15,8 +15,13 @@ final class Vertex {
   @Nullable Vertex replacement;
 
   Vertex(DecidedPlan decided, Airspace airspace) {
+    this(decided, new Footprint(decided.plan().decodePlan(), airspace));
+  }
+
+  /** {@code footprint} may be that of a part of the plan. */
+  Vertex(DecidedPlan decided, Footprint footprint) {
     this.decided = decided;
-    this.footprint = new Footprint(decided.plan().decodePlan(), airspace);
+    this.footprint = footprint;
   }
 
   long getPosition() {

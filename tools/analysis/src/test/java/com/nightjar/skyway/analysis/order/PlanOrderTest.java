@@ -43,6 +43,27 @@ class PlanOrderTest {
   }
 
   @Test
+  void partHasEdgesThatWholeFootprintsGive() {
+    for (int seed = 0; seed < 300; seed++) {
+      RandomPlans generator = new RandomPlans(seed, AIRSPACE, 1 + seed % 8, 1 + seed % 5, 2);
+      TestHistory plans = new TestHistory(AIRSPACE);
+      for (int index = 0; index < 40; index++) {
+        DecidedPlan plan = plans.addPlan(generator.createPlan());
+        List<DecidedPlan> range = new ArrayList<>(TestRelatedPlans.collectPlans(plans, plan));
+        range.add(plan);
+        PartialOrder whole =
+            new PartialOrderBuilder(AIRSPACE, range).buildOrder(new EdgeSet(0, plan.position()));
+
+        assertThat(getOrder(plans, plan).after())
+            .isEqualTo(
+                whole.edges().stream()
+                    .map(edge -> new PlanOrder.Predecessor(edge.from(), edge.reason()))
+                    .toList());
+      }
+    }
+  }
+
+  @Test
   void flightsThatFitTogetherAreUnorderedAndThirdFollowsBoth() {
     DecidedPlan first = history.addPlan(createFlight("a", 10, 2, 50));
     DecidedPlan second = history.addPlan(createFlight("b", 10, 2, 50));

@@ -1,0 +1,86 @@
+package com.nightjar.skyway.server.http;
+
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.service.BufferBudget;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges the buffers of one {@link Exchange} to its caller: first the request, then each write. It
+ * is confined to the connection's event loop.
+ */
+final class ExchangeBudget {
+  /** This much is free on a connection with few streams, so a health check is never refused. */
+  private static final int MAX_EXEMPT_BYTES = 4 << 10;
+
+  private final BufferBudget.Lease lease;
+  private final BooleanSupplier hasManyStreams;
+  private String account = BufferBudget.TOKENLESS_ACCOUNT;
+  private long requestBytes;
+
+  ExchangeBudget(BufferBudget.Lease lease, BooleanSupplier hasManyStreams) {
+    this.lease = lease;
+    this.hasManyStreams = hasManyStreams;
+  }
+
+  /** Sets the account of later reservations. */
+  void setAccount(String newAccount) {
+    account = newAccount;
+  }
+
+  boolean isTokenless() {
+    return account.equals(BufferBudget.TOKENLESS_ACCOUNT);
+  }
+
+  /** Sets the size of the request's head and body, or raises {@link RequestException}. */
+  void reserveRequest(long byteCount) {
+    requestBytes = BufferBudget.STREAM_BYTES + byteCount;
+    if (isExempt(requestBytes)) {
+      lease.releaseBytes();
+    } else {
+      lease.reserveRequest(account, requestBytes);
+    }
+  }
+
+  /** Admission control bounds the small requests that are complete and have a verified token. */
+  void chargeCompleteRequest() {
+    if (account.equals(BufferBudget.UNVERIFIED_ACCOUNT)) {
+      return;
+    }
+    if (requestBytes <= BufferBudget.MAX_SMALL_BYTES) {
+      lease.releaseBytes();
+      return;
+    }
+    try {
+      lease.reserveRequest(account, requestBytes);
+    } catch (RequestException _) {
+      // The request cannot be refused any more, and keeps its earlier reservation.
+    }
+  }
+
+  /** Replaces the reservation by that of a write. Returns the refusal, or null. */
+  @Nullable RequestException tryReserveOutput(long byteCount) {
+    try {
+      if (isExempt(BufferBudget.STREAM_BYTES + byteCount)) {
+        lease.releaseBytes();
+      } else {
+        lease.reserveAnswer(account, BufferBudget.STREAM_BYTES + byteCount);
+      }
+      return null;
+    } catch (RequestException refusal) {
+      return refusal;
+    }
+  }
+
+  void releaseBytes() {
+    lease.releaseBytes();
+  }
+
+  static boolean isSmallOutput(long byteCount) {
+    return BufferBudget.STREAM_BYTES + byteCount <= BufferBudget.MAX_SMALL_BYTES;
+  }
+
+  private boolean isExempt(long byteCount) {
+    return byteCount <= MAX_EXEMPT_BYTES && !hasManyStreams.getAsBoolean();
+  }
+}

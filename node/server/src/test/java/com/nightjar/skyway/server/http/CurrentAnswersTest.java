@@ -1,0 +1,115 @@
+package com.nightjar.skyway.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import java.net.http.HttpClient;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An answer that later plans can change comes from current state, or is 503. */
+@Timeout(120)
+final class CurrentAnswersTest {
+  private static final Plan FLIGHT = TestServer.createFlight("acme", "a", 1);
+
+  private TestServer server;
+  private TestClient client;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    server = TestServer.startInsecure();
+    client = TestClient.connect(server, HttpClient.Version.HTTP_1_1);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void namesNoCurrentAmendmentWithoutMajority() throws Exception {
+    PlanId id = client.submitPlan(FLIGHT).id();
+    PlanId amendment = client.submitPlan(createAmendment(id)).id();
+    server.getReplica().loseMajority();
+
+    client.sendGet("/v1/plans/" + id).assertError(503, "majority");
+    assertThat(client.submitPlan(FLIGHT).current()).isNull();
+    assertThat(
+            client
+                .sendGet("/v1/plans/" + id + "?consistency=local")
+                .parseSuccess(PlanAnswer.class)
+                .current())
+        .isEqualTo(amendment);
+  }
+
+  @Test
+  void readsCurrentAmendmentAtSession() throws Exception {
+    PlanId id = client.submitPlan(FLIGHT).id();
+    String session = client.submitPlan(createAmendment(id)).session();
+
+    client
+        .withHeader("Skyway-Session", session)
+        .sendGet("/v1/plans/" + id)
+        .parseSuccess(PlanAnswer.class);
+
+    assertThat(server.getReplica().getLastSession())
+        .isGreaterThanOrEqualTo(Positions.parsePosition("session", session));
+  }
+
+  @Test
+  void findsCurrentAmendmentOfLongChain() throws Exception {
+    PlanId id = client.submitPlan(FLIGHT).id();
+    PlanId current = id;
+    for (int count = 0; count < 1100; count++) {
+      server.getReplica().savePlan(createAmendment(current));
+      current = PlanCodec.encodePlan(createAmendment(current), TestServer.AIRSPACE).id();
+    }
+
+    assertThat(client.sendGet("/v1/plans/" + id).parseSuccess(PlanAnswer.class).current())
+        .isEqualTo(current);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"order", "certificate"})
+  void reportsNoUnknownPlanWithoutMajority(String analysis) throws Exception {
+    server.getReplica().loseMajority();
+
+    client
+        .sendGet(
+            "/v1/plans/%s/%s"
+                .formatted(PlanCodec.encodePlan(FLIGHT, TestServer.AIRSPACE).id(), analysis))
+        .assertError(503, "majority");
+  }
+
+  @Test
+  void confirmsEndOfFlightWithMajority() throws Exception {
+    Window past = TestServer.WINDOW.shiftWindow(-1800 * Window.NANOS_PER_SECOND);
+    PlanId id =
+        client
+            .submitPlan(
+                FLIGHT.withEffects(
+                    List.of(new Reservation(CellSet.of(TestServer.CELL), 1, past)),
+                    List.of(),
+                    List.of()))
+            .id();
+    server.getReplica().loseMajority();
+
+    client.sendGet("/v1/plans/" + id + "/clearance").assertError(503, "majority");
+  }
+
+  private static Plan createAmendment(PlanId target) {
+    return FLIGHT.withEffects(FLIGHT.reservations(), List.of(), List.of(target));
+  }
+}

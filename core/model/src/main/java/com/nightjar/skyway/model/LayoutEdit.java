@@ -1,5 +1,8 @@
 package com.nightjar.skyway.model;
 
+import java.util.List;
+import java.util.ArrayList;
+
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,19 @@ public record LayoutEdit(String predecessorId, String successorId, boolean isAba
         ? configuration.listVersions().stream()
             .anyMatch(version -> version.edit().equals(abandonment))
         : !handover.successorId.equals(successorId);
+  }
+
+  /** Returns the successors that an edit has abandoned before they could take over. */
+  public static List<String> listAbandonedIds(Configuration configuration, String predecessorId) {
+    List<String> ids = new ArrayList<>();
+    for (Configuration.Version version : configuration.listVersions()) {
+      if (version.edit() instanceof LayoutEdit edit
+          && edit.predecessorId.equals(predecessorId)
+          && isAbandoned(configuration, predecessorId, edit.successorId)) {
+        ids.add(edit.successorId);
+      }
+    }
+    return ids;
   }
 
   /**

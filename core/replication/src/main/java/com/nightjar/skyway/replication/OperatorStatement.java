@@ -19,7 +19,7 @@ public sealed interface OperatorStatement {
   record NewGroup(long incarnation) implements OperatorStatement {
     @Override
     public String findContradiction(ReplicationStatus status) {
-      return status.recovery().hasPromise()
+      return status.recovery().hasRun()
           ? "its group has run before"
           : compareIncarnation(incarnation, status);
     }

@@ -98,10 +98,15 @@ final class Recovery {
   RecoveryStatus createStatus(boolean isAwaitingProxies) {
     return new RecoveryStatus(
         member.ownIncarnation,
-        member.isWitnessDurable,
-        hasPromise(),
+        member.isWitnessDurable, hasRun(),
         message.listNames(member.getDurableSuspendedMask()),
         isAwaitingProxies);
+  }
+
+  /** A successor's stores fill before its first start, so its lost data proves nothing. */
+  private boolean hasRun() {
+    return hasPromise()
+        || (!member.isSuccessor && new RecoveryQuorum(member, listAnswers(_ -> true)).getLostDataMask() != 0);
   }
 
   /** Returns whether this member, or any peer that it has heard, has promised a ballot. */

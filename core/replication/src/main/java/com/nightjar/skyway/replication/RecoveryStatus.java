@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param incarnation identifies the current recovery in an {@link OperatorStatement}
  * @param isWitness the member has finished a recovery with this disk
- * @param hasPromise the member knows of a ballot, so its group has run before
+ * @param hasRun the member knows of a ballot or of lost data, so its group has run before
  * @param suspendedMembers the names of the members that must recover before their votes count again
  * @param isAwaitingProxies a member is unreachable and no peer holds its proxy, so a restart of
  *     this member might have to wait for it
@@ -15,7 +15,7 @@ import java.util.List;
 public record RecoveryStatus(
     long incarnation,
     boolean isWitness,
-    boolean hasPromise,
+    boolean hasRun,
     List<String> suspendedMembers,
     boolean isAwaitingProxies) {
   public static final RecoveryStatus UNKNOWN =

@@ -14,8 +14,7 @@ public interface Replicator {
   void replayRecord(long sequence, ByteBuffer record);
 
   /**
-   * Reports that the node has set damaged data aside, or has stores that need a log, so that an
-   * empty log is no sign of a new group.
+   * Reports that the node has evidence outside its log that the group has run, so that an empty log is no sign of a new group.
    */
   void markDataLost();
 

@@ -120,7 +120,7 @@ class WitnessTest {
     SimulatedGroup group = new SimulatedGroup(memberCount, 1);
     group.getMember(0).disk.hasLostData = true;
     group.startAllMembers();
-    requireWaiting(group, group.members, "corrupt: m0", "restore a backup");
+    requireWaiting(group, group.members, "corrupt: m0", "restore a backup"); assertThat(group.members).noneMatch(member -> member.attestMember(OperatorStatement.NewGroup::new));
   }
 
   @Test

@@ -30,6 +30,12 @@ public final class DataDirectory implements Closeable {
   private static final String STATE_DIRECTORY_NAME = "state";
   private static final String SET_ASIDE_PREFIX = "corrupt-";
 
+  /** An empty file that exists once the log has a durable record. */
+  private static final String LOG_USED_FILE_NAME = "log-used";
+
+  /** An empty file that exists once a used log was found without records. */
+  private static final String LOG_LOST_FILE_NAME = "log-lost";
+
   private final Path root;
   private final NodeIdentity identity;
   private final FileChannel lockChannel;
@@ -142,10 +148,29 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** Records, outside the state directory, that the log has a durable record. */
+  public void markLogUsed() throws IOException {
+    createMarker(LOG_USED_FILE_NAME);
+  }
+
+  /** Returns whether a used log of this directory was ever lost, and remembers a new loss. */
+  public boolean detectLostLog(boolean isLogEmpty) throws IOException {
+    if (isLogEmpty && Files.exists(root.resolve(LOG_USED_FILE_NAME))) {
+      createMarker(LOG_LOST_FILE_NAME);
+    }
+    return Files.exists(root.resolve(LOG_LOST_FILE_NAME));
+  }
+
   /** Releases the lock. */
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  private void createMarker(String fileName) throws IOException {
+    if (Files.notExists(root.resolve(fileName))) {
+      DurableFiles.replaceFile(root.resolve(fileName), new byte[0]);
+    }
   }
 
   private StateIdentity getStoreIdentity(int partition) {

@@ -73,9 +73,13 @@ final class ChangingCluster {
 
   /** Starts one shard in the regions 0 to 2. */
   ChangingCluster(Path directory) throws Exception {
+    this(directory, 3);
+  }
+
+  ChangingCluster(Path directory, int regionCount) throws Exception {
     this.directory = directory;
     clusterDirectory = directory.resolve("cluster");
-    Topology topology = createTopology(1, 0, 1, 2);
+    Topology topology = createTopology(1, IntStream.range(0, regionCount).toArray());
     Airspace airspace = new Airspace(createWorkload(topology).getAirspace());
     ShardMap shardMap = new ShardBalancer(airspace).createShardMap(topology, 2);
     ClusterDirectory.create(clusterDirectory, topology, airspace, shardMap, /* isSecure= */ true);

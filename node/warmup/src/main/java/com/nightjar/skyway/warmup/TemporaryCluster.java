@@ -94,7 +94,7 @@ final class TemporaryCluster {
             false,
             createLinkDelays(),
             NOPLogger.NOP_LOGGER);
-    runningNodes.put(node, NodeRuntime.start(settings, _ -> {}, /* isRejoining= */ false));
+    runningNodes.put(node, NodeRuntime.start(settings, _ -> {}, /* isRejoining= */ false, /* mayHaveOutdatedLayout= */ false));
   }
 
   /** Stops the node without a handover, as in a crash. */

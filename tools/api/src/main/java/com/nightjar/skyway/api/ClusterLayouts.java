@@ -54,6 +54,11 @@ public record ClusterLayouts(
     return List.copyOf(nodesByName.values());
   }
 
+  /** Returns whether a change has ever begun, which proves that generation 0 has run. */
+  public boolean hasChanged() {
+    return current.generation() > 0 || successor != null || !abandonedIds.isEmpty();
+  }
+
   public @Nullable UUID findSuccessorId() {
     return successor == null ? null : successor.id();
   }

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli;
 
+import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
+
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Topology;
@@ -142,7 +144,7 @@ final class NodeCommand implements Callable<Integer> {
     if (flushIntervalMicros != null) {
       PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
     }
-    ClusterDirectory cluster = ClusterDirectory.open(clusterDirectory);
+    ClusterDirectory cluster = new NodeLayoutCopy(ClusterDirectory.open(clusterDirectory), nodeName).mergeIntoCluster();
     NodeDirectory directory = new NodeDirectory(dataDirectory);
     ClusterLayouts layouts = directory.readLayouts(cluster);
     Topology topology = layouts.requireNodeLayouts(nodeName).getFirst().topology();
@@ -169,8 +171,7 @@ final class NodeCommand implements Callable<Integer> {
     NodeRuntime node =
         NodeRuntime.start(
             settings,
-            isRecovering -> WarmUp.warmUpNode(settings, warmUpLimit, isRecovering),
-            isRejoining);
+            isRecovering -> WarmUp.warmUpNode(settings, warmUpLimit, isRecovering), isRejoining, /* mayHaveOutdatedLayout= */ true);
 
     if (!isRejoining) {
       ThreadPriorities.startScanning();

@@ -402,6 +402,9 @@ public final class StatusRegistry {
             > MAX_HEALTHY_LAG_MICROS) {
       return "catching up";
     }
+    if (getGenerationStatus().startPosition() == GenerationStatus.UNKNOWN_POSITION) {
+      return "its layout is not in effect";
+    }
     if (isExhausted(memoryLevels)) {
       return "its shard's memory is exhausted";
     }

@@ -22,6 +22,10 @@ final class LayoutFile {
 
   private LayoutFile() {}
 
+  static boolean existsIn(Path directory) {
+    return Files.exists(directory.resolve(FILE_NAME));
+  }
+
   /** Reads the file in {@code directory}, and refuses it unless it is of {@code clusterId}. */
   static Optional<ClusterLayouts> readLayouts(Path directory, UUID clusterId) throws IOException {
     Path file = directory.resolve(FILE_NAME);

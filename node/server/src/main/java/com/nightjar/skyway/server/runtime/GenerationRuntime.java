@@ -1,5 +1,10 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.server.transport.TransportConfig;
+
+import java.util.stream.IntStream;
+import com.nightjar.skyway.model.Topology;
+
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -36,7 +41,7 @@ final class GenerationRuntime {
   private final Layout layout;
   private final ReplicaConfig config;
   private final FailureLatch failure;
-  private final PeerTransport transport;
+  private final PeerTransport transport; private final long transportId;
   private final DataDirectory dataDirectory;
   private final LoadedReplica replica;
   private final WorkerThreads workers;
@@ -58,7 +63,7 @@ final class GenerationRuntime {
     this.dataDirectory = dataDirectory;
     this.failure = failure;
     this.config = config;
-    transport = new PeerTransport(configs.createTransportConfig(layout, config), listener);
+    TransportConfig transportConfig = configs.createTransportConfig(layout, config); transportId = transportConfig.transportId(); transport = new PeerTransport(transportConfig, listener);
     replica = LoadedReplica.load(config, dataDirectory, transport, failure);
     transport.setLatePeerPredicate(this::isPeerLate);
     ClusterOrigin origin = configs.getOrigin(layout);
@@ -96,7 +101,9 @@ final class GenerationRuntime {
     return layout;
   }
 
-  QueuedReplicaService getService() {
+  long getTransportId() { return transportId; }
+
+ QueuedReplicaService getService() {
     return service;
   }
 
@@ -129,6 +136,11 @@ final class GenerationRuntime {
         .toList();
   }
 
+  /** Rules out a first start of the group. It must precede {@link #startReplica}. */
+  void markGroupUsed() {
+    replica.sequencer().markDataLost();
+  }
+
   /** Starts the threads and the recovery. {@code apiWakeup} runs after each batch of verdicts. */
   void startReplica(Runnable apiWakeup) {
     workers.setApiWakeup(apiWakeup);
@@ -150,6 +162,16 @@ final class GenerationRuntime {
             .map(detector -> detector.pollStall(failure))
             .filter(description -> !description.isEmpty())
             .collect(Collectors.joining("; ")));
+  }
+
+  /** Returns the nodes of this replica's group from which it receives no timely votes. */
+  List<Topology.Node> listAbsentMembers() {
+    List<ReplicationStatus.StreamStatus> streams = service.getStatus().replication().streams();
+    Topology topology = layout.topology();
+    return IntStream.range(0, streams.size())
+        .filter(region -> !streams.get(region).isOwnerTimely())
+        .mapToObj(region -> topology.nodes().get(topology.getNodeIndex(config.getShard(), region)))
+        .toList();
   }
 
   boolean hasVotingMajority() {

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.api.ClusterLayouts;
+
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.replica.GenerationRouter;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -33,6 +35,8 @@ final class Generations {
 
   /** Oldest first. */
   private volatile List<GenerationRuntime> replicas;
+
+ private boolean isStarted;
 
   /** Loads a replica of each layout. {@code lockListener} runs once a directory is locked. */
   Generations(
@@ -89,7 +93,11 @@ final class Generations {
         replicas.stream().flatMap(replica -> replica.listStoreDirectories().stream()).toList());
   }
 
-  void startReplicas() {
+  void startReplicas(ClusterLayouts layouts) {
+    if (layouts.hasChanged() && replicas.getFirst().getLayout().generation() == 0) {
+      replicas.getFirst().markGroupUsed();
+    }
+    isStarted = true;
     replicas.forEach(replica -> replica.startReplica(apiWakeup));
   }
 
@@ -101,7 +109,7 @@ final class Generations {
       if (findReplica(layout.id()).isEmpty()) {
         GenerationRuntime successor = loadReplica(layout, /* isRecoveryForced= */ false, () -> {});
         connectSuccessor(successor);
-        successor.startReplica(apiWakeup);
+        if (isStarted) { successor.startReplica(apiWakeup); }
         removeUnneededReplica(neededIds);
       }
     }

@@ -42,6 +42,7 @@ final class LayoutGossip {
   private final String nodeName;
   private final Supplier<ClusterLayouts> ownLayouts;
   private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
+ private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
 
   LayoutGossip(PeerListener listener, String nodeName, Supplier<ClusterLayouts> ownLayouts) {
     this.listener = listener;
@@ -62,11 +63,15 @@ final class LayoutGossip {
         peers.stream()
             .filter(peer -> !peer.name().equals(nodeName))
             .limit(peerCount)
-            .map(peer -> new PeerAddress(peer.name(), peer.host(), peer.peerPort(), 0))
-            .map(peer ->
-                CompletableFuture.runAsync(
-                    () -> pollPeer(peer, receiver), Thread::startVirtualThread))
+            .map(peer -> startPoll(peer, receiver))
             .toArray(CompletableFuture[]::new));
+  }
+
+  /** Polls a member that does not take part in its group, unless its last poll is unfinished. */
+  void pollAbsentMember(Topology.Node member, Consumer<ClusterLayouts> receiver) {
+    if (!member.name().equals(nodeName) && polledAbsentNames.add(member.name())) {
+      var _ = startPoll(member, receiver).whenComplete((_, _) -> polledAbsentNames.remove(member.name()));
+    }
   }
 
   void reportOwnStage(UUID successorId, Stage stage) {
@@ -96,6 +101,11 @@ final class LayoutGossip {
     return new Summary(layouts, listReports(layouts.successorId()));
   }
 
+  private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {
+    PeerAddress peer = new PeerAddress(node.name(), node.host(), node.peerPort(), 0);
+    return CompletableFuture.runAsync(() -> pollPeer(peer, receiver), Thread::startVirtualThread);
+  }
+
   private void pollPeer(PeerAddress peer, Consumer<ClusterLayouts> receiver) {
     try {
       long startNanos = System.nanoTime();
@@ -104,6 +114,8 @@ final class LayoutGossip {
 
       if (own.isBehind(summary.layouts())) {
         receiver.accept(queryPeer(peer, LayoutDocument.FULL, ClusterLayouts.class));
+      } else if (summary.layouts().isBehind(own)) {
+        listener.offerLayout(peer, AnswerJson.formatAnswer(ownLayouts.get())).join();
       }
       UUID successorId = own.successorId();
       if (successorId != null && successorId.equals(summary.layouts().successorId())) {

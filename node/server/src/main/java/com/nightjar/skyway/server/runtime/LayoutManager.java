@@ -1,5 +1,13 @@
 package com.nightjar.skyway.server.runtime;
 
+import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
+import java.util.regex.Pattern;
+import java.io.InterruptedIOException;
+import com.nightjar.skyway.replication.ReplicationStatus;
+import java.io.UncheckedIOException;
+import com.nightjar.skyway.api.AnswerJson;
+import java.util.stream.Collectors;
+
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress.Stage;
@@ -34,6 +42,14 @@ final class LayoutManager {
   private static final int DISCOVERY_PEER_COUNT = 32;
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Several times the interval at which the members of a group connect to each other. */
+  private static final Duration OFFER_WAIT = Duration.ofSeconds(1);
+
+  /** A connection proves nothing before it is authenticated, so it delays a start only so long. */
+  private static final Duration MAX_OFFER_WAIT = Duration.ofSeconds(30);
+
+  private static final Pattern LAYOUT_ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+
   /** How long the predecessor is kept for a minority that answers, but still copies from it. */
   private static final Duration MINORITY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -53,7 +69,9 @@ final class LayoutManager {
   private final LayoutGossip gossip;
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
-  private volatile ClusterLayouts layouts;
+  private final NodeLayoutCopy layoutCopy;
+ private volatile long unknownGenerationNanos = System.nanoTime();
+ private volatile ClusterLayouts layouts;
   private @Nullable UUID drainingSuccessorId;
   private long lastIncompleteNanos = System.nanoTime();
 
@@ -69,18 +87,17 @@ final class LayoutManager {
     this.settings = settings;
     this.failure = failure;
     this.api = api;
-    directory = new NodeDirectory(settings.dataDirectory());
+    directory = new NodeDirectory(settings.dataDirectory()); layoutCopy = new NodeLayoutCopy(settings.cluster(), settings.nodeName());
     DataDirectory.requireOwner(
         directory.root(), settings.cluster().getClusterId(), settings.nodeName());
     layouts = directory.readLayouts(settings.cluster());
     gossip = new LayoutGossip(listener, settings.nodeName(), this::getLayouts);
-    listener.setUnknownTransportListener(this::requestPoll);
+    listener.setUnknownTransportListener(this::handleUnknownTransport); listener.setOfferReceiver(this::receiveOffer);
     if (!directory.isInitialized()) {
       discoverLayouts();
     }
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
-    if (layouts.listLayouts().getLast().generation() > 0) {
-      directory.writeLayouts(layouts);
+    if (layouts.hasChanged()) { storeLayouts(layouts);
     }
     generations =
         new Generations(
@@ -101,9 +118,38 @@ final class LayoutManager {
     return removal;
   }
 
-  /** Starts the replicas and the manager's thread. */
+  String getNodeName() {
+    return settings.nodeName();
+  }
+
+  NodeLayoutCopy getLayoutCopy() {
+    return layoutCopy;
+  }
+
+  /**
+   * Waits, before {@link #startReplicas}, until no member of an unknown generation connects. Such a
+   * member offers its layouts, in which this node's generation may have ended.
+   */
+  void waitForOffers() throws InterruptedIOException {
+    long startNanos = System.nanoTime();
+    unknownGenerationNanos = startNanos;
+    try {
+      while (System.nanoTime() - unknownGenerationNanos < OFFER_WAIT.toNanos()
+          && System.nanoTime() - startNanos < MAX_OFFER_WAIT.toNanos()) {
+        Thread.sleep(OFFER_WAIT.dividedBy(10));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for the peers' layouts");
+    }
+    // An offer's task may still be replacing the replicas.
+    submitTask(() -> {}).join();
+    layouts.requireNodeLayouts(settings.nodeName());
+  }
+
+  /** Starts the replicas and the periodic check. */
   void startReplicas() {
-    generations.startReplicas();
+    submitTask(() -> generations.startReplicas(layouts)).join();
     var _ =
         thread.scheduleWithFixedDelay(
             () -> runGuarded(this::checkLayouts),
@@ -112,10 +158,7 @@ final class LayoutManager {
             TimeUnit.MILLISECONDS);
   }
 
-  /** Makes the node ask its peers for their layouts soon. */
-  void requestPoll() {
-    isPollRequested.set(true);
-  }
+  
 
   /** Returns whether a majority of each group of {@code successor} has reached {@code stage}. */
   boolean hasMajorities(Layout successor, Stage stage) {
@@ -137,7 +180,7 @@ final class LayoutManager {
     if (newLayouts.createSummary().equals(layouts.createSummary()) || isRemoved()) {
       return;
     }
-    directory.writeLayouts(newLayouts);
+    storeLayouts(newLayouts);
     layouts = newLayouts;
     settings
         .logger()
@@ -171,6 +214,48 @@ final class LayoutManager {
     }
   }
 
+  private void storeLayouts(ClusterLayouts newLayouts) throws IOException {
+    directory.writeLayouts(newLayouts);
+    try {
+      layoutCopy.writeLayouts(newLayouts);
+    } catch (IOException error) {
+      // Where the copy is required, the command does not switch without it.
+      settings
+          .logger()
+          .atWarn()
+          .addKeyValue("reason", error.toString())
+          .log("cannot record the layout in this node's cluster directory; copy layout.json into it");
+    }
+  }
+
+  private void handleUnknownTransport(long transportId) {
+    isPollRequested.set(true);
+    // Generation 0 has the id 0, and supersedes none.
+ if (transportId != 0 && generations.listReplicas().stream().noneMatch(replica -> replica.getTransportId() == transportId)) {
+      unknownGenerationNanos = System.nanoTime();
+    }
+  }
+
+  /**
+   * A removed node keeps a valid certificate. So a member of a working group learns layouts only
+   * from the peers that it asks, unless it has never heard of a change.
+   */
+  private void receiveOffer(byte[] document) {
+    ReplicationStatus status = generations.getService().getStatus().replication();
+    ClusterLayouts offered;
+    try {
+      offered = AnswerJson.parseAnswer(document, ClusterLayouts.class);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    if (layouts.createSummary().isBehind(offered.createSummary())
+        && (!status.isVoting()
+            || !status.hasMajority()
+            || (!layouts.hasChanged() && offered.current().generation() > 0))) {
+      receiveLayouts(offered);
+    }
+  }
+
   private boolean isRemoved() {
     return layouts.listNodeLayouts(settings.nodeName()).isEmpty();
   }
@@ -191,7 +276,11 @@ final class LayoutManager {
     if (successor != null) {
       checkSuccessor(successor);
     }
-    // A healthy node without a change in progress asks nobody.
+    adoptLayouts(layouts.abandonSuccessors(listAbandonedIds()));
+    for (GenerationRuntime replica : generations.listReplicas()) {
+      replica.listAbsentMembers().forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
+    }
+    // A healthy node without a change in progress asks nobody else.
     if (isPollRequested.getAndSet(false)
         || successor != null
         || generations.getService().getGenerationStatus().hasKnownEnd()
@@ -199,6 +288,14 @@ final class LayoutManager {
       var _ = gossip.pollPeers(POLLED_PEER_COUNT, this::receiveLayouts);
     }
     api.setOpen(!isLeaving());
+  }
+
+  /** Includes successors that only their new nodes know, which learn of the abort by gossip. */
+  private Set<UUID> listAbandonedIds() {
+    return LayoutEdit.listAbandonedIds(generations.getService().getConfiguration(), layouts.current().id().toString()).stream()
+        .filter(LAYOUT_ID.asMatchPredicate())
+        .map(UUID::fromString)
+        .collect(Collectors.toSet());
   }
 
   private void receiveLayouts(ClusterLayouts other) {

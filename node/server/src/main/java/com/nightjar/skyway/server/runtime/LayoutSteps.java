@@ -55,8 +55,7 @@ final class LayoutSteps implements LayoutService {
   public LayoutProgress readProgress() {
     ClusterLayouts layouts = getLayouts();
     return new LayoutProgress(
-        layouts.createSummary(),
-        layouts.successor() != null && isHandoverKnown(layouts.successor()),
+        manager.getNodeName(), layouts.createSummary(), layouts.successor() != null && needsLayoutFile(layouts.successor()), layouts.successor() != null && isHandoverKnown(layouts.successor()),
         measureUsage(),
         generations
             .findReplica(layouts.findSuccessorId())
@@ -134,6 +133,14 @@ final class LayoutSteps implements LayoutService {
     }
     new RecoveryService(replica.getService())
         .submitStatement(new RecoveryStatement.NewCluster(start.incarnation()));
+  }
+
+  private boolean needsLayoutFile(Layout successor) {
+    try {
+      return manager.getLayoutCopy().isRequiredFor(successor);
+    } catch (IOException error) {
+      throw new RequestException(ErrorCode.UNAVAILABLE, "cannot read the cluster directory: " + error);
+    }
   }
 
   private boolean isHandoverKnown(Layout successor) {

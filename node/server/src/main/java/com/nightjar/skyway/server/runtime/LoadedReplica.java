@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.WorkerLayout;
@@ -106,11 +108,9 @@ record LoadedReplica(
                       Engines::createEngine))
               .toList();
       Sequencer sequencer = new Sequencer(config, environment, registry);
-      if (directory.hasDataSetAside() || requiresLog(stores.values(), config)) {
-        sequencer.markDataLost();
-      }
+      AtomicBoolean isLogEmpty = new AtomicBoolean(true);
       LogObserver observer =
-          new LogObserver(directory.getLogDirectory(), failure, new SyncProgress());
+          new LogObserver(directory, new AtomicBoolean(), failure, new SyncProgress());
       List<Future<?>> loads = new ArrayList<>();
 
       // The block ends when all workers have stopped reading, also after a failure.
@@ -121,12 +121,13 @@ record LoadedReplica(
             WriteAheadLog.open(
                 directory.getLogDirectory(),
                 directory.getLogIdentity(),
-                sequencer::replayRecord,
+                (sequence, record) -> { isLogEmpty.set(false); sequencer.replayRecord(sequence, record); },
                 observer);
       }
 
       loads.forEach(LoadedReplica::requireSuccess);
-      environment.attachLog(log);
+      if (directory.detectLostLog(isLogEmpty.get()) || directory.hasDataSetAside() || requiresLog(stores.values(), config)) { sequencer.markDataLost(); }
+ environment.attachLog(log);
       return new LoadedReplica(
           environment, stores, sequencer, registry, workers, observer.syncProgress());
     } catch (IOException | RuntimeException error) {
@@ -140,11 +141,9 @@ record LoadedReplica(
     }
   }
 
-  /** Returns whether a store is ahead of another, so that they are no history without a log. */
+  /** Returns whether a store has advanced beyond the origin, which takes a group that runs. */
   private static boolean requiresLog(Collection<DiskPlanStore> stores, ReplicaConfig config) {
-    LongSummaryStatistics positions =
-        stores.stream().mapToLong(DiskPlanStore::getDurableAppendPosition).summaryStatistics();
-    return positions.getMax() > Math.max(positions.getMin(), config.recovery().originPosition());
+    return stores.stream().anyMatch(store -> store.getDurableAppendPosition() > config.recovery().originPosition());
   }
 
   /** The load's threads yield to other nodes on the machine. */
@@ -161,16 +160,23 @@ record LoadedReplica(
     }
   }
 
-  private record LogObserver(Path directory, FailureLatch failure, SyncProgress syncProgress)
+  private record LogObserver(DataDirectory directory, AtomicBoolean hasSynced, FailureLatch failure, SyncProgress syncProgress)
       implements LogListener {
     @Override
     public void onSynced(long sequence) {
-      syncProgress.reportSynced(sequence);
+      try {
+        if (!hasSynced.getAndSet(true)) {
+          directory.markLogUsed();
+        }
+        syncProgress.reportSynced(sequence);
+      } catch (IOException error) {
+        onFailure(error);
+      }
     }
 
     @Override
     public void onFailure(IOException error) {
-      failure.reportFailure("cannot write " + directory, error);
+      failure.reportFailure("cannot write " + directory.getLogDirectory(), error);
     }
   }
 }

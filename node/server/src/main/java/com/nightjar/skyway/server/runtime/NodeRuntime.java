@@ -38,7 +38,7 @@ public final class NodeRuntime {
   private final LayoutManager layoutManager;
 
   private NodeRuntime(
-      NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining)
+      NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining, boolean mayHaveOutdatedLayout)
       throws IOException {
     logger = settings.logger();
     configs = new NodeConfigs(settings);
@@ -56,16 +56,20 @@ public final class NodeRuntime {
     monitor.watchDisk();
     monitor.watchSecurityFiles(configs::reloadSecurityFiles);
     if (isRejoining) {
-      startReplica();
-      waitForRejoin();
+      startListening(); layoutManager.startReplicas(); waitForRejoin();
       isRecovering.set(false);
     }
     prepared.join();
+    if (!isRejoining) {
+      startListening();
+      if (mayHaveOutdatedLayout) {
+        layoutManager.waitForOffers();
+      }
+    }
     ApiConfig apiConfig = configs.createApiConfig(new LayoutSteps(layoutManager));
     api.startServer(
         () -> ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger));
-    if (!isRejoining) {
-      startReplica();
+    if (!isRejoining) { layoutManager.startReplicas();
     }
   }
 
@@ -77,9 +81,10 @@ public final class NodeRuntime {
    * @param isRejoining whether a majority of the group runs without this node. It then recovers
    *     beside the preparation, and its clients find its ports closed meanwhile, which sends them
    *     to another region sooner than a 503 from cold code. See journal/failure-latency.md.
+   * @param mayHaveOutdatedLayout false only if the caller knows that the layout has never changed
    */
   public static NodeRuntime start(
-      NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining)
+      NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining, boolean mayHaveOutdatedLayout)
       throws IOException {
     Logger logger = settings.logger();
     logger
@@ -95,7 +100,7 @@ public final class NodeRuntime {
               + " that only the other disks hold are lost with their verdicts, and the airspace"
               + " that they held may be given to other plans. Remove the option before the next start");
     }
-    return new NodeRuntime(settings, preparation, isRejoining);
+    return new NodeRuntime(settings, preparation, isRejoining, mayHaveOutdatedLayout);
   }
 
   public NodeStatus getStatus() {
@@ -160,10 +165,9 @@ public final class NodeRuntime {
         });
   }
 
-  private void startReplica() throws IOException {
+  private void startListening() throws IOException {
     Topology.Node node = configs.getNode(generations.getCurrent().getLayout());
     listener.startListening(configs.getListenHost(node), node.peerPort());
-    layoutManager.startReplicas();
   }
 
   /** Waits while the node is catching up with a majority that serves. */

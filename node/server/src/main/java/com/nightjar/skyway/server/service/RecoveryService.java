@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.Positions;
+
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.model.RequestException;
@@ -28,7 +30,7 @@ public final class RecoveryService {
         HexFormat.of().toHexDigits(recovery.incarnation()),
         status.isVoting(),
         recovery.isWitness(),
-        recovery.hasPromise(),
+        recovery.hasRun(),
         recovery.suspendedMembers(),
         Instant.EPOCH.plus(status.serviceMicros(), ChronoUnit.MICROS),
         TimeUnit.MICROSECONDS.toSeconds(status.clockLagMicros()),
@@ -38,6 +40,11 @@ public final class RecoveryService {
   /** Passes the statement on, and returns the state before its effect. */
   public RecoveryAnswer submitStatement(Caller caller, RecoveryStatement request) {
     caller.authorizeAdministration();
+    if (request instanceof RecoveryStatement.NewCluster
+        && replica.getGenerationStatus().startPosition() != Positions.ORIGIN) {
+      throw RequestException.createInvalid(
+          "the node refuses the statement: its layout has changed, so the cluster has run before");
+    }
     submitStatement(request);
     return getRecovery();
   }

@@ -1,9 +1,11 @@
 package com.nightjar.skyway.server.transport;
 
-/** What a node can ask a peer about its layouts. */
+/** What a node can ask or tell a peer about the layouts. */
 public enum LayoutDocument {
   SUMMARY(-1),
-  FULL(-2);
+  FULL(-2),
+  /** The connecting node sends its full layouts, because the peer's summary is behind them. */
+  OFFER(-3);
 
   private final long transportId;
 

@@ -1,11 +1,14 @@
 package com.nightjar.skyway.server.transport;
 
+import java.util.function.Consumer;
+
 import com.nightjar.skyway.replica.MessageCategory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection on which the accepting node sends one document, with its length first, and closes.
- * In a secure cluster both sides present their node certificates.
+ * For an offer that document is empty, and the connecting node then sends its own. In a secure cluster both sides present their node certificates.
  */
 final class LayoutQuery {
 
@@ -43,20 +46,49 @@ final class LayoutQuery {
     this.monitor = monitor;
   }
 
-  CompletableFuture<byte[]> sendQuery(PeerAddress peer, LayoutDocument kind) {
+  CompletableFuture<byte[]> sendQuery(PeerAddress peer, LayoutDocument kind, byte @Nullable [] offer) {
     return CompletableFuture.supplyAsync(
             () -> new InetSocketAddress(peer.host(), peer.port()), Thread::startVirtualThread)
-        .thenCompose(address -> connectSocket(address, peer.name(), kind));
+        .thenCompose(address -> connectSocket(address, peer.name(), kind, offer));
   }
 
   /** Answers on {@code channel}, whose preamble has been read. */
   void answerQuery(Channel channel, byte[] document) {
+    prepareChannel(channel);
+    // TLS holds the write back until it has verified the client's certificate.
+    channel.writeAndFlush(encodeDocument(document)).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  /** Passes the document on {@code channel}, whose preamble has been read, to {@code receiver}. */
+  void receiveOffer(Channel channel, Consumer<byte[]> receiver) {
+    prepareChannel(
+        channel,
+        createDecoder(),
+        new SimpleChannelInboundHandler<ByteBuf>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, ByteBuf document) {
+            var _ = channel.close();
+            receiver.accept(ByteBufUtil.getBytes(document));
+          }
+        });
+    var _ = channel.writeAndFlush(encodeDocument(new byte[0]));
+  }
+
+  private static ByteBuf encodeDocument(byte[] document) {
+    return Unpooled.wrappedBuffer(Unpooled.copyInt(document.length), Unpooled.wrappedBuffer(document));
+  }
+
+  private static ChannelHandler createDecoder() {
+    return new LengthFieldBasedFrameDecoder(MessageCategory.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+  }
+
+  private void prepareChannel(Channel channel, ChannelHandler... handlers) {
     if (tls != null) {
       channel.pipeline().addLast(tls.createHandler(false, Thread::startVirtualThread));
     }
     channel
         .pipeline()
-        .addLast(
+        .addLast(handlers).addLast(
             new ChannelInboundHandlerAdapter() {
               @Override
               public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
@@ -65,16 +97,10 @@ final class LayoutQuery {
               }
             });
     var _ = eventLoop.schedule(() -> channel.close(), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    // TLS holds the write back until it has verified the client's certificate.
-    channel
-        .writeAndFlush(
-            Unpooled.wrappedBuffer(
-                Unpooled.copyInt(document.length), Unpooled.wrappedBuffer(document)))
-        .addListener(ChannelFutureListener.CLOSE);
   }
 
   private CompletableFuture<byte[]> connectSocket(
-      InetSocketAddress address, String peerName, LayoutDocument kind) {
+      InetSocketAddress address, String peerName, LayoutDocument kind, byte @Nullable [] offer) {
     if (address.isUnresolved()) {
       return CompletableFuture.failedFuture(new UnknownHostException(address.getHostString()));
     }
@@ -84,7 +110,7 @@ final class LayoutQuery {
             .group(eventLoop)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(new AnswerHandler(peerName, kind, answer))
+            .handler(new AnswerHandler(peerName, kind, offer, answer))
             .connect(address);
     attempt.addListener(_ -> {
       if (!attempt.isSuccess()) {
@@ -101,11 +127,12 @@ final class LayoutQuery {
   private final class AnswerHandler extends SimpleChannelInboundHandler<ByteBuf> {
     private final String peerName;
     private final LayoutDocument kind;
+ private final byte @Nullable [] offer;
     private final CompletableFuture<byte[]> answer;
 
-    AnswerHandler(String peerName, LayoutDocument kind, CompletableFuture<byte[]> answer) {
+    AnswerHandler(String peerName, LayoutDocument kind, byte @Nullable [] offer, CompletableFuture<byte[]> answer) {
       this.peerName = peerName;
-      this.kind = kind;
+      this.kind = kind; this.offer = offer;
       this.answer = answer;
     }
 
@@ -116,9 +143,7 @@ final class LayoutQuery {
               new Preamble(kind.getTransportId(), TrafficClass.BULK, tls != null).encode());
       context
           .pipeline()
-          .addFirst(
-              new LengthFieldBasedFrameDecoder(
-                  MessageCategory.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES));
+          .addFirst(createDecoder());
       if (tls != null) {
         context.pipeline().addFirst(tls.createHandler(true, Thread::startVirtualThread));
       }
@@ -130,7 +155,12 @@ final class LayoutQuery {
       if (tls != null) {
         PeerTls.verifyPeerName(context.pipeline().get(SslHandler.class), peerName);
       }
-      answer.complete(ByteBufUtil.getBytes(document));
+      byte[] content = ByteBufUtil.getBytes(document);
+      if (offer == null) {
+        answer.complete(content);
+      } else {
+        context.writeAndFlush(encodeDocument(offer)).addListener(_ -> answer.complete(content));
+      }
     }
 
     @Override

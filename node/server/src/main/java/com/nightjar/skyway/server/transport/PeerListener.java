@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.transport;
 
+import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -36,7 +39,8 @@ public final class PeerListener implements AutoCloseable {
   private final TransportMonitor monitor;
   private final LayoutQuery layoutQuery;
   private volatile Function<LayoutDocument, byte[]> layoutSource = _ -> new byte[0];
-  private volatile Runnable unknownTransportListener = () -> {};
+  private volatile Consumer<byte[]> offerReceiver = _ -> {};
+ private volatile LongConsumer unknownTransportListener = _ -> {};
 
   /** {@code tls} is null in an insecure cluster. */
   public PeerListener(@Nullable PeerTls tls, Logger logger) {
@@ -50,8 +54,13 @@ public final class PeerListener implements AutoCloseable {
     layoutSource = source;
   }
 
-  /** Sets what runs when a connection, not yet authenticated, names no transport of this node. */
-  public void setUnknownTransportListener(Runnable listener) {
+  /** Sets what receives the document of a peer's {@link #offerLayout}. */
+  public void setOfferReceiver(Consumer<byte[]> receiver) {
+    offerReceiver = receiver;
+  }
+
+  /** Sets what receives the id in a connection, not yet authenticated, to no running transport. */
+  public void setUnknownTransportListener(LongConsumer listener) {
     unknownTransportListener = listener;
   }
 
@@ -93,7 +102,12 @@ public final class PeerListener implements AutoCloseable {
 
   /** Asks {@code peer} for its layouts. It needs no transport, so it works across generations. */
   public CompletableFuture<byte[]> queryLayout(PeerAddress peer, LayoutDocument kind) {
-    return layoutQuery.sendQuery(peer, kind);
+    return layoutQuery.sendQuery(peer, kind, null);
+  }
+
+  /** Sends this node's layouts to {@code peer}, which may not know this node. */
+  public CompletableFuture<?> offerLayout(PeerAddress peer, byte[] document) {
+    return layoutQuery.sendQuery(peer, LayoutDocument.OFFER, document);
   }
 
   /** Returns the total of {@code counter} over all transports and traffic classes. */
@@ -118,13 +132,13 @@ public final class PeerListener implements AutoCloseable {
   @Nullable PeerTransport findTransport(long transportId) {
     PeerTransport transport = transportsById.get(transportId);
     if (transport == null) {
-      unknownTransportListener.run();
+      unknownTransportListener.accept(transportId);
     }
     return transport;
   }
 
   void answerLayoutQuery(Channel channel, LayoutDocument kind) {
-    layoutQuery.answerQuery(channel, layoutSource.apply(kind));
+    if (kind == LayoutDocument.OFFER) { layoutQuery.receiveOffer(channel, offerReceiver); } else { layoutQuery.answerQuery(channel, layoutSource.apply(kind)); }
   }
 
   boolean isSecure() {

@@ -178,7 +178,7 @@ final class PeerTransportTest {
   void reportsConnectionOfUnknownTransport() throws Exception {
     CountDownLatch reports = new CountDownLatch(1);
     TestNode receiver = startNode(1, null);
-    receiver.listener.setUnknownTransportListener(reports::countDown);
+    receiver.listener.setUnknownTransportListener(_ -> reports.countDown());
     startNode(new TransportConfig(CLUSTER_ID, 5, 0, 0, 1, peers, null, NOP_LOGGER))
         .sendText(MessageCategory.WORKER, 1, "vote");
     reports.await();

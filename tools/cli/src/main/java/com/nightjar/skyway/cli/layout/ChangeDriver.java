@@ -1,5 +1,9 @@
 package com.nightjar.skyway.cli.layout;
 
+import java.util.HexFormat;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutChange;
@@ -34,16 +38,18 @@ final class ChangeDriver {
   private final LayoutCalls calls;
   private final ClusterLayouts layouts;
   private final Layout successor;
-  private final PrintWriter output;
+  private final FounderSelector founders;
+ private final PrintWriter output;
 
   /** The reports of the nodes that have answered in this round. */
   private Map<String, LayoutProgress> progressByNode = Map.of();
 
-  ChangeDriver(LayoutCalls calls, ClusterLayouts layouts, PrintWriter output) {
+  ChangeDriver(LayoutCalls calls, ClusterLayouts layouts, Path clusterDirectory, PrintWriter output) {
     this.calls = calls;
     this.layouts = layouts;
     this.successor = Objects.requireNonNull(layouts.successor());
-    this.output = output;
+    this.founders = new FounderSelector(clusterDirectory, successor.id());
+ this.output = output;
   }
 
   /** Returns once every answering node has deleted the predecessor. */
@@ -94,7 +100,7 @@ final class ChangeDriver {
     return waitForNewNodes()
         .or(this::prepareNodes)
         .or(this::startGroups)
-        .or(this::waitForCopies)
+        .or(this::waitForCopies).or(this::waitForLayoutFiles)
         .or(this::drainLeavingNodes)
         .or(this::submitHandover);
   }
@@ -112,7 +118,7 @@ final class ChangeDriver {
   }
 
   private Optional<Wait> prepareNodes() {
-    List<String> names = listAnswering(progress -> !isPrepared(progress));
+    List<String> names = listAnswering(progress -> !isPrepared(progress) || isLoading(progress));
     // A node of an older generation first learns the current one from its peers.
     calls.sendSteps(
         findNodes(
@@ -125,21 +131,47 @@ final class ChangeDriver {
     return waitForNodes("preparing", names);
   }
 
-  /** Attests each group of which no member has run, as {@code cluster bootstrap} does. */
+  /** Attests each group that has provably never run. See docs/protocol.md, "First start". */
   private Optional<Wait> startGroups() {
     List<Topology.Node> recipients = new ArrayList<>();
+    List<String> missingNames = new ArrayList<>();
     for (int shard = 0; shard < successor.topology().getShardCount(); shard++) {
+      List<String> names = listMemberNames(shard);
       List<Topology.Node> members = listRunningMembers(shard);
-      if (members.size() > successor.topology().regions().size() / 2
-          && members.stream().noneMatch(node -> getRecovery(node).hasRun())) {
-        recipients.addAll(members);
+      if (members.size() <= names.size() / 2
+          || members.stream().anyMatch(node -> getRecovery(node).hasRun())) {
+        continue;
       }
+      Map<String, String> incarnationsByNode =
+          members.stream().collect(Collectors.toMap(Topology.Node::name, node -> getRecovery(node).incarnation()));
+      Set<String> founderNames = founders.selectFounders(names, incarnationsByNode);
+      members.stream().filter(node -> founderNames.contains(node.name())).forEach(recipients::add);
+      if (founderNames.isEmpty()) {
+        names.stream().filter(name -> !incarnationsByNode.containsKey(name)).forEach(missingNames::add);
+      }
+    }
+    if (recipients.isEmpty()) {
+      return waitForNodes("a new group may have run with these nodes; start them", missingNames);
+    }
+    try {
+      // This read follows that of the incarnations, so none of them has forgotten a plan.
+      if (calls.isHandoverDecided(layouts)) {
+        return Optional.of(new Wait("switching", "the handover is decided"));
+      }
+    } catch (RequestException error) {
+      return waitAfterError("reading the configuration", error);
     }
     calls.sendStatements(
         recipients,
         node -> LayoutStep.createStart(successor.id(), getRecovery(node).incarnation()));
     return waitForNodes(
         "starting the new groups", recipients.stream().map(Topology.Node::name).toList());
+  }
+
+  private Optional<Wait> waitForLayoutFiles() {
+    return waitForNodes(
+        "copy layout.json into the read-only cluster directories of these nodes",
+        listAnswering(LayoutProgress::needsLayoutFile));
   }
 
   private Optional<Wait> waitForCopies() {
@@ -184,11 +216,11 @@ final class ChangeDriver {
       }
       return Optional.of(new Wait("switching", "the handover is decided"));
     } catch (RequestException error) {
-      if (!LayoutCalls.isTransient(error)) {
-        throw error;
-      }
-      return Optional.of(new Wait("repeating the handover", String.valueOf(error.getMessage())));
-    }
+      return waitAfterError("repeating the handover", error); } }
+
+  private static Optional<Wait> waitAfterError(String stage, RequestException error) {
+    if (!LayoutCalls.isTransient(error)) { throw error; }
+    return Optional.of(new Wait(stage, String.valueOf(error.getMessage())));
   }
 
   private Optional<Wait> waitForDeletion() {
@@ -197,6 +229,16 @@ final class ChangeDriver {
       throw createAbortedError();
     }
     return waitForNodes("syncing the new stores, and deleting the old ones", names);
+  }
+
+  private List<String> listMemberNames(int shard) {
+    return successor.topology().nodes().stream().filter(node -> node.shard() == shard).map(Topology.Node::name).toList();
+  }
+
+  /** Returns whether a member of the successor has no replica with an incarnation yet. */
+  private boolean isLoading(LayoutProgress progress) {
+    return successor.hasNode(progress.node())
+        && !testReplica(progress, replica -> HexFormat.fromHexDigitsToLong(replica.recovery().incarnation()) != 0);
   }
 
   private List<Topology.Node> listRunningMembers(int shard) {

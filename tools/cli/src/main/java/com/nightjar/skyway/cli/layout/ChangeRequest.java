@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.layout;
 
+import java.util.Map;
+
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.CorridorAdditions;
@@ -92,13 +94,21 @@ final class ChangeRequest {
     return current.createSuccessor(change);
   }
 
-  /** Returns whether the options describe the successor in {@code layouts}, but for its balance. */
-  boolean matchesSuccessor(ClusterLayouts layouts) throws IOException {
+  ChangeRecord createRecord(UUID successorId) {
+    return new ChangeRecord(successorId, isRebalanceRequested, partitions.getPartitionsPerShard(), Map.of());
+  }
+
+  /** Returns whether the successor in {@code layouts} has all that the options request. */
+  boolean matchesSuccessor(ClusterLayouts layouts, Path clusterDirectory) throws IOException {
     Layout current = layouts.current();
     LayoutChange change =
         LayoutChange.compareLayouts(current, Objects.requireNonNull(layouts.successor()));
     return readTopology(current).equals(change.topology())
-        && Set.copyOf(readAdditions(current)).equals(Set.copyOf(change.addedCorridors()));
+        && Set.copyOf(readAdditions(current)).equals(Set.copyOf(change.addedCorridors()))
+   && (!requestsNewMap() || ChangeRecord.readRecord(clusterDirectory, change.id()).filter(this::matchesMapOptions).isPresent()); }
+
+  private boolean matchesMapOptions(ChangeRecord record) {
+    return (record.rebalance() || !isRebalanceRequested) && Objects.equals(record.partitions(), partitions.getPartitionsPerShard());
   }
 
   private boolean requestsNewMap() {

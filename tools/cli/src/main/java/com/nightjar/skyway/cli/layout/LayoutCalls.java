@@ -63,10 +63,15 @@ final class LayoutCalls {
 
   /** Returns the reports of those {@code nodes} that answer, by name. */
   Map<String, LayoutProgress> readProgress(List<Topology.Node> nodes) {
-    return callNodes(
-        nodes,
-        node -> client.callNode(node, LayoutStep.PATH + "/progress", null, LayoutProgress.class),
-        LayoutCalls::isTransient);
+    Map<String, LayoutProgress> progressByNode = callNodes( nodes, node -> client.callNode(node, LayoutStep.PATH + "/progress", null, LayoutProgress.class), LayoutCalls::isTransient);
+    progressByNode.entrySet().removeIf(entry -> !entry.getKey().equals(entry.getValue().node()));
+    return progressByNode;
+  }
+
+  /** Returns whether a latest read shows a handover of the current generation. */
+  boolean isHandoverDecided(ClusterLayouts layouts) {
+    Configuration configuration = client.readConfiguration().toConfiguration();
+    return LayoutEdit.findHandover(configuration, layouts.current().id().toString()) != null;
   }
 
   void sendSteps(List<Topology.Node> nodes, Function<Topology.Node, LayoutStep> createStep) {

@@ -43,7 +43,7 @@ public final class LayoutCommand {
       ClusterLayouts recorded = directory.getLayouts();
       ClusterLayouts layouts = calls.readLayouts(directory);
       if (layouts.current().id().equals(recorded.findSuccessorId())
-          && request.matchesSuccessor(recorded)) {
+          && request.matchesSuccessor(recorded, directory.getPath())) {
         recordResult(directory, layouts, isDryRun, "The change is complete.");
         return;
       }
@@ -56,8 +56,8 @@ public final class LayoutCommand {
           return;
         }
         LayoutReport.printChange(layouts, output);
-        SpaceCheck.checkChange(layouts, calls.readProgress(layouts.current().topology().nodes()));
-      } else if (request.matchesSuccessor(layouts)) {
+        SpaceCheck.checkChange(layouts, calls.readProgress(layouts.current().topology().nodes())); if (!isDryRun) { request.createRecord(layouts.successor().id()).writeRecord(directory.getPath()); }
+      } else if (request.matchesSuccessor(layouts, directory.getPath())) {
         output.println("This change is already in progress.");
         LayoutReport.printChange(layouts, output);
       } else {
@@ -71,7 +71,7 @@ public final class LayoutCommand {
       if (!Objects.equals(layouts.findSuccessorId(), recorded.findSuccessorId())) {
         ClusterEditor.recordSuccessor(directory, layouts);
       }
-      new ChangeDriver(calls, layouts, output).driveChange();
+      new ChangeDriver(calls, layouts, directory.getPath(), output).driveChange();
       recordResult(directory, layouts.completeChange(), false, "The change is complete.");
     }
   }
@@ -89,7 +89,7 @@ public final class LayoutCommand {
         recordResult(directory, layouts, false, "No change is in progress.");
         return;
       }
-      new ChangeDriver(calls, layouts, spec.commandLine().getOut()).driveAbort();
+      new ChangeDriver(calls, layouts, directory.getPath(), spec.commandLine().getOut()).driveAbort();
       recordResult(
           directory,
           layouts.abandonSuccessors(Set.of(successorId)),

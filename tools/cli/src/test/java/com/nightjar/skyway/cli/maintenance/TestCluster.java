@@ -82,12 +82,15 @@ final class TestCluster implements AutoCloseable {
   /** Creates an insecure cluster of one node with two partitions. */
   static ClusterDirectory createPartitionedCluster(Path directory)
       throws IOException, GeneralSecurityException {
+ return createPartitionedCluster(directory, 2); }
+
+  static ClusterDirectory createPartitionedCluster(Path directory, int partitionCount) throws IOException, GeneralSecurityException {
     Airspace airspace = new Airspace(AirspaceConfig.DEFAULT);
     return ClusterDirectory.create(
         directory.resolve("cluster"),
         TopologyJson.readFile(writeTopology(directory.resolve("topology.json"), 1, 1)),
         airspace,
-        ShardMap.createHashed(2, airspace).groupPartitions(2),
+        ShardMap.createHashed(partitionCount, airspace).groupPartitions(partitionCount),
         /* isSecure= */ false);
   }
 

@@ -1,0 +1,54 @@
+package com.nightjar.skyway.cli.layout;
+
+import java.util.TreeMap;
+import java.nio.file.Files;
+import java.io.IOException;
+import com.nightjar.skyway.storage.DurableFiles;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.UUID;
+import com.nightjar.skyway.api.AnswerJson;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.util.Map;
+
+/**
+ * What the command stores in the cluster directory for a later run of the same change.
+ *
+ * @param rebalance the option {@code --rebalance}
+ * @param partitions the option {@code --partitions}
+ * @param founders by node name, the incarnations that may be told that their group is new
+ */
+record ChangeRecord(
+    UUID successorId, boolean rebalance, @Nullable Integer partitions, Map<String, String> founders) {
+  private static final String FILE_NAME = "layout-change.json";
+
+  /** Returns nothing if the change to {@code successorId} began with another directory. */
+  static Optional<ChangeRecord> readRecord(Path clusterDirectory, @Nullable UUID successorId) {
+    Path file = clusterDirectory.resolve(FILE_NAME);
+    if (Files.notExists(file)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(AnswerJson.parseAnswer(Files.readAllBytes(file), ChangeRecord.class))
+          .filter(record -> record.successorId.equals(successorId));
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot read " + file, error);
+    }
+  }
+
+  void writeRecord(Path clusterDirectory) {
+    Path file = clusterDirectory.resolve(FILE_NAME);
+    try {
+      DurableFiles.replaceFile(file, AnswerJson.formatAnswer(this));
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot write " + file, error);
+    }
+  }
+
+  ChangeRecord addFounders(Map<String, String> incarnationsByNode) {
+    Map<String, String> allFounders = new TreeMap<>(founders);
+    allFounders.putAll(incarnationsByNode);
+    return new ChangeRecord(successorId, rebalance, partitions, allFounders);
+  }
+}

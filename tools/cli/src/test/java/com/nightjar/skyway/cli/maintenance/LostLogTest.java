@@ -1,0 +1,46 @@
+package com.nightjar.skyway.cli.maintenance;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import com.nightjar.skyway.storage.Directories;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import org.junit.jupiter.api.Timeout;
+import java.nio.file.Path;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A node whose log is gone must not take its group for a new one. */
+@Timeout(300)
+final class LostLogTest {
+  private static final String NODE_NAME = "r0-0";
+
+  @TempDir Path directory;
+
+  /** A directory of format 2 has no {@code log-used}, so only its stores show the loss. */
+  @ParameterizedTest
+  @ValueSource(strings = {"state", "state/log log-used"})
+  void waitsAndRefusesBootstrap(String erasedPaths) throws Exception {
+    ClusterDirectory clusterDirectory = TestCluster.createPartitionedCluster(directory, 1);
+    try (TestCluster cluster = new TestCluster(directory, "")) {
+      cluster.client.submitPlan(TestCluster.createFlight("first", 0, TestCluster.createWindow()));
+      cluster.nodes.stopAllNodes();
+      for (String path : erasedPaths.split(" ", -1)) {
+        Directories.deleteTree(cluster.nodes.getDataDirectory(NODE_NAME).resolve(path));
+      }
+      for (int startCount = 0; startCount < 2; startCount++) {
+        cluster.nodes.startAllNodes();
+        TestCluster.waitForRecoveryState(
+            cluster.clientConfig,
+            clusterDirectory.getTopology().nodes().getFirst(),
+            recovery -> {
+              assertThat(recovery.voting()).isFalse();
+              return recovery.detail().contains("--force-recovery");
+            });
+        assertThat(TestCluster.runCommand(1, "cluster", "bootstrap", "--cluster", clusterDirectory.getPath(), "--no-session"))
+            .contains("has run before");
+        cluster.nodes.stopAllNodes();
+      }
+    }
+  }
+}

@@ -1,9 +1,8 @@
 package com.nightjar.skyway.model;
 
-import java.util.List;
 import java.util.ArrayList;
-
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

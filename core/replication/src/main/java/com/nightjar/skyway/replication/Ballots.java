@@ -19,7 +19,11 @@ final class Ballots {
   }
 
   static long createNextEpoch(long ballot, int leader) {
-    return (((ballot >>> EPOCH_SHIFT) + 1) << EPOCH_SHIFT) | leader;
+    return ((getEpoch(ballot) + 1) << EPOCH_SHIFT) | leader;
+  }
+
+  static long getEpoch(long ballot) {
+    return ballot >>> EPOCH_SHIFT;
   }
 
   /** Returns the epoch and the round as one number. */

@@ -154,7 +154,9 @@ final class ClockSynchronizer {
     isServiceTimeConfirmed =
         offsets[faultLimit] <= offset + CONFIRMATION_TOLERANCE_MICROS
             && offsets[count - 1 - faultLimit] >= offset - CONFIRMATION_TOLERANCE_MICROS;
-    if (Math.abs(target - offset) > ServiceClock.MAX_SMALL_CORRECTION_MICROS) {
+    long spreadMicros = offsets[member.majority - 1] - offsets[count - member.majority];
+    if (Math.max(spreadMicros, Math.abs(target - offset))
+        > ServiceClock.MAX_SMALL_CORRECTION_MICROS) {
       // The median of some members can be a wrong clock, so a majority of all must agree.
       target = Math.clamp(offset, offsets[count - member.majority], offsets[member.majority - 1]);
       // A step that a voter has taken needs no second delay, as after a pause of this machine.

@@ -21,6 +21,7 @@ final class GroupReplicator implements Replicator {
   private final LogWriter writer;
   private final LogRetention retention;
   private final Recovery recovery;
+  private final EpochGuard epochGuard;
   private final Suspensions suspensions;
   private final Proxies proxies;
   private final DuplicateDetector duplicates;
@@ -59,6 +60,7 @@ final class GroupReplicator implements Replicator {
     writer = new LogWriter(environment, member, clock, pacer, streams);
     retention = new LogRetention(member, clock, streams, writer);
     recovery = new Recovery(member, clock, peers, streams, events, config);
+    epochGuard = new EpochGuard(member, streams);
     suspensions = new Suspensions(member, clock, peers, health);
     proxies = new Proxies(member, clock, peers, health, streams);
     duplicates = new DuplicateDetector(member, config.memberNames().get(member.memberIndex));
@@ -95,6 +97,17 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public void setHighestStoredPosition(long position) {
+    member.highestStoredPosition = position;
+  }
+
+  @Override
+  public void requireStoredPosition(long position) {
+    requireStarted(false, "requireStoredPosition");
+    events.requireStoredPosition(position);
+  }
+
+  @Override
   public void followPredecessor(long positionMicros) {
     synchronizer.followPredecessor(positionMicros);
   }
@@ -125,6 +138,9 @@ final class GroupReplicator implements Replicator {
     }
     Frame frame = decoder.decodeFrame(buffer);
     clock.updateNow();
+    if (!epochGuard.acceptFrame(peer, frame)) {
+      return;
+    }
     // Votes of older incarnations must be gone before this frame's votes join them.
     peers.mergeIncarnations(frame.incarnations());
     if (member.incarnations[member.memberIndex] != member.ownIncarnation) {
@@ -330,7 +346,7 @@ final class GroupReplicator implements Replicator {
         member.isVoting,
         health.hasMajority(),
         member.getIncarnationCounter(),
-        recovery.describeProgress(),
+        recovery.describeProgress(health),
         List.copyOf(statuses),
         recovery.createStatus(proxies.isAwaitingProxies()),
         clock.getServiceMicros(),

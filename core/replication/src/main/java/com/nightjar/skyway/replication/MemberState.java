@@ -35,6 +35,18 @@ final class MemberState {
   /** The local plan store durably covers every entry at or below this position. */
   long releasedPosition;
 
+  /** See {@link Replicator#setHighestStoredPosition}. */
+  long highestStoredPosition;
+
+  /** See {@link RecoveryConfig#isForced}. It ends at the first vote. */
+  boolean isForced;
+
+  /** See {@link RecoveryReport#forcedMask}. It is never stored. */
+  int forcedMask;
+
+  /** See {@link EpochGuard}. */
+  boolean isSuperseded;
+
   /** Recovery has enough answers. The member votes as soon as its plan store is complete. */
   boolean hasRecoveryQuorum;
 
@@ -81,6 +93,7 @@ final class MemberState {
     durableIncarnations = new long[memberCount];
     nonce = Math.floorMod(config.startNonce(), SUSPENSION_NONCE);
     originPosition = config.recovery().originPosition();
+    isForced = config.recovery().isForced();
   }
 
   static long getNonce(long incarnation) {
@@ -96,6 +109,7 @@ final class MemberState {
     isAttested = false;
     silentMask = 0;
     proxyMask = 0;
+    forcedMask = 0;
     changeCount++;
   }
 
@@ -145,6 +159,8 @@ final class MemberState {
         hasLostData && !isWitnessDurable,
         silentMask,
         getDurableSuspendedMask(),
-        proxyMask);
+        proxyMask,
+        forcedMask,
+        !isForced && (isWitness || hasLostData) && highestStoredPosition > releasedPosition);
   }
 }

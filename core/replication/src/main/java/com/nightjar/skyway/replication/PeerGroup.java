@@ -38,6 +38,7 @@ final class PeerGroup {
     if (incarnation > member.incarnations[peer]) {
       member.incarnations[peer] = incarnation;
       member.proxyMask = MemberMasks.removeMember(member.proxyMask, peer);
+      member.forcedMask = MemberMasks.removeMember(member.forcedMask, peer);
       member.silentMask = MemberMasks.removeMember(member.silentMask, peer);
       links.set(peer, new PeerLink(peer, member.memberCount));
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,10 @@ final class Recovery {
   private final ListenerQueue events;
   private final RecoveryMessage message;
   private final @Nullable Answer[] answers;
-  private boolean isForced;
+
+  /** The members that have answered this process with data, in any incarnation. */
+  private int survivorMask;
+
   private long startedAtMicros;
 
   Recovery(
@@ -42,7 +46,7 @@ final class Recovery {
     this.streams = streams;
     this.events = events;
     this.message = new RecoveryMessage(config.memberNames());
-    this.isForced = config.recovery().isForced();
+
     this.answers = new Answer[member.memberCount];
   }
 
@@ -61,6 +65,9 @@ final class Recovery {
         || !link.delay.hasSample()) {
       return;
     }
+    if (holdsData(link.getReport().recovery(), link.getReport().releasedPosition())) {
+      survivorMask = MemberMasks.addMember(survivorMask, link.peer);
+    }
     Answer previous = answers[link.peer];
     Answer latest = new Answer(link);
     if (previous != null && previous.isCurrent(peers) && hasSameRole(previous, latest)) {
@@ -72,6 +79,7 @@ final class Recovery {
 
   void advanceRecovery() {
     if (member.isVoting
+        || member.isSuperseded
         || member.durableIncarnations[member.memberIndex] != member.ownIncarnation) {
       return;
     }
@@ -80,11 +88,12 @@ final class Recovery {
     }
     if (member.hasRecoveryQuorum && events.isStoreComplete()) {
       member.isWitness = true;
-      if (member.isWitnessDurable && streams.stream().allMatch(Recovery::hasDurableFences)) {
+      if (member.isWitnessDurable
+          && streams.stream().allMatch(Recovery::hasDurableFencesAndEpoch)) {
         member.isVoting = true;
         member.changeCount++;
         // The operator accepted one loss, and not another after a later suspension.
-        isForced = false;
+        member.isForced = false;
       }
     }
   }
@@ -98,15 +107,18 @@ final class Recovery {
   RecoveryStatus createStatus(boolean isAwaitingProxies) {
     return new RecoveryStatus(
         member.ownIncarnation,
-        member.isWitnessDurable, hasRun(),
+        member.isWitnessDurable,
+        hasRun(),
         message.listNames(member.getDurableSuspendedMask()),
-        isAwaitingProxies);
+        isAwaitingProxies,
+        member.isSuperseded);
   }
 
   /** A successor's stores fill before its first start, so its lost data proves nothing. */
   private boolean hasRun() {
     return hasPromise()
-        || (!member.isSuccessor && new RecoveryQuorum(member, listAnswers(_ -> true)).getLostDataMask() != 0);
+        || (!member.isSuccessor
+            && new RecoveryQuorum(member, listAnswers(_ -> true)).getLostDataMask() != 0);
   }
 
   /** Returns whether this member, or any peer that it has heard, has promised a ballot. */
@@ -114,16 +126,26 @@ final class Recovery {
     return streams.stream().anyMatch(stream -> stream.getPromisedBallot() != 0);
   }
 
-  /** Returns what recovery waits for, or an empty string once the member votes. */
-  String describeProgress() {
+  /** Returns what recovery waits for, or an empty string once the member votes in a majority. */
+  String describeProgress(PeerHealth health) {
+    if (member.isSuperseded) {
+      return RecoveryMessage.SUPERSEDED;
+    }
     if (member.isVoting) {
-      return "";
+      return health.hasMajority()
+          ? ""
+          : message.describeMinority(
+              MemberMasks.addMember(health.getLivePeerMask(), member.memberIndex));
     }
     if (member.durableIncarnations[member.memberIndex] != member.ownIncarnation) {
       return "syncing the log";
     }
     if (!member.hasRecoveryQuorum) {
-      return message.describeWait(new RecoveryQuorum(member, listReachableAnswers()), hasPromise());
+      RecoveryQuorum quorum = new RecoveryQuorum(member, listReachableAnswers());
+      return message.describeAnswers(quorum)
+          + (member.isForced && quorum.hasMajority() && !quorum.isComplete(hasPromise())
+              ? findForcedObstacle(quorum).orElse(RecoveryMessage.CATCHING_UP)
+              : RecoveryMessage.selectAdvice(quorum, hasPromise(), member.isSuccessor));
     }
     return events.isStoreComplete()
         ? "syncing the log"
@@ -131,8 +153,35 @@ final class Recovery {
             + HexFormat.of().toHexDigits(events.getRequiredPosition());
   }
 
-  private static boolean hasDurableFences(StreamReplica stream) {
-    return stream.getFences().equals(stream.getDurableReport().fences());
+  private static boolean hasDurableFencesAndEpoch(StreamReplica stream) {
+    StreamReport durable = stream.getDurableReport();
+    return stream.getFences().equals(durable.fences())
+        && Ballots.getEpoch(stream.getPromisedBallot())
+            == Ballots.getEpoch(durable.promisedBallot());
+  }
+
+  private static boolean holdsData(RecoveryReport report, long releasedPosition) {
+    return report.isWitness() || (report.hasLostData() && releasedPosition > 0);
+  }
+
+  /** Returns why a forced recovery from {@code quorum} could lose more than the missing disks. */
+  private Optional<String> findForcedObstacle(RecoveryQuorum quorum) {
+    int missingMask = quorum.getMissingMask();
+    if ((survivorMask & missingMask) != 0) {
+      return Optional.of(message.describeSilentSurvivors(survivorMask & missingMask));
+    }
+    if (missingMask != 0
+        && survivorMask == 0
+        && !holdsData(member.createRecoveryReport(), member.releasedPosition)) {
+      return Optional.of(RecoveryMessage.NO_SURVIVOR);
+    }
+    int rewindMask = 0;
+    for (Answer answer : listAnswers(answer -> answer.link.getReport().recovery().needsRewind())) {
+      rewindMask = MemberMasks.addMember(rewindMask, answer.link.peer);
+    }
+    return rewindMask == 0
+        ? Optional.empty()
+        : Optional.of(message.describeUnforcedSurvivors(rewindMask));
   }
 
   /** A report supports a quorum only with the logs that the peer had in that role. */
@@ -156,12 +205,14 @@ final class Recovery {
       }
       return true;
     }
-    if (isForced
+    if (member.isForced
         && quorum.hasMajority()
+        && findForcedObstacle(quorum).isEmpty()
         && satisfied.containsAll(listReachableAnswers())
         && !new RecoveryQuorum(member, listReachableAnswers()).isComplete(hasPromise())
         && now - startedAtMicros >= FORCED_DELAY_MICROS) {
       adoptHighestStore(satisfied);
+      member.forcedMask = MemberMasks.removeMember(quorum.getAnswerMask(), member.memberIndex);
       // The missing disks may hold any ballot of the current epoch.
       for (StreamReplica stream : streams) {
         stream.raisePromise(Ballots.createNextEpoch(stream.log.getLastBallot(), stream.stream));

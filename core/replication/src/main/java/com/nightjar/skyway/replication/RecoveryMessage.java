@@ -5,8 +5,15 @@ import java.util.StringJoiner;
 
 /** Tells the operator why a recovery waits, and which command ends the wait. */
 final class RecoveryMessage {
+  static final String CATCHING_UP = "catching up with their logs";
+  static final String NO_SURVIVOR =
+      "none of them holds data, so --force-recovery waits: start the missing nodes";
+  static final String SUPERSEDED =
+      "the group went through a forced recovery without this disk, which may hold the last copy of"
+          + " acknowledged plans: keep its data directory, and start the node with a new one";
+
   private static final String LAST_RESORT =
-      "restore a backup, or restart the remaining nodes with --force-recovery, which can lose"
+      "restore a backup, or restart every node that has data with --force-recovery, which can lose"
           + " acknowledged plans";
 
   private final List<String> memberNames;
@@ -16,7 +23,7 @@ final class RecoveryMessage {
   }
 
   /** Describes {@code quorum}, which holds the answers of the reachable peers. */
-  String describeWait(RecoveryQuorum quorum, boolean hasPromise) {
+  String describeAnswers(RecoveryQuorum quorum) {
     StringJoiner members = new StringJoiner("; ", " (", "); ");
     addMembers(members, "voting", quorum.getVoterMask());
     addMembers(members, "waiting with data", quorum.getWaitingWitnessMask());
@@ -25,21 +32,35 @@ final class RecoveryMessage {
     addMembers(members, "suspended", quorum.getMissingMask() & quorum.getProxyMask());
     addMembers(members, "missing", quorum.getMissingMask() & ~quorum.getProxyMask());
     int answerCount = memberNames.size() - Integer.bitCount(quorum.getMissingMask());
-    return answerCount
-        + " of "
-        + memberNames.size()
-        + " members have answered"
-        + members
-        + selectAdvice(quorum, hasPromise);
+    return answerCount + " of " + memberNames.size() + " members have answered" + members;
+  }
+
+  String describeMinority(int voterMask) {
+    return "too few members vote; waiting for "
+        + joinNames(MemberMasks.createFullMask(memberNames.size()) & ~voterMask);
+  }
+
+  String describeSilentSurvivors(int mask) {
+    return "--force-recovery waits for "
+        + joinNames(mask)
+        + ", which answered with data; restart this node only if that data is gone";
+  }
+
+  String describeUnforcedSurvivors(int mask) {
+    return "restart " + joinNames(mask) + " with --force-recovery too";
   }
 
   List<String> listNames(int mask) {
     return MemberMasks.listMembers(mask).stream().map(memberNames::get).toList();
   }
 
-  private static String selectAdvice(RecoveryQuorum quorum, boolean hasPromise) {
+  static String selectAdvice(RecoveryQuorum quorum, boolean hasPromise, boolean isSuccessor) {
     if (quorum.isComplete(hasPromise)) {
-      return "catching up with their logs";
+      return CATCHING_UP;
+    }
+    if (!hasPromise && isSuccessor) {
+      return "none of them has run in this layout: start the missing nodes, finish `skyway layout change`,"
+          + " or restore a backup if all disks are lost";
     }
     if (!hasPromise && quorum.getLostDataMask() == 0) {
       return "a first start needs every member: start the missing nodes"
@@ -61,7 +82,11 @@ final class RecoveryMessage {
 
   private void addMembers(StringJoiner text, String label, int mask) {
     if (mask != 0) {
-      text.add(label + ": " + String.join(", ", listNames(mask)));
+      text.add(label + ": " + joinNames(mask));
     }
+  }
+
+  private String joinNames(int mask) {
+    return String.join(", ", listNames(mask));
   }
 }

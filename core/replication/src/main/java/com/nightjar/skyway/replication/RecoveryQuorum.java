@@ -14,6 +14,7 @@ final class RecoveryQuorum {
   private int witnessMask;
   private int lostDataMask;
   private int proxyMask;
+  private boolean hasForcedVoter;
 
   RecoveryQuorum(MemberState member, List<Answer> answers) {
     this.member = member;
@@ -21,6 +22,9 @@ final class RecoveryQuorum {
     for (Answer answer : answers) {
       addMember(answer.link.peer, answer.report.isVoting(), answer.report.recovery());
       proxyMask |= answer.getProxyMask(member);
+      hasForcedVoter |=
+          answer.report.isVoting()
+              && MemberMasks.containsMember(answer.getForcedMask(member), member.memberIndex);
     }
   }
 
@@ -32,6 +36,7 @@ final class RecoveryQuorum {
   /** Returns whether any rule holds. All but {@link #hasVoterQuorum} need confirmed answers. */
   boolean isComplete(boolean hasPromise) {
     return hasAttestedQuorum()
+        || hasForcedVoter
         || hasDiskQuorum()
         || hasProxyQuorum()
         || (!hasPromise && !member.isSuccessor && lostDataMask == 0 && getMissingMask() == 0);
@@ -44,6 +49,10 @@ final class RecoveryQuorum {
   /** Returns whether the witnesses share a member with every majority. */
   boolean hasEnoughWitnesses() {
     return Integer.bitCount(witnessMask) > member.getFaultLimit();
+  }
+
+  int getAnswerMask() {
+    return answerMask;
   }
 
   int getVoterMask() {

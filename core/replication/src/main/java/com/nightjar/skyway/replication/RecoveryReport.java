@@ -10,6 +10,9 @@ package com.nightjar.skyway.replication;
  * @param silentMask the members that the sender is ready to suspend
  * @param suspendedMask the members whose suspension the sender has synced
  * @param proxyMask the suspended members whose proxy the sender holds
+ * @param forcedMask the members with whose answers the sender has ended a forced recovery
+ * @param needsRewind a partition's store is ahead of the sender's released position, and the sender
+ *     was not started for a forced recovery
  */
 record RecoveryReport(
     boolean isWitness,
@@ -17,6 +20,8 @@ record RecoveryReport(
     boolean hasLostData,
     int silentMask,
     int suspendedMask,
-    int proxyMask) {
-  static final RecoveryReport EMPTY = new RecoveryReport(false, false, false, 0, 0, 0);
+    int proxyMask,
+    int forcedMask,
+    boolean needsRewind) {
+  static final RecoveryReport EMPTY = new RecoveryReport(false, false, false, 0, 0, 0, 0, false);
 }

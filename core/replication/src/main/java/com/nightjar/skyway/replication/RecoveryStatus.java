@@ -11,13 +11,16 @@ import java.util.List;
  * @param suspendedMembers the names of the members that must recover before their votes count again
  * @param isAwaitingProxies a member is unreachable and no peer holds its proxy, so a restart of
  *     this member might have to wait for it
+ * @param isSuperseded the group went through a forced recovery without this disk, whose plans may
+ *     differ from the group's
  */
 public record RecoveryStatus(
     long incarnation,
     boolean isWitness,
     boolean hasRun,
     List<String> suspendedMembers,
-    boolean isAwaitingProxies) {
+    boolean isAwaitingProxies,
+    boolean isSuperseded) {
   public static final RecoveryStatus UNKNOWN =
-      new RecoveryStatus(0, false, false, List.of(), false);
+      new RecoveryStatus(0, false, false, List.of(), false, false);
 }

@@ -14,7 +14,8 @@ public interface Replicator {
   void replayRecord(long sequence, ByteBuffer record);
 
   /**
-   * Reports that the node has evidence outside its log that the group has run, so that an empty log is no sign of a new group.
+   * Reports that the node has evidence outside its log that the group has run, so that an empty log
+   * is no sign of a new group.
    */
   void markDataLost();
 
@@ -24,6 +25,15 @@ public interface Replicator {
    * takes its position clock from {@link #followPredecessor}.
    */
   void markSuccessor();
+
+  /** Reports the position of the partition whose store is furthest ahead, durable or not. */
+  void setHighestStoredPosition(long position);
+
+  /**
+   * Withholds the watermarks, and the vote, until a snapshot has brought the store to {@code
+   * position}.
+   */
+  void requireStoredPosition(long position);
 
   /** Steers the position clock toward a time that the predecessor's has reached. */
   void followPredecessor(long positionMicros);

@@ -14,6 +14,7 @@ final class ReportCodec {
   private static final int ATTESTED_FLAG = 2;
   private static final int LOST_DATA_FLAG = 4;
   private static final int MASKS_FLAG = 8;
+  private static final int REWIND_FLAG = 16;
 
   // The flags of a stream report announce its optional fields.
   private static final int OLDER_TAIL_FLAG = 1;
@@ -69,15 +70,19 @@ final class ReportCodec {
   }
 
   private static void writeRecoveryReport(ByteBuffer output, RecoveryReport report) {
-    boolean hasMasks = (report.silentMask() | report.suspendedMask() | report.proxyMask()) != 0;
+    boolean hasMasks =
+        (report.silentMask() | report.suspendedMask() | report.proxyMask() | report.forcedMask())
+            != 0;
     output.put(
         (byte)
             ((report.isWitness() ? WITNESS_FLAG : 0)
                 | (report.isAttested() ? ATTESTED_FLAG : 0)
                 | (report.hasLostData() ? LOST_DATA_FLAG : 0)
-                | (hasMasks ? MASKS_FLAG : 0)));
+                | (hasMasks ? MASKS_FLAG : 0)
+                | (report.needsRewind() ? REWIND_FLAG : 0)));
     if (hasMasks) {
       output.putInt(report.silentMask()).putInt(report.suspendedMask()).putInt(report.proxyMask());
+      output.putInt(report.forcedMask());
     }
   }
 
@@ -121,7 +126,9 @@ final class ReportCodec {
         (flags & LOST_DATA_FLAG) != 0,
         hasMasks ? input.getInt() & fullMask : 0,
         hasMasks ? input.getInt() & fullMask : 0,
-        hasMasks ? input.getInt() & fullMask : 0);
+        hasMasks ? input.getInt() & fullMask : 0,
+        hasMasks ? input.getInt() & fullMask : 0,
+        (flags & REWIND_FLAG) != 0);
   }
 
   private List<StreamReport> readStreamReports(ByteBuffer input) {

@@ -334,7 +334,8 @@ final class StreamReplica {
               + " has different committed entries at index "
               + index
               + " here and on a peer; if the group went through a forced recovery without this"
-              + " node, restart it with an empty data directory, and otherwise erase no node's data");
+              + " node, start it with a new data directory. Erase no node's data, which may be the"
+              + " last copy of acknowledged plans");
     }
   }
 }

@@ -59,6 +59,19 @@ class ClockTest {
   }
 
   @Test
+  void ignoresDriftOfOneClockWhileAnotherMemberIsDown() {
+    group.getMember(2).crashProcess();
+    for (int step = 0; step < 60; step++) {
+      group.getMember(1).clockErrorMicros -= 50_000;
+      group.runFor(SECOND_MICROS / 2);
+    }
+    for (SimulatedMember member : majority) {
+      assertThat(member.replicator.getServiceMicros())
+          .isCloseTo(group.getWallMicros(), within(150_000L));
+    }
+  }
+
+  @Test
   void keepsPositionsThroughForcedRecoveryWithWrongClocks() {
     group.members.forEach(SimulatedMember::crashProcess);
     setErrorAndRun(majority, YEAR_MICROS, 0);

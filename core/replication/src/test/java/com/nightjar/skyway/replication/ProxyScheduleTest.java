@@ -16,9 +16,10 @@ class ProxyScheduleTest {
   private static final long SUSPENDED_INCARNATION = (2L << 40) - 1;
   private static final int SUSPENDED_MEMBER = 2;
   private static final int MASK = 1 << SUSPENDED_MEMBER;
-  private static final RecoveryReport SYNCED = new RecoveryReport(true, false, false, 0, MASK, 0);
+  private static final RecoveryReport SYNCED =
+      new RecoveryReport(true, false, false, 0, MASK, 0, 0, false);
   private static final RecoveryReport HOLDER =
-      new RecoveryReport(true, false, false, 0, MASK, MASK);
+      new RecoveryReport(true, false, false, 0, MASK, MASK, 0, false);
 
   @Test
   void holdsProxyOnlyAfterSyncingWhatSuspendedMemberMayHaveCommitted() {
@@ -40,7 +41,7 @@ class ProxyScheduleTest {
     ScriptedMember member = createVoterWithSuspendedPeer(5);
     member.receiveReport(1, 0, LogTail.EMPTY);
     member.receiveFrame(3, member.createFrame(false, StreamReport.EMPTY, List.of()));
-    member.peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0);
+    member.peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0, 0, false);
     member.receiveReport(4, 0, LogTail.EMPTY);
     member.flushAfter(10_000);
     assertThat(member.lastFrame.report().recovery().suspendedMask()).isZero();
@@ -88,7 +89,7 @@ class ProxyScheduleTest {
       member.peerRecoveryReport = HOLDER;
       member.receiveReport(1, BALLOT, LogTail.EMPTY);
       member.incarnations[SUSPENDED_MEMBER] += hasReturned ? 1 : 0;
-      member.peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0);
+      member.peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0, 0, false);
       for (int peer = 3; peer < 5; peer++) {
         member.receiveFrame(peer, member.createFrame(false, StreamReport.EMPTY, List.of()));
       }

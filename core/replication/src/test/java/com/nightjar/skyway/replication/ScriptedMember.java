@@ -22,7 +22,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   long watermark;
   long clockErrorMicros;
   long peerOriginPosition;
-  RecoveryReport peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0);
+  RecoveryReport peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0, 0, false);
   LinkReport peerLinkReport = LinkReport.EMPTY;
   Frame lastFrame;
 

@@ -120,7 +120,9 @@ class WitnessTest {
     SimulatedGroup group = new SimulatedGroup(memberCount, 1);
     group.getMember(0).disk.hasLostData = true;
     group.startAllMembers();
-    requireWaiting(group, group.members, "corrupt: m0", "restore a backup"); assertThat(group.members).noneMatch(member -> member.attestMember(OperatorStatement.NewGroup::new));
+    requireWaiting(group, group.members, "corrupt: m0", "restore a backup");
+    assertThat(group.members)
+        .noneMatch(member -> member.attestMember(OperatorStatement.NewGroup::new));
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Properties;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** A node's data directory, locked against other processes and checked against its identity. */
@@ -77,8 +78,8 @@ public final class DataDirectory implements Closeable {
 
   /** Refuses {@code root} if it belongs to another cluster or node. */
   public static void requireOwner(Path root, UUID clusterId, String nodeName) throws IOException {
-    if (isInitialized(root)) {
-      Properties properties = readIdentity(root);
+    Properties properties = isInitialized(root) ? readIdentity(root) : null;
+    if (properties != null) {
       checkProperty(root, properties, "cluster_id", clusterId.toString(), "cluster");
       checkProperty(root, properties, "node_name", nodeName, "node");
     }
@@ -218,22 +219,37 @@ public final class DataDirectory implements Closeable {
         root.resolve(IDENTITY_FILE_NAME), text.toString().getBytes(StandardCharsets.UTF_8));
   }
 
-  private static Properties readIdentity(Path root) throws IOException {
+  /** Returns null if the file is damaged. */
+  private static @Nullable Properties readIdentity(Path root) throws IOException {
     byte[] content = Files.readAllBytes(root.resolve(IDENTITY_FILE_NAME));
     Properties properties = new Properties();
-    properties.load(new StringReader(new String(content, StandardCharsets.UTF_8)));
-    return properties;
+    try {
+      properties.load(new StringReader(new String(content, StandardCharsets.UTF_8)));
+      int version = Integer.parseInt(properties.getProperty("format_version", ""));
+      if (version > FORMAT_VERSION) {
+        return properties;
+      }
+      var _ = UUID.fromString(properties.getProperty("cluster_id", ""));
+      return version > 0
+              && properties.containsKey("node_name")
+              && properties.containsKey("shard_map")
+          ? properties
+          : null;
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
   }
 
   private void checkIdentity() throws IOException {
     Properties properties = readIdentity(root);
-    String version = properties.getProperty("format_version", "");
-    if (!version.matches("[1-9][0-9]{0,8}")) {
-      throw createRefusal(
-          root,
-          "has no valid format_version in %s; delete that file to start with an empty state"
-              .formatted(IDENTITY_FILE_NAME));
+    if (properties == null) {
+      // The log and the stores name their owner, and are refused if it is another.
+      LoggerFactory.getLogger(DataDirectory.class)
+          .warn("{} in {} is damaged; writing it again", IDENTITY_FILE_NAME, root);
+      writeIdentity();
+      return;
     }
+    String version = properties.getProperty("format_version", "");
     if (Integer.parseInt(version) > FORMAT_VERSION) {
       throw createRefusal(
           root,

@@ -9,7 +9,6 @@ import com.nightjar.skyway.model.StateSummary;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -35,7 +34,6 @@ import org.slf4j.LoggerFactory;
  * <p>A read of damaged data raises {@link CorruptDataException}, and so does every later open.
  */
 public final class DiskPlanStore implements PlanStore, Closeable {
-  private static final String CORRUPTION_FILE_NAME = "corruption.txt";
 
   /** A batch of this size starts a checkpoint without {@link #requestCheckpoint}. */
   private static final long MAX_BATCH_BYTES = 64 << 20;
@@ -57,6 +55,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private final Path directory;
   private final ShardMap shardMap;
   private final int partition;
+  private final StoreMarkers markers;
+  private final String divergence;
   private final PlanIndex index;
   private final BlockWriter blockWriter;
   private final BlockReader blocks;
@@ -112,6 +112,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     this.directory = directory;
     this.shardMap = shardMap;
     this.partition = partition;
+    markers = new StoreMarkers(directory);
+    divergence = markers.readDivergence();
     this.index = index;
     this.blockWriter = new BlockWriter(directory, checkpoint);
     this.failureHandler = failureHandler;
@@ -153,10 +155,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       ShardMap shardMap,
       Consumer<IOException> failureHandler)
       throws IOException {
-    Path corruptionFile = directory.resolve(CORRUPTION_FILE_NAME);
-    if (Files.exists(corruptionFile)) {
-      throw new CorruptDataException(directory, "an earlier read failed, see " + corruptionFile);
-    }
+    new StoreMarkers(directory).requireNoCorruption();
     Path indexDirectory = directory.resolve("index");
     Path dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
     if (Files.exists(dataFile) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
@@ -378,7 +377,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       new LivePlanScanner<>(blocks, index, base.range(), minEndSeconds, createMergingMapper)
           .scanPlans(visitors);
     } catch (CorruptDataException exception) {
-      throw recordCorruption(exception);
+      throw markers.recordCorruption(exception);
     }
     BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMergingMapper.get();
     Consumer<T> visitor = visitors.stream().reduce(Consumer::andThen).orElseThrow();
@@ -402,11 +401,32 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     return reclaimer.getFreedThrough();
   }
 
-  /** Fails the node, whose next start sets the data aside. */
+  /** Fails the node, whose next start sets the stores aside. */
   @Override
-  public void discardStore(String reason) {
-    failureHandler.accept(
-        new IOException(recordCorruption(new CorruptDataException(directory, reason))));
+  public void discardStore(String reason, long requiredPosition) {
+    try {
+      OutdatedStores.markStore(directory, requiredPosition);
+      failureHandler.accept(new IOException(directory + " is outdated: " + reason));
+    } catch (IOException error) {
+      failureHandler.accept(error);
+    }
+  }
+
+  @Override
+  public void markDiverged(String reason) {
+    markers.recordDivergence(reason);
+  }
+
+  @Override
+  public String getDivergence() {
+    return divergence;
+  }
+
+  /** Returns whether the store thread has a checkpoint to write. Any thread may call it. */
+  public boolean isWritingCheckpoint() {
+    synchronized (batchLock) {
+      return pending != null && !pending.result().isDone();
+    }
   }
 
   @Override
@@ -522,7 +542,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
               attempts);
       index.writeCheckpoint(batch, changes, postings, filingTimes, checkpoint);
     } catch (CorruptDataException exception) {
-      throw recordCorruption(exception);
+      throw markers.recordCorruption(exception);
     }
     durableAttempts = attempts;
     durableThrough = DeferredAttemptSet.getCompletePosition(attempts, batchThrough);
@@ -656,19 +676,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     try {
       return read.get();
     } catch (CorruptDataException exception) {
-      throw recordCorruption(exception);
+      throw markers.recordCorruption(exception);
     }
-  }
-
-  /** Leaves a marker, because the next start would not read the damaged data again. */
-  private CorruptDataException recordCorruption(CorruptDataException exception) {
-    try {
-      DurableFiles.replaceFile(
-          directory.resolve(CORRUPTION_FILE_NAME),
-          (exception.getMessage() + "\n").getBytes(StandardCharsets.UTF_8));
-    } catch (IOException markerFailure) {
-      exception.addSuppressed(markerFailure);
-    }
-    return exception;
   }
 }

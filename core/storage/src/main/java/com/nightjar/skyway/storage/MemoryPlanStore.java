@@ -28,6 +28,8 @@ public final class MemoryPlanStore implements PlanStore {
   private final DeferredAttemptSet deferredAttempts = new DeferredAttemptSet();
   private List<DeferredAttempt> requestedAttempts = List.of();
   private List<DeferredAttempt> durableAttempts = List.of();
+  private String divergence = "";
+  private long replacementPosition = Positions.ORIGIN;
   private StoreBase base = StoreBase.NONE;
   private StoreBase durableBase = StoreBase.NONE;
   private long through = Positions.ORIGIN;
@@ -58,6 +60,7 @@ public final class MemoryPlanStore implements PlanStore {
   public MemoryPlanStore copyDurableState() {
     MemoryPlanStore copy = new MemoryPlanStore(shardMap, shard);
     copy.setBase(durableBase);
+    copy.divergence = divergence;
     scanAppendedPlans(
         Positions.ORIGIN,
         durableAppendPosition,
@@ -205,7 +208,24 @@ public final class MemoryPlanStore implements PlanStore {
 
   /** Does nothing: a simulation erases its disks itself. */
   @Override
-  public void discardStore(String reason) {}
+  public void discardStore(String reason, long requiredPosition) {
+    replacementPosition = requiredPosition;
+  }
+
+  /** Returns the position of {@link #discardStore}, or the origin. */
+  public long getReplacementPosition() {
+    return replacementPosition;
+  }
+
+  @Override
+  public void markDiverged(String reason) {
+    divergence = reason;
+  }
+
+  @Override
+  public String getDivergence() {
+    return divergence;
+  }
 
   @Override
   public FilingTimes getFilingTimes() {

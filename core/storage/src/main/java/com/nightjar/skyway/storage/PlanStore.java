@@ -45,6 +45,12 @@ public interface PlanStore extends PlanHistory, PrunableStore {
   /** Starts making everything through the last {@link #advanceThrough} durable. */
   void requestCheckpoint();
 
+  /** Durably records that this store differs from those of its group. */
+  void markDiverged(String reason);
+
+  /** Returns the reason of {@link #markDiverged} in any earlier process, or an empty string. */
+  String getDivergence();
+
   /** Returns the position through which a crash loses no verdict. */
   long getDurableThrough();
 

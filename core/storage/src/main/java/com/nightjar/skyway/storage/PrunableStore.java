@@ -14,6 +14,9 @@ public interface PrunableStore {
   /** Returns the position through which the space of the removed plans is free. */
   long getFreedThrough();
 
-  /** Reports that no peer has the plans that this store lacks, so that it must be replaced. */
-  void discardStore(String reason);
+  /**
+   * Reports that no peer has the plans that this store lacks, so that it must be replaced by a copy
+   * that reaches {@code requiredPosition}.
+   */
+  void discardStore(String reason, long requiredPosition);
 }

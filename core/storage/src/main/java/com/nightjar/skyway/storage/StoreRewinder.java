@@ -66,6 +66,9 @@ public final class StoreRewinder {
   }
 
   private static void copyPrefix(DiskPlanStore source, DiskPlanStore target, long lastPosition) {
+    if (!source.getDivergence().isEmpty()) {
+      target.markDiverged(source.getDivergence());
+    }
     if (lastPosition > Positions.ORIGIN) {
       target.setBase(source.getBase());
     }

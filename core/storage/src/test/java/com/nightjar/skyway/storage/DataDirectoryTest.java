@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   private static final NodeIdentity IDENTITY =
@@ -78,6 +79,49 @@ class DataDirectoryTest {
       assertThat(directory.getLogDirectory()).doesNotExist();
       assertThat(root.resolve("corrupt-1/log/content")).hasContent("record");
     }
+  }
+
+  @Test
+  void setsOutdatedStoresAsideAndKeepsLog() throws IOException {
+    try (DataDirectory directory = DataDirectory.open(root, IDENTITY)) {
+      try (DiskPlanStore store = directory.openStore(1, _ -> {})) {
+        store.advanceThrough(5);
+        store.discardStore("it is too old", 7);
+      }
+      for (int startCount = 0; startCount < 2; startCount++) {
+        assertThat(OutdatedStores.setStoresAside(directory, new int[] {1})).isEqualTo(7);
+        try (DiskPlanStore store = directory.openStore(1, _ -> {})) {
+          assertThat(store.getAppendPosition()).isZero();
+        }
+      }
+      assertThat(directory.getLogDirectory().resolve("content")).hasContent("record");
+      assertThat(root.resolve("before-archive-1/store")).isDirectory();
+      assertThat(directory.hasDataSetAside()).isFalse();
+    }
+  }
+
+  @Test
+  void keepsDivergenceOfStore() throws IOException {
+    try (DataDirectory directory = DataDirectory.open(root, IDENTITY)) {
+      try (DiskPlanStore store = directory.openStore(1, _ -> {})) {
+        store.markDiverged("diverged: test");
+      }
+      try (DiskPlanStore store = directory.openStore(1, _ -> {})) {
+        assertThat(store.getDivergence()).isEqualTo("diverged: test");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\0\0\0", "\\uZZ", "format_version=3\ncluster_id=0000"})
+  void rewritesDamagedIdentityAndKeepsData(String content) throws IOException {
+    Files.writeString(root.resolve("identity.properties"), content);
+    DataDirectory.requireOwner(root, IDENTITY.clusterId(), IDENTITY.nodeName());
+    try (DataDirectory directory = DataDirectory.open(root, IDENTITY)) {
+      assertThat(directory.getLogDirectory().resolve("content")).hasContent("record");
+    }
+    assertRefusal(
+        new NodeIdentity(IDENTITY.clusterId(), "other", 1, IDENTITY.shardMap()), "another node");
   }
 
   @Test

@@ -107,12 +107,11 @@ class StorePruningTest {
   }
 
   @Test
-  void discardedStoreFailsTheNodeAndItsNextOpen() throws IOException {
+  void discardedStoreFailsTheNode() throws IOException {
     try (DiskPlanStore store = openStore("store")) {
-      store.discardStore("it is too old");
+      store.discardStore("it is too old", 7);
     }
     assertThat(failures).singleElement().asString().contains("it is too old");
-    assertThatThrownBy(() -> openStore("store")).isInstanceOf(CorruptDataException.class);
   }
 
   private void assertContent(

@@ -1,46 +1,47 @@
 package com.nightjar.skyway.lab;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Instant;
-import com.nightjar.skyway.model.Reservation;
-import org.junit.jupiter.api.Timeout;
-import com.nightjar.skyway.api.PlanStatus;
-import com.nightjar.skyway.api.LayoutStep;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.CellSet;
-import java.nio.file.Files;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import com.nightjar.skyway.storage.DurableFiles;
-import com.nightjar.skyway.storage.Directories;
-import java.util.concurrent.TimeUnit;
-import com.nightjar.skyway.api.ClusterLayouts;
-import org.junit.jupiter.api.io.TempDir;
-import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.api.RecoveryAnswer;
-import com.nightjar.skyway.api.RecoveryStatement;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.ErrorCode;
-import java.util.Map;
-import java.io.IOException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.RecoveryAnswer;
+import com.nightjar.skyway.api.RecoveryStatement;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.storage.Directories;
+import com.nightjar.skyway.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Lost disks and interrupted commands in the layout changes of real secure nodes. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 final class LayoutFaultClusterTest {
   private static final String NEW_NODES = "copy the cluster directory";
-  private static final ChangingCluster.Action INTERRUPT_COMMAND = () -> Thread.currentThread().interrupt();
+  private static final ChangingCluster.Action INTERRUPT_COMMAND =
+      () -> Thread.currentThread().interrupt();
 
   private final long startSeconds = Instant.now().getEpochSecond() + 3600;
- private final Window window = Window.ofSeconds(startSeconds, startSeconds + 60);
- @TempDir Path directory;
+  private final Window window = Window.ofSeconds(startSeconds, startSeconds + 60);
+  @TempDir Path directory;
   private ChangingCluster cluster;
   private String firstName;
 
@@ -64,10 +65,12 @@ final class LayoutFaultClusterTest {
     Directories.deleteTree(cluster.getDataDirectory(firstName));
 
     cluster.startNode(firstName);
-    assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation()).isEqualTo(1);
+    assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation())
+        .isEqualTo(1);
     String incarnation = readFirstAnswer("/v1/recovery", RecoveryAnswer.class).incarnation();
     try (SkywayClient client = connectToFirstNode()) {
-      assertThatThrownBy(() -> client.submitStatement(getFirstNode(), new RecoveryStatement.NewCluster(incarnation)))
+      assertThatThrownBy(() ->
+              client.submitStatement(getFirstNode(), new RecoveryStatement.NewCluster(incarnation)))
           .hasMessageContaining("has run before");
     }
     startAddedNodes();
@@ -87,7 +90,8 @@ final class LayoutFaultClusterTest {
     Files.move(directory.resolve("original"), copy);
 
     cluster.startNode(firstName);
-    assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation()).isEqualTo(1);
+    assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation())
+        .isEqualTo(1);
     cluster.waitUntilHealthy();
     assertThat(submitFlight("rival")).isEqualTo(PlanStatus.EXCLUDED);
   }
@@ -96,9 +100,33 @@ final class LayoutFaultClusterTest {
   void waitsForLayoutFileThatNodeCannotWrite() throws Exception {
     Path copy = directory.resolve("cluster-" + firstName);
     // Unlike permissions, a file at the path of the node's directory also stops root.
-    Files.createFile(copy.resolve("nodes", firstName, ClusterDirectory.open(copy).getClusterId().toString()));
-    addRegions(0, Map.of(NEW_NODES, this::startAddedNodes, "copy layout.json",
-        () -> Files.copy(cluster.clusterDirectory.resolve("layout.json"), copy.resolve("layout.json"))));
+    Files.createFile(
+        copy.resolve("nodes", firstName, ClusterDirectory.open(copy).getClusterId().toString()));
+    addRegions(
+        0,
+        Map.of(
+            NEW_NODES,
+            this::startAddedNodes,
+            "copy layout.json",
+            () ->
+                Files.copy(
+                    cluster.clusterDirectory.resolve("layout.json"), copy.resolve("layout.json"))));
+  }
+
+  @Test
+  void replacesLostNodeByOneWithItsAddress() throws Exception {
+    addRegions(0, Map.of(NEW_NODES, this::startAddedNodes));
+    String lostName = cluster.getName(2, 0);
+    cluster.getProcess(lostName).killProcess();
+    Path topology = cluster.writeTopology(1, 0, 1, 2);
+    Files.writeString(topology, Files.readString(topology).replace(lostName, "replacement"));
+    cluster.runLayoutCommand(
+        0,
+        Map.of(NEW_NODES, () -> cluster.startNode("replacement")),
+        "layout",
+        "change",
+        "--topology",
+        topology);
   }
 
   @Test
@@ -114,21 +142,31 @@ final class LayoutFaultClusterTest {
 
   @Test
   void plansOtherPartitionsAfterInterruptedChangeHasCompleted() throws Exception {
-    cluster.runLayoutCommand(1, Map.of("switching", INTERRUPT_COMMAND), "layout", "change", "--partitions", 2);
+    cluster.runLayoutCommand(
+        1, Map.of("switching", INTERRUPT_COMMAND), "layout", "change", "--partitions", 2);
     while (readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).successor() != null) {
       Thread.sleep(200);
     }
-    assertThat(runCommand("layout", "change", "--partitions", 2, "--dry-run")).isEqualTo("The change is complete.\n");
+    assertThat(runCommand("layout", "change", "--partitions", 2, "--dry-run"))
+        .isEqualTo("The change is complete.\n");
     runCommand("layout", "change", "--partitions", 1);
-    assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation()).isEqualTo(2);
+    assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation())
+        .isEqualTo(2);
   }
 
   private String runCommand(Object... words) throws IOException {
     return cluster.runLayoutCommand(0, Map.of(), words);
   }
 
-  private void addRegions(int expectedExitCode, Map<String, ChangingCluster.Action> actionsByText) throws IOException {
-    cluster.runLayoutCommand(expectedExitCode, actionsByText, "layout", "change", "--topology", cluster.writeTopology(1, 0, 1, 2));
+  private void addRegions(int expectedExitCode, Map<String, ChangingCluster.Action> actionsByText)
+      throws IOException {
+    cluster.runLayoutCommand(
+        expectedExitCode,
+        actionsByText,
+        "layout",
+        "change",
+        "--topology",
+        cluster.writeTopology(1, 0, 1, 2));
   }
 
   private void startAddedNodes() throws IOException {
@@ -158,10 +196,22 @@ final class LayoutFaultClusterTest {
 
   /** Submits a flight that fills one cell, in the same window at each call. */
   private PlanStatus submitFlight(String reference) throws IOException {
-    int capacity = cluster.openTarget().airspace().getConfig().defaultCapacity();
-    List<Reservation> reservations = List.of(new Reservation(CellSet.of(0x891f1d48177ffffL), 1, window));
+    int capacity = Math.toIntExact(cluster.openTarget().airspace().getConfig().defaultCapacity());
+    List<Reservation> reservations =
+        List.of(new Reservation(CellSet.of(0x891f1d48177ffffL), 1, window));
     try (SkywayClient client = connectToFirstNode()) {
-      return client.submitPlan(new Plan("administrator", reference, capacity, 60, false, reservations, List.of(), List.of())).status();
+      return client
+          .submitPlan(
+              new Plan(
+                  "administrator",
+                  reference,
+                  capacity,
+                  60,
+                  false,
+                  reservations,
+                  List.of(),
+                  List.of()))
+          .status();
     }
   }
 }

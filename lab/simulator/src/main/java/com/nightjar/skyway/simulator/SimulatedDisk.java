@@ -19,6 +19,7 @@ final class SimulatedDisk {
   private final Map<Integer, MemoryPlanStore> storesByPartition = new TreeMap<>();
   private long firstSequence = 1;
   private long durableSequence;
+  private long requiredPosition;
 
   SimulatedDisk(ReplicaConfig config) {
     for (int partition : config.shardMap().listShardPartitions(config.getShard())) {
@@ -70,7 +71,16 @@ final class SimulatedDisk {
     }
   }
 
+  /** Replaces the stores by empty ones, as a start does after one of them was discarded. */
+  void setStoresAside(SimulatedDisk emptyDisk) {
+    for (MemoryPlanStore store : storesByPartition.values()) {
+      requiredPosition = Math.max(requiredPosition, store.getReplacementPosition());
+    }
+    storesByPartition.putAll(emptyDisk.storesByPartition);
+  }
+
   void replayRecords(Sequencer sequencer) {
+    sequencer.requireStoredPosition(requiredPosition);
     long sequence = firstSequence;
     for (byte[] record : List.copyOf(records)) {
       sequencer.replayRecord(sequence++, ByteBuffer.wrap(record));
@@ -95,6 +105,7 @@ final class SimulatedDisk {
     SimulatedDisk copy = new SimulatedDisk(storesByPartition);
     copy.records.addAll(records);
     copy.firstSequence = firstSequence;
+    copy.requiredPosition = requiredPosition;
     copy.durableSequence = durableSequence;
     copy.dropUnsyncedWrites(random);
     return copy;

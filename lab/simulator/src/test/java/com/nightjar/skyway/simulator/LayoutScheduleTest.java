@@ -85,6 +85,20 @@ final class LayoutScheduleTest {
   }
 
   @Test
+  void successorIsHealthyOnlyAfterHandover() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    LayoutChange change = prepareChange(script, 3, 2);
+    script.loop.runFor(2 * SECOND_MICROS);
+    SimulatedProcess added =
+        Objects.requireNonNull(change.getSuccessor().getNodes().getLast().getProcess());
+    assertThat(added.getStatus().healthProblem()).isEqualTo("its layout is not in effect");
+
+    finishChange(script, change);
+
+    assertThat(added.getStatus().isHealthy()).isTrue();
+  }
+
+  @Test
   void successorCountsPlansOfPredecessor() {
     ScriptedCluster script = new ScriptedCluster(3, 1);
     long cell = script.getCell(0);

@@ -143,6 +143,15 @@ final class ReplicaScheduleTest {
     assertThat(diverging.cluster.getNodes())
         .map(SimulatedNode::isServing)
         .containsExactly(false, true, true, true, true);
+
+    diverging.getNode(0, 0).crashNode();
+    diverging.getNode(0, 4).crashNode();
+    diverging.getNode(0, 0).startNode();
+    for (int step = 0; step < 50; step++) {
+      diverging.loop.runFor(SECOND_MICROS / 10);
+      assertThat(diverging.getNode(0, 0).isServing()).isFalse();
+    }
+    assertThat(diverging.getNode(0, 0).getProcess().getStatus().detail()).startsWith("diverged");
   }
 
   @Test

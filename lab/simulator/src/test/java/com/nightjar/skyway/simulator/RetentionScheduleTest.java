@@ -97,8 +97,9 @@ final class RetentionScheduleTest {
     checkPromises();
   }
 
-  @Test
-  void nodeThatMissedArchivedPlansServesOnlyAfterItsDiskIsErased() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatMissedArchivedPlansServesOnlyWithNewStores(boolean keepsLog) {
     PlanId closure = submitPlan(createClosure(0, 0)).id();
     script.loop.runFor(6 * SECOND_MICROS);
     SimulatedNode absent = script.getNode(0, 2);
@@ -113,7 +114,11 @@ final class RetentionScheduleTest {
 
     assertThat(Objects.requireNonNull(absent.getProcess()).getStatus().detail())
         .contains("empty store");
-    eraseDisk(absent);
+    if (keepsLog) {
+      absent.crashNode();
+      absent.getDisk().setStoresAside(absent.createEmptyDisk());
+    }
+    eraseDisk(keepsLog ? script.getNode(0, 0) : absent);
     checkPromises();
   }
 

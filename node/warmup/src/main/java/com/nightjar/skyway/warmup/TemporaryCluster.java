@@ -94,7 +94,10 @@ final class TemporaryCluster {
             false,
             createLinkDelays(),
             NOPLogger.NOP_LOGGER);
-    runningNodes.put(node, NodeRuntime.start(settings, _ -> {}, /* isRejoining= */ false, /* mayHaveOutdatedLayout= */ false));
+    runningNodes.put(
+        node,
+        NodeRuntime.start(
+            settings, _ -> {}, /* isRejoining= */ false, /* mayHaveOutdatedLayout= */ false));
   }
 
   /** Stops the node without a handover, as in a crash. */

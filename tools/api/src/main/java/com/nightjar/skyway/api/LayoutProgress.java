@@ -7,12 +7,15 @@ import org.jspecify.annotations.Nullable;
  * One node's part in a layout change.
  *
  * @param node the answering node, which may have taken the address of a lost one
- * @param needsLayoutFile its cluster directory is read-only, and must get {@code layout.json} before the switch
+ * @param needsLayoutFile its cluster directory is read-only, and must get {@code layout.json}
+ *     before the switch
  * @param handoverAdmitted the switch to the successor is decided, so it cannot be aborted
  * @param successor null unless the node runs a replica of the successor
  */
 public record LayoutProgress(
-    String node, ClusterLayouts.Summary layouts, boolean needsLayoutFile,
+    String node,
+    ClusterLayouts.Summary layouts,
+    boolean needsLayoutFile,
     boolean handoverAdmitted,
     Usage usage,
     @Nullable Replica successor) {

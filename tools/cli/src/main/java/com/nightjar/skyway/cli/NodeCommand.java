@@ -1,12 +1,11 @@
 package com.nightjar.skyway.cli;
 
-import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
-
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
 import com.nightjar.skyway.server.runtime.LinuxScheduler;
 import com.nightjar.skyway.server.runtime.NodeRuntime;
 import com.nightjar.skyway.server.runtime.NodeSettings;
@@ -144,7 +143,8 @@ final class NodeCommand implements Callable<Integer> {
     if (flushIntervalMicros != null) {
       PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
     }
-    ClusterDirectory cluster = new NodeLayoutCopy(ClusterDirectory.open(clusterDirectory), nodeName).mergeIntoCluster();
+    ClusterDirectory cluster =
+        new NodeLayoutCopy(ClusterDirectory.open(clusterDirectory), nodeName).mergeIntoCluster();
     NodeDirectory directory = new NodeDirectory(dataDirectory);
     ClusterLayouts layouts = directory.readLayouts(cluster);
     Topology topology = layouts.requireNodeLayouts(nodeName).getFirst().topology();
@@ -171,7 +171,9 @@ final class NodeCommand implements Callable<Integer> {
     NodeRuntime node =
         NodeRuntime.start(
             settings,
-            isRecovering -> WarmUp.warmUpNode(settings, warmUpLimit, isRecovering), isRejoining, /* mayHaveOutdatedLayout= */ true);
+            isRecovering -> WarmUp.warmUpNode(settings, warmUpLimit, isRecovering),
+            isRejoining,
+            /* mayHaveOutdatedLayout= */ true);
 
     if (!isRejoining) {
       ThreadPriorities.startScanning();

@@ -43,6 +43,9 @@ final class DigestMonitor {
     this.health = health;
     this.outbox = outbox;
     this.counters = counters;
+    if (!store.getDivergence().isEmpty()) {
+      health.stopServing(store.getDivergence());
+    }
   }
 
   /** Reports and compares. The store has been advanced to {@code appliedPosition}. */
@@ -79,10 +82,13 @@ final class DigestMonitor {
     differingRegions.set(region, !isEqual);
     if (isEqual) {
       counters.incrementCounter(Counter.MATCHED_DIGESTS);
-    } else if (differingRegions.cardinality() > config.getRegionCount() / 2) {
-      health.stopServing(
-          "diverged: digest %s at position %s differs from a majority of regions; restart the node with an empty data directory"
-              .formatted(expected.formatDigest(), Positions.formatPosition(report.position())));
+    } else if (differingRegions.cardinality() > config.getRegionCount() / 2
+        && !health.hasFailed()) {
+      String reason =
+          "diverged: digest %s at position %s differs from a majority of regions; keep the data directory, and start the node with a new one"
+              .formatted(expected.formatDigest(), Positions.formatPosition(report.position()));
+      store.markDiverged(reason);
+      health.stopServing(reason);
     }
     return true;
   }

@@ -155,7 +155,7 @@ final class PartitionHealth {
 
   /** Returns whether reads from local state are allowed. */
   boolean isServing() {
-    return hasCaughtUp && failure.isEmpty();
+    return hasCaughtUp && !hasFailed();
   }
 
   /** Returns whether the partition serves, and has caught up after its last start or outage. */
@@ -168,7 +168,7 @@ final class PartitionHealth {
   }
 
   boolean hasFailed() {
-    return !failure.isEmpty();
+    return !failure.isEmpty() || report.replication().recovery().isSuperseded();
   }
 
   boolean hasMajority() {
@@ -188,7 +188,7 @@ final class PartitionHealth {
 
   /** Returns why the node does not serve, or an empty string. */
   String getDetail() {
-    if (hasCaughtUp || !failure.isEmpty()) {
+    if (isServing() || !failure.isEmpty()) {
       return failure;
     }
     String recoveryDetail = report.replication().recoveryDetail();

@@ -67,7 +67,7 @@ final class StorePruner {
                   Positions.formatPosition(engine.getAppliedPosition()),
                   Positions.formatPosition(sourceThrough));
       health.stopServing(reason);
-      store.discardStore(reason);
+      store.discardStore(reason, sourceThrough);
     }
     return false;
   }

@@ -111,11 +111,21 @@ public final class Sequencer {
     replicator.markDataLost();
   }
 
+  /** See {@link Replicator#requireStoredPosition}. */
+  public void requireStoredPosition(long position) {
+    replicator.requireStoredPosition(position);
+  }
+
   /** Starts recovery, once the partitions are loaded and the log is replayed. */
   public void startRecovery() {
     releasedPosition = registry.getMinimum(PartitionProgress::durablePosition);
     raiseOrigin();
+    reportHighestStore();
     replicator.startRecovery(releasedPosition);
+  }
+
+  private void reportHighestStore() {
+    replicator.setHighestStoredPosition(registry.getMaximum(PartitionProgress::appendPosition));
   }
 
   /** Handles a message from another thread of this node. */
@@ -176,6 +186,7 @@ public final class Sequencer {
       releasedPosition = durablePosition;
       replicator.releaseThrough(durablePosition);
     }
+    reportHighestStore();
     replicator.flushOutput();
     if (reportTimer.pollExpiry(nowMicros)) {
       exchangeReports();

@@ -276,6 +276,14 @@ public final class StatusRegistry {
     return minimum;
   }
 
+  public long getMaximum(ToLongFunction<PartitionProgress> getValue) {
+    long maximum = Long.MIN_VALUE;
+    for (int index = 0; index < progress.length(); index++) {
+      maximum = Math.max(maximum, getValue.applyAsLong(progress.get(index)));
+    }
+    return maximum;
+  }
+
   public boolean hasMajority() {
     return report.replication().hasMajority();
   }

@@ -1,10 +1,9 @@
 package com.nightjar.skyway.server.cluster;
 
-import java.nio.file.Path;
-
-import java.io.IOException;
-import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import java.io.IOException;
+import java.nio.file.Path;
 
 /**
  * A node's copy of its layouts in its cluster directory. It outlives the data directory, so an
@@ -36,6 +35,9 @@ public record NodeLayoutCopy(ClusterDirectory cluster, String nodeName) {
 
   /** The files of a restored cluster may be copied over these, so the path has the cluster's id. */
   private Path getDirectory() {
-    return cluster.getSecurityFiles().getNodeKey(nodeName).resolveSibling(cluster.getClusterId().toString());
+    return cluster
+        .getSecurityFiles()
+        .getNodeKey(nodeName)
+        .resolveSibling(cluster.getClusterId().toString());
   }
 }

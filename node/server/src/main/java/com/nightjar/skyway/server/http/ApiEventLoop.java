@@ -71,6 +71,15 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  /**
+   * A shutdown wakes only a thread that already blocks in its selector. Netty calls this method
+   * after it has announced that it will block, so no shutdown is missed.
+   */
+  @Override
+  protected boolean hasTasks() {
+    return super.hasTasks() || isShuttingDown();
+  }
+
   @Override
   protected void run() {
     ownThread = Thread.currentThread();

@@ -1,12 +1,8 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.server.transport.TransportConfig;
-
-import java.util.stream.IntStream;
-import com.nightjar.skyway.model.Topology;
-
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -18,6 +14,7 @@ import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.PeerTransport;
 import com.nightjar.skyway.server.transport.TrafficClass;
+import com.nightjar.skyway.server.transport.TransportConfig;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DiskPlanStore;
 import com.nightjar.skyway.storage.WriteAheadLog;
@@ -34,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's replica in one generation: its files, threads and peer connections. */
@@ -41,7 +39,8 @@ final class GenerationRuntime {
   private final Layout layout;
   private final ReplicaConfig config;
   private final FailureLatch failure;
-  private final PeerTransport transport; private final long transportId;
+  private final PeerTransport transport;
+  private final long transportId;
   private final DataDirectory dataDirectory;
   private final LoadedReplica replica;
   private final WorkerThreads workers;
@@ -63,7 +62,9 @@ final class GenerationRuntime {
     this.dataDirectory = dataDirectory;
     this.failure = failure;
     this.config = config;
-    TransportConfig transportConfig = configs.createTransportConfig(layout, config); transportId = transportConfig.transportId(); transport = new PeerTransport(transportConfig, listener);
+    TransportConfig transportConfig = configs.createTransportConfig(layout, config);
+    transportId = transportConfig.transportId();
+    transport = new PeerTransport(transportConfig, listener);
     replica = LoadedReplica.load(config, dataDirectory, transport, failure);
     transport.setLatePeerPredicate(this::isPeerLate);
     ClusterOrigin origin = configs.getOrigin(layout);
@@ -86,6 +87,17 @@ final class GenerationRuntime {
             log::isWriting,
             Duration.ofSeconds(3),
             Duration.ofSeconds(30)));
+    // A checkpoint is up to 64 MiB and several syncs, on a thread of low priority.
+    replica
+        .storesByPartition()
+        .forEach((partition, store) ->
+            stallDetectors.add(
+                new StallDetector(
+                    "the store of partition " + partition,
+                    store::getDurableAppendPosition,
+                    store::isWritingCheckpoint,
+                    Duration.ofSeconds(15),
+                    Duration.ofSeconds(120))));
     stallDetectors.add(protocolLoop.getThread().createStallDetector());
     stallDetectors.addAll(workers.createStallDetectors());
   }
@@ -101,9 +113,11 @@ final class GenerationRuntime {
     return layout;
   }
 
-  long getTransportId() { return transportId; }
+  long getTransportId() {
+    return transportId;
+  }
 
- QueuedReplicaService getService() {
+  QueuedReplicaService getService() {
     return service;
   }
 

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.ClusterLayouts;
-
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.replica.GenerationRouter;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -36,7 +35,7 @@ final class Generations {
   /** Oldest first. */
   private volatile List<GenerationRuntime> replicas;
 
- private boolean isStarted;
+  private boolean isStarted;
 
   /** Loads a replica of each layout. {@code lockListener} runs once a directory is locked. */
   Generations(
@@ -109,7 +108,9 @@ final class Generations {
       if (findReplica(layout.id()).isEmpty()) {
         GenerationRuntime successor = loadReplica(layout, /* isRecoveryForced= */ false, () -> {});
         connectSuccessor(successor);
-        if (isStarted) { successor.startReplica(apiWakeup); }
+        if (isStarted) {
+          successor.startReplica(apiWakeup);
+        }
         removeUnneededReplica(neededIds);
       }
     }

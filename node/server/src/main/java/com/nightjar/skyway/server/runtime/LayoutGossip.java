@@ -42,7 +42,7 @@ final class LayoutGossip {
   private final String nodeName;
   private final Supplier<ClusterLayouts> ownLayouts;
   private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
- private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
+  private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
 
   LayoutGossip(PeerListener listener, String nodeName, Supplier<ClusterLayouts> ownLayouts) {
     this.listener = listener;
@@ -70,7 +70,9 @@ final class LayoutGossip {
   /** Polls a member that does not take part in its group, unless its last poll is unfinished. */
   void pollAbsentMember(Topology.Node member, Consumer<ClusterLayouts> receiver) {
     if (!member.name().equals(nodeName) && polledAbsentNames.add(member.name())) {
-      var _ = startPoll(member, receiver).whenComplete((_, _) -> polledAbsentNames.remove(member.name()));
+      var _ =
+          startPoll(member, receiver)
+              .whenComplete((_, _) -> polledAbsentNames.remove(member.name()));
     }
   }
 

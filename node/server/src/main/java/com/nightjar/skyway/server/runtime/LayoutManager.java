@@ -1,23 +1,20 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
-import java.util.regex.Pattern;
-import java.io.InterruptedIOException;
-import com.nightjar.skyway.replication.ReplicationStatus;
-import java.io.UncheckedIOException;
 import com.nightjar.skyway.api.AnswerJson;
-import java.util.stream.Collectors;
-
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress.Stage;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.storage.DataDirectory;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -30,6 +27,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,8 @@ final class LayoutManager {
   /** A connection proves nothing before it is authenticated, so it delays a start only so long. */
   private static final Duration MAX_OFFER_WAIT = Duration.ofSeconds(30);
 
-  private static final Pattern LAYOUT_ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  private static final Pattern LAYOUT_ID =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
   /** How long the predecessor is kept for a minority that answers, but still copies from it. */
   private static final Duration MINORITY_TIMEOUT = Duration.ofSeconds(30);
@@ -70,8 +70,8 @@ final class LayoutManager {
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
   private final NodeLayoutCopy layoutCopy;
- private volatile long unknownGenerationNanos = System.nanoTime();
- private volatile ClusterLayouts layouts;
+  private volatile long unknownGenerationNanos = System.nanoTime();
+  private volatile ClusterLayouts layouts;
   private @Nullable UUID drainingSuccessorId;
   private long lastIncompleteNanos = System.nanoTime();
 
@@ -87,17 +87,20 @@ final class LayoutManager {
     this.settings = settings;
     this.failure = failure;
     this.api = api;
-    directory = new NodeDirectory(settings.dataDirectory()); layoutCopy = new NodeLayoutCopy(settings.cluster(), settings.nodeName());
+    directory = new NodeDirectory(settings.dataDirectory());
+    layoutCopy = new NodeLayoutCopy(settings.cluster(), settings.nodeName());
     DataDirectory.requireOwner(
         directory.root(), settings.cluster().getClusterId(), settings.nodeName());
     layouts = directory.readLayouts(settings.cluster());
     gossip = new LayoutGossip(listener, settings.nodeName(), this::getLayouts);
-    listener.setUnknownTransportListener(this::handleUnknownTransport); listener.setOfferReceiver(this::receiveOffer);
+    listener.setUnknownTransportListener(this::handleUnknownTransport);
+    listener.setOfferReceiver(this::receiveOffer);
     if (!directory.isInitialized()) {
       discoverLayouts();
     }
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
-    if (layouts.hasChanged()) { storeLayouts(layouts);
+    if (layouts.hasChanged()) {
+      storeLayouts(layouts);
     }
     generations =
         new Generations(
@@ -157,8 +160,6 @@ final class LayoutManager {
             POLL_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
   }
-
-  
 
   /** Returns whether a majority of each group of {@code successor} has reached {@code stage}. */
   boolean hasMajorities(Layout successor, Stage stage) {
@@ -224,14 +225,17 @@ final class LayoutManager {
           .logger()
           .atWarn()
           .addKeyValue("reason", error.toString())
-          .log("cannot record the layout in this node's cluster directory; copy layout.json into it");
+          .log(
+              "cannot record the layout in this node's cluster directory; copy layout.json into it");
     }
   }
 
   private void handleUnknownTransport(long transportId) {
     isPollRequested.set(true);
     // Generation 0 has the id 0, and supersedes none.
- if (transportId != 0 && generations.listReplicas().stream().noneMatch(replica -> replica.getTransportId() == transportId)) {
+    if (transportId != 0
+        && generations.listReplicas().stream()
+            .noneMatch(replica -> replica.getTransportId() == transportId)) {
       unknownGenerationNanos = System.nanoTime();
     }
   }
@@ -278,7 +282,9 @@ final class LayoutManager {
     }
     adoptLayouts(layouts.abandonSuccessors(listAbandonedIds()));
     for (GenerationRuntime replica : generations.listReplicas()) {
-      replica.listAbsentMembers().forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
+      replica
+          .listAbsentMembers()
+          .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
     // A healthy node without a change in progress asks nobody else.
     if (isPollRequested.getAndSet(false)
@@ -292,7 +298,9 @@ final class LayoutManager {
 
   /** Includes successors that only their new nodes know, which learn of the abort by gossip. */
   private Set<UUID> listAbandonedIds() {
-    return LayoutEdit.listAbandonedIds(generations.getService().getConfiguration(), layouts.current().id().toString()).stream()
+    return LayoutEdit.listAbandonedIds(
+            generations.getService().getConfiguration(), layouts.current().id().toString())
+        .stream()
         .filter(LAYOUT_ID.asMatchPredicate())
         .map(UUID::fromString)
         .collect(Collectors.toSet());

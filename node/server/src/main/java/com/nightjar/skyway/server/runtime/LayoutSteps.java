@@ -55,7 +55,10 @@ final class LayoutSteps implements LayoutService {
   public LayoutProgress readProgress() {
     ClusterLayouts layouts = getLayouts();
     return new LayoutProgress(
-        manager.getNodeName(), layouts.createSummary(), layouts.successor() != null && needsLayoutFile(layouts.successor()), layouts.successor() != null && isHandoverKnown(layouts.successor()),
+        manager.getNodeName(),
+        layouts.createSummary(),
+        layouts.successor() != null && needsLayoutFile(layouts.successor()),
+        layouts.successor() != null && isHandoverKnown(layouts.successor()),
         measureUsage(),
         generations
             .findReplica(layouts.findSuccessorId())
@@ -139,7 +142,8 @@ final class LayoutSteps implements LayoutService {
     try {
       return manager.getLayoutCopy().isRequiredFor(successor);
     } catch (IOException error) {
-      throw new RequestException(ErrorCode.UNAVAILABLE, "cannot read the cluster directory: " + error);
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "cannot read the cluster directory: " + error);
     }
   }
 

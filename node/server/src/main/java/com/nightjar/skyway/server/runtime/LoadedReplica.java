@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.runtime;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.WorkerLayout;
@@ -13,6 +11,7 @@ import com.nightjar.skyway.storage.CorruptDataException;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DiskPlanStore;
 import com.nightjar.skyway.storage.LogListener;
+import com.nightjar.skyway.storage.OutdatedStores;
 import com.nightjar.skyway.storage.Resources;
 import com.nightjar.skyway.storage.StoreRewinder;
 import com.nightjar.skyway.storage.WriteAheadLog;
@@ -21,13 +20,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +75,7 @@ record LoadedReplica(
       ReplicaConfig config, DataDirectory directory, PeerTransport transport, FailureLatch failure)
       throws IOException {
     int[] partitions = config.shardMap().listShardPartitions(config.getShard());
+    long requiredPosition = OutdatedStores.setStoresAside(directory, partitions);
     if (config.recovery().isForced()) {
       StoreRewinder.rewindStores(directory, partitions);
     }
@@ -108,6 +108,7 @@ record LoadedReplica(
                       Engines::createEngine))
               .toList();
       Sequencer sequencer = new Sequencer(config, environment, registry);
+      sequencer.requireStoredPosition(requiredPosition);
       AtomicBoolean isLogEmpty = new AtomicBoolean(true);
       LogObserver observer =
           new LogObserver(directory, new AtomicBoolean(), failure, new SyncProgress());
@@ -121,13 +122,20 @@ record LoadedReplica(
             WriteAheadLog.open(
                 directory.getLogDirectory(),
                 directory.getLogIdentity(),
-                (sequence, record) -> { isLogEmpty.set(false); sequencer.replayRecord(sequence, record); },
+                (sequence, record) -> {
+                  isLogEmpty.set(false);
+                  sequencer.replayRecord(sequence, record);
+                },
                 observer);
       }
 
       loads.forEach(LoadedReplica::requireSuccess);
-      if (directory.detectLostLog(isLogEmpty.get()) || directory.hasDataSetAside() || requiresLog(stores.values(), config)) { sequencer.markDataLost(); }
- environment.attachLog(log);
+      if (directory.detectLostLog(isLogEmpty.get())
+          || directory.hasDataSetAside()
+          || requiresLog(stores.values(), config)) {
+        sequencer.markDataLost();
+      }
+      environment.attachLog(log);
       return new LoadedReplica(
           environment, stores, sequencer, registry, workers, observer.syncProgress());
     } catch (IOException | RuntimeException error) {
@@ -143,7 +151,8 @@ record LoadedReplica(
 
   /** Returns whether a store has advanced beyond the origin, which takes a group that runs. */
   private static boolean requiresLog(Collection<DiskPlanStore> stores, ReplicaConfig config) {
-    return stores.stream().anyMatch(store -> store.getDurableAppendPosition() > config.recovery().originPosition());
+    return stores.stream()
+        .anyMatch(store -> store.getDurableAppendPosition() > config.recovery().originPosition());
   }
 
   /** The load's threads yield to other nodes on the machine. */
@@ -160,7 +169,11 @@ record LoadedReplica(
     }
   }
 
-  private record LogObserver(DataDirectory directory, AtomicBoolean hasSynced, FailureLatch failure, SyncProgress syncProgress)
+  private record LogObserver(
+      DataDirectory directory,
+      AtomicBoolean hasSynced,
+      FailureLatch failure,
+      SyncProgress syncProgress)
       implements LogListener {
     @Override
     public void onSynced(long sequence) {

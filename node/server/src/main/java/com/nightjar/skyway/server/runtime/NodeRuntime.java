@@ -38,7 +38,10 @@ public final class NodeRuntime {
   private final LayoutManager layoutManager;
 
   private NodeRuntime(
-      NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining, boolean mayHaveOutdatedLayout)
+      NodeSettings settings,
+      Consumer<BooleanSupplier> preparation,
+      boolean isRejoining,
+      boolean mayHaveOutdatedLayout)
       throws IOException {
     logger = settings.logger();
     configs = new NodeConfigs(settings);
@@ -56,7 +59,9 @@ public final class NodeRuntime {
     monitor.watchDisk();
     monitor.watchSecurityFiles(configs::reloadSecurityFiles);
     if (isRejoining) {
-      startListening(); layoutManager.startReplicas(); waitForRejoin();
+      startListening();
+      layoutManager.startReplicas();
+      waitForRejoin();
       isRecovering.set(false);
     }
     prepared.join();
@@ -69,7 +74,8 @@ public final class NodeRuntime {
     ApiConfig apiConfig = configs.createApiConfig(new LayoutSteps(layoutManager));
     api.startServer(
         () -> ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger));
-    if (!isRejoining) { layoutManager.startReplicas();
+    if (!isRejoining) {
+      layoutManager.startReplicas();
     }
   }
 
@@ -84,7 +90,10 @@ public final class NodeRuntime {
    * @param mayHaveOutdatedLayout false only if the caller knows that the layout has never changed
    */
   public static NodeRuntime start(
-      NodeSettings settings, Consumer<BooleanSupplier> preparation, boolean isRejoining, boolean mayHaveOutdatedLayout)
+      NodeSettings settings,
+      Consumer<BooleanSupplier> preparation,
+      boolean isRejoining,
+      boolean mayHaveOutdatedLayout)
       throws IOException {
     Logger logger = settings.logger();
     logger

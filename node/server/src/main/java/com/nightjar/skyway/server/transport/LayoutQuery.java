@@ -1,16 +1,14 @@
 package com.nightjar.skyway.server.transport;
 
-import java.util.function.Consumer;
-
 import com.nightjar.skyway.replica.MessageCategory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -25,11 +23,13 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A connection on which the accepting node sends one document, with its length first, and closes.
- * For an offer that document is empty, and the connecting node then sends its own. In a secure cluster both sides present their node certificates.
+ * For an offer that document is empty, and the connecting node then sends its own. In a secure
+ * cluster both sides present their node certificates.
  */
 final class LayoutQuery {
 
@@ -46,7 +46,8 @@ final class LayoutQuery {
     this.monitor = monitor;
   }
 
-  CompletableFuture<byte[]> sendQuery(PeerAddress peer, LayoutDocument kind, byte @Nullable [] offer) {
+  CompletableFuture<byte[]> sendQuery(
+      PeerAddress peer, LayoutDocument kind, byte @Nullable [] offer) {
     return CompletableFuture.supplyAsync(
             () -> new InetSocketAddress(peer.host(), peer.port()), Thread::startVirtualThread)
         .thenCompose(address -> connectSocket(address, peer.name(), kind, offer));
@@ -75,11 +76,13 @@ final class LayoutQuery {
   }
 
   private static ByteBuf encodeDocument(byte[] document) {
-    return Unpooled.wrappedBuffer(Unpooled.copyInt(document.length), Unpooled.wrappedBuffer(document));
+    return Unpooled.wrappedBuffer(
+        Unpooled.copyInt(document.length), Unpooled.wrappedBuffer(document));
   }
 
   private static ChannelHandler createDecoder() {
-    return new LengthFieldBasedFrameDecoder(MessageCategory.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    return new LengthFieldBasedFrameDecoder(
+        MessageCategory.MAX_MESSAGE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
   }
 
   private void prepareChannel(Channel channel, ChannelHandler... handlers) {
@@ -88,7 +91,8 @@ final class LayoutQuery {
     }
     channel
         .pipeline()
-        .addLast(handlers).addLast(
+        .addLast(handlers)
+        .addLast(
             new ChannelInboundHandlerAdapter() {
               @Override
               public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
@@ -127,12 +131,17 @@ final class LayoutQuery {
   private final class AnswerHandler extends SimpleChannelInboundHandler<ByteBuf> {
     private final String peerName;
     private final LayoutDocument kind;
- private final byte @Nullable [] offer;
+    private final byte @Nullable [] offer;
     private final CompletableFuture<byte[]> answer;
 
-    AnswerHandler(String peerName, LayoutDocument kind, byte @Nullable [] offer, CompletableFuture<byte[]> answer) {
+    AnswerHandler(
+        String peerName,
+        LayoutDocument kind,
+        byte @Nullable [] offer,
+        CompletableFuture<byte[]> answer) {
       this.peerName = peerName;
-      this.kind = kind; this.offer = offer;
+      this.kind = kind;
+      this.offer = offer;
       this.answer = answer;
     }
 
@@ -141,9 +150,7 @@ final class LayoutQuery {
       var _ =
           context.writeAndFlush(
               new Preamble(kind.getTransportId(), TrafficClass.BULK, tls != null).encode());
-      context
-          .pipeline()
-          .addFirst(createDecoder());
+      context.pipeline().addFirst(createDecoder());
       if (tls != null) {
         context.pipeline().addFirst(tls.createHandler(true, Thread::startVirtualThread));
       }

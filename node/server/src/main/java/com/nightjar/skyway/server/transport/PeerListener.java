@@ -1,8 +1,5 @@
 package com.nightjar.skyway.server.transport;
 
-import java.util.function.LongConsumer;
-import java.util.function.Consumer;
-
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,7 +18,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -40,7 +39,7 @@ public final class PeerListener implements AutoCloseable {
   private final LayoutQuery layoutQuery;
   private volatile Function<LayoutDocument, byte[]> layoutSource = _ -> new byte[0];
   private volatile Consumer<byte[]> offerReceiver = _ -> {};
- private volatile LongConsumer unknownTransportListener = _ -> {};
+  private volatile LongConsumer unknownTransportListener = _ -> {};
 
   /** {@code tls} is null in an insecure cluster. */
   public PeerListener(@Nullable PeerTls tls, Logger logger) {
@@ -138,7 +137,11 @@ public final class PeerListener implements AutoCloseable {
   }
 
   void answerLayoutQuery(Channel channel, LayoutDocument kind) {
-    if (kind == LayoutDocument.OFFER) { layoutQuery.receiveOffer(channel, offerReceiver); } else { layoutQuery.answerQuery(channel, layoutSource.apply(kind)); }
+    if (kind == LayoutDocument.OFFER) {
+      layoutQuery.receiveOffer(channel, offerReceiver);
+    } else {
+      layoutQuery.answerQuery(channel, layoutSource.apply(kind));
+    }
   }
 
   boolean isSecure() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -69,6 +70,17 @@ final class ApiEventLoopsTest {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
       socket.close();
     }
+  }
+
+  @Test
+  void stopsIfShutdownBeginsJustBeforeLoopBlocks() throws Exception {
+    AtomicReference<Runnable> pollEndAction = new AtomicReference<>();
+    ApiEventLoops loops = new ApiEventLoops(1, 0, () -> pollEndAction.get().run());
+    pollEndAction.set(() -> {
+      var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    });
+    loops.execute(() -> {});
+    assertThat(loops.terminationFuture().await(30, TimeUnit.SECONDS)).isTrue();
   }
 
   @Test

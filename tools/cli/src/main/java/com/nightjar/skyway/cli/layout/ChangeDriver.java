@@ -1,9 +1,5 @@
 package com.nightjar.skyway.cli.layout;
 
-import java.util.HexFormat;
-import java.nio.file.Path;
-import java.util.stream.Collectors;
-
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutChange;
@@ -14,8 +10,10 @@ import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Takes a cluster through a layout change. Each round derives the next step from the nodes'
@@ -39,17 +38,18 @@ final class ChangeDriver {
   private final ClusterLayouts layouts;
   private final Layout successor;
   private final FounderSelector founders;
- private final PrintWriter output;
+  private final PrintWriter output;
 
   /** The reports of the nodes that have answered in this round. */
   private Map<String, LayoutProgress> progressByNode = Map.of();
 
-  ChangeDriver(LayoutCalls calls, ClusterLayouts layouts, Path clusterDirectory, PrintWriter output) {
+  ChangeDriver(
+      LayoutCalls calls, ClusterLayouts layouts, Path clusterDirectory, PrintWriter output) {
     this.calls = calls;
     this.layouts = layouts;
     this.successor = Objects.requireNonNull(layouts.successor());
     this.founders = new FounderSelector(clusterDirectory, successor.id());
- this.output = output;
+    this.output = output;
   }
 
   /** Returns once every answering node has deleted the predecessor. */
@@ -100,7 +100,8 @@ final class ChangeDriver {
     return waitForNewNodes()
         .or(this::prepareNodes)
         .or(this::startGroups)
-        .or(this::waitForCopies).or(this::waitForLayoutFiles)
+        .or(this::waitForCopies)
+        .or(this::waitForLayoutFiles)
         .or(this::drainLeavingNodes)
         .or(this::submitHandover);
   }
@@ -143,11 +144,15 @@ final class ChangeDriver {
         continue;
       }
       Map<String, String> incarnationsByNode =
-          members.stream().collect(Collectors.toMap(Topology.Node::name, node -> getRecovery(node).incarnation()));
+          members.stream()
+              .collect(
+                  Collectors.toMap(Topology.Node::name, node -> getRecovery(node).incarnation()));
       Set<String> founderNames = founders.selectFounders(names, incarnationsByNode);
       members.stream().filter(node -> founderNames.contains(node.name())).forEach(recipients::add);
       if (founderNames.isEmpty()) {
-        names.stream().filter(name -> !incarnationsByNode.containsKey(name)).forEach(missingNames::add);
+        names.stream()
+            .filter(name -> !incarnationsByNode.containsKey(name))
+            .forEach(missingNames::add);
       }
     }
     if (recipients.isEmpty()) {
@@ -216,10 +221,14 @@ final class ChangeDriver {
       }
       return Optional.of(new Wait("switching", "the handover is decided"));
     } catch (RequestException error) {
-      return waitAfterError("repeating the handover", error); } }
+      return waitAfterError("repeating the handover", error);
+    }
+  }
 
   private static Optional<Wait> waitAfterError(String stage, RequestException error) {
-    if (!LayoutCalls.isTransient(error)) { throw error; }
+    if (!LayoutCalls.isTransient(error)) {
+      throw error;
+    }
     return Optional.of(new Wait(stage, String.valueOf(error.getMessage())));
   }
 
@@ -232,13 +241,18 @@ final class ChangeDriver {
   }
 
   private List<String> listMemberNames(int shard) {
-    return successor.topology().nodes().stream().filter(node -> node.shard() == shard).map(Topology.Node::name).toList();
+    return successor.topology().nodes().stream()
+        .filter(node -> node.shard() == shard)
+        .map(Topology.Node::name)
+        .toList();
   }
 
   /** Returns whether a member of the successor has no replica with an incarnation yet. */
   private boolean isLoading(LayoutProgress progress) {
     return successor.hasNode(progress.node())
-        && !testReplica(progress, replica -> HexFormat.fromHexDigitsToLong(replica.recovery().incarnation()) != 0);
+        && !testReplica(
+            progress,
+            replica -> HexFormat.fromHexDigitsToLong(replica.recovery().incarnation()) != 0);
   }
 
   private List<Topology.Node> listRunningMembers(int shard) {

@@ -1,16 +1,16 @@
 package com.nightjar.skyway.cli.layout;
 
-import java.util.TreeMap;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.nightjar.skyway.storage.DurableFiles;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.UUID;
 import com.nightjar.skyway.api.AnswerJson;
-import java.nio.file.Path;
+import com.nightjar.skyway.storage.DurableFiles;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the command stores in the cluster directory for a later run of the same change.
@@ -20,7 +20,10 @@ import java.util.Map;
  * @param founders by node name, the incarnations that may be told that their group is new
  */
 record ChangeRecord(
-    UUID successorId, boolean rebalance, @Nullable Integer partitions, Map<String, String> founders) {
+    UUID successorId,
+    boolean rebalance,
+    @Nullable Integer partitions,
+    Map<String, String> founders) {
   private static final String FILE_NAME = "layout-change.json";
 
   /** Returns nothing if the change to {@code successorId} began with another directory. */

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.cli.layout;
 
-import java.util.Map;
-
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.CorridorAdditions;
@@ -25,6 +23,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -95,7 +94,8 @@ final class ChangeRequest {
   }
 
   ChangeRecord createRecord(UUID successorId) {
-    return new ChangeRecord(successorId, isRebalanceRequested, partitions.getPartitionsPerShard(), Map.of());
+    return new ChangeRecord(
+        successorId, isRebalanceRequested, partitions.getPartitionsPerShard(), Map.of());
   }
 
   /** Returns whether the successor in {@code layouts} has all that the options request. */
@@ -105,10 +105,15 @@ final class ChangeRequest {
         LayoutChange.compareLayouts(current, Objects.requireNonNull(layouts.successor()));
     return readTopology(current).equals(change.topology())
         && Set.copyOf(readAdditions(current)).equals(Set.copyOf(change.addedCorridors()))
-   && (!requestsNewMap() || ChangeRecord.readRecord(clusterDirectory, change.id()).filter(this::matchesMapOptions).isPresent()); }
+        && (!requestsNewMap()
+            || ChangeRecord.readRecord(clusterDirectory, change.id())
+                .filter(this::matchesMapOptions)
+                .isPresent());
+  }
 
   private boolean matchesMapOptions(ChangeRecord record) {
-    return (record.rebalance() || !isRebalanceRequested) && Objects.equals(record.partitions(), partitions.getPartitionsPerShard());
+    return (record.rebalance() || !isRebalanceRequested)
+        && Objects.equals(record.partitions(), partitions.getPartitionsPerShard());
   }
 
   private boolean requestsNewMap() {

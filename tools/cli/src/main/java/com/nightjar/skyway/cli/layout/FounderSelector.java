@@ -1,17 +1,18 @@
 package com.nightjar.skyway.cli.layout;
 
-import java.util.List;
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.Optional;
-import java.util.UUID;
-import java.util.Set;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 
 /**
  * Selects the members of a successor's group that may be told that it is new. An unused majority
- * alone proves nothing: one of its disks may have been erased after it ran with the missing members.
+ * alone proves nothing: one of its disks may have been erased after it ran with the missing
+ * members.
  */
 record FounderSelector(Path clusterDirectory, UUID successorId) {
   /**

@@ -63,7 +63,12 @@ final class LayoutCalls {
 
   /** Returns the reports of those {@code nodes} that answer, by name. */
   Map<String, LayoutProgress> readProgress(List<Topology.Node> nodes) {
-    Map<String, LayoutProgress> progressByNode = callNodes( nodes, node -> client.callNode(node, LayoutStep.PATH + "/progress", null, LayoutProgress.class), LayoutCalls::isTransient);
+    Map<String, LayoutProgress> progressByNode =
+        callNodes(
+            nodes,
+            node ->
+                client.callNode(node, LayoutStep.PATH + "/progress", null, LayoutProgress.class),
+            LayoutCalls::isTransient);
     progressByNode.entrySet().removeIf(entry -> !entry.getKey().equals(entry.getValue().node()));
     return progressByNode;
   }

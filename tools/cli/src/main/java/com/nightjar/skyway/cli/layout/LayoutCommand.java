@@ -56,7 +56,10 @@ public final class LayoutCommand {
           return;
         }
         LayoutReport.printChange(layouts, output);
-        SpaceCheck.checkChange(layouts, calls.readProgress(layouts.current().topology().nodes())); if (!isDryRun) { request.createRecord(layouts.successor().id()).writeRecord(directory.getPath()); }
+        SpaceCheck.checkChange(layouts, calls.readProgress(layouts.current().topology().nodes()));
+        if (!isDryRun) {
+          request.createRecord(layouts.successor().id()).writeRecord(directory.getPath());
+        }
       } else if (request.matchesSuccessor(layouts, directory.getPath())) {
         output.println("This change is already in progress.");
         LayoutReport.printChange(layouts, output);
@@ -89,7 +92,8 @@ public final class LayoutCommand {
         recordResult(directory, layouts, false, "No change is in progress.");
         return;
       }
-      new ChangeDriver(calls, layouts, directory.getPath(), spec.commandLine().getOut()).driveAbort();
+      new ChangeDriver(calls, layouts, directory.getPath(), spec.commandLine().getOut())
+          .driveAbort();
       recordResult(
           directory,
           layouts.abandonSuccessors(Set.of(successorId)),

@@ -100,11 +100,20 @@ final class DebuggedNode implements AutoCloseable {
 
   /** Suspends the log thread in its next write. */
   void stallLogWrites() {
+    suspendThreadIn("SegmentWriter", "writeFrame");
+  }
+
+  /** Suspends the store thread in its next checkpoint. */
+  void stallCheckpoints() {
+    suspendThreadIn("DiskPlanStore", "writeCheckpoint");
+  }
+
+  private void suspendThreadIn(String storageClassName, String methodName) {
     Method method =
         machine
-            .classesByName("com.nightjar.skyway.storage.SegmentWriter")
+            .classesByName("com.nightjar.skyway.storage." + storageClassName)
             .getFirst()
-            .methodsByName("writeFrame")
+            .methodsByName(methodName)
             .getFirst();
     EventRequest breakpoint =
         machine.eventRequestManager().createBreakpointRequest(method.location());

@@ -42,6 +42,15 @@ final class NodeStallTest {
     }
   }
 
+  @Test
+  void reportsStalledStore(@TempDir Path directory) throws Exception {
+    try (var node = new DebuggedNode(directory)) {
+      node.waitForHealth(200, "serving");
+      node.stallCheckpoints();
+      node.waitForHealth(503, "the store of partition 0 has stalled");
+    }
+  }
+
   /** Each exit takes about 30 s, so one test has both nodes. */
   @Test
   void reportsStallAndExitsWithStalledDiskOrThread(

@@ -1,15 +1,15 @@
 package com.nightjar.skyway.cli.layout;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.UUID;
-import java.nio.file.Path;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class FounderSelectorTest {
   private final UUID successorId = new UUID(1, 1);
@@ -43,6 +43,7 @@ final class FounderSelectorTest {
 
   /** Each call stands for a new run of the command. */
   private Set<String> selectFounders(Map<String, String> incarnationsByNode) {
-    return new FounderSelector(directory, successorId).selectFounders(List.of("a", "b", "c"), incarnationsByNode);
+    return new FounderSelector(directory, successorId)
+        .selectFounders(List.of("a", "b", "c"), incarnationsByNode);
   }
 }

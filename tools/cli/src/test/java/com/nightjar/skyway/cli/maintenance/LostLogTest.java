@@ -1,14 +1,14 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.storage.Directories;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import org.junit.jupiter.api.Timeout;
-import java.nio.file.Path;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node whose log is gone must not take its group for a new one. */
 @Timeout(300)
@@ -37,7 +37,14 @@ final class LostLogTest {
               assertThat(recovery.voting()).isFalse();
               return recovery.detail().contains("--force-recovery");
             });
-        assertThat(TestCluster.runCommand(1, "cluster", "bootstrap", "--cluster", clusterDirectory.getPath(), "--no-session"))
+        assertThat(
+                TestCluster.runCommand(
+                    1,
+                    "cluster",
+                    "bootstrap",
+                    "--cluster",
+                    clusterDirectory.getPath(),
+                    "--no-session"))
             .contains("has run before");
         cluster.nodes.stopAllNodes();
       }

@@ -82,9 +82,11 @@ final class TestCluster implements AutoCloseable {
   /** Creates an insecure cluster of one node with two partitions. */
   static ClusterDirectory createPartitionedCluster(Path directory)
       throws IOException, GeneralSecurityException {
- return createPartitionedCluster(directory, 2); }
+    return createPartitionedCluster(directory, 2);
+  }
 
-  static ClusterDirectory createPartitionedCluster(Path directory, int partitionCount) throws IOException, GeneralSecurityException {
+  static ClusterDirectory createPartitionedCluster(Path directory, int partitionCount)
+      throws IOException, GeneralSecurityException {
     Airspace airspace = new Airspace(AirspaceConfig.DEFAULT);
     return ClusterDirectory.create(
         directory.resolve("cluster"),

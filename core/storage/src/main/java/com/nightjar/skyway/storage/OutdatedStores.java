@@ -1,0 +1,73 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.Positions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets aside a node's closed stores once one of them ends inside the cluster's archive. The log
+ * stays, because it may hold the last copy of an acknowledged plan.
+ */
+public final class OutdatedStores {
+  private static final String ORIGINALS_PREFIX = "before-archive-";
+
+  /** Holds a position. It is first written into the outdated store, and then beside the log. */
+  private static final String FILE_NAME = "required-position";
+
+  private OutdatedStores() {}
+
+  /**
+   * Returns the position that the new stores must reach by copying before the log's entries, which
+   * continue the earlier stores, may be decided.
+   */
+  public static long setStoresAside(DataDirectory directory, int[] partitions) throws IOException {
+    Path stateFile = directory.getLogDirectory().resolveSibling(FILE_NAME);
+    // A marked store moves last, so that the next start completes an interrupted move.
+    List<Path> stores =
+        IntStream.of(partitions)
+            .mapToObj(directory::getStoreDirectory)
+            .filter(Files::exists)
+            .sorted(Comparator.comparing(OutdatedStores::isMarked))
+            .toList();
+    if (!stores.isEmpty() && isMarked(stores.getLast())) {
+      DurableFiles.replaceFile(stateFile, Files.readAllBytes(stores.getLast().resolve(FILE_NAME)));
+      Path target = directory.findUnusedPath(ORIGINALS_PREFIX);
+      DurableFiles.createDirectory(target);
+      for (Path store : stores) {
+        DurableFiles.renameFile(store, target.resolve(store.getFileName()));
+      }
+      LoggerFactory.getLogger(OutdatedStores.class)
+          .warn("The stores end inside the archive; moved them to {}", target);
+    }
+    return Files.exists(stateFile) ? readPosition(stateFile) : Positions.ORIGIN;
+  }
+
+  static void markStore(Path storeDirectory, long requiredPosition) throws IOException {
+    DurableFiles.replaceFile(storeDirectory.resolve(FILE_NAME), encodePosition(requiredPosition));
+  }
+
+  private static boolean isMarked(Path storeDirectory) {
+    return Files.exists(storeDirectory.resolve(FILE_NAME));
+  }
+
+  private static byte[] encodePosition(long position) {
+    ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(position);
+    return buffer.putInt(DurableFiles.computeChecksum(buffer, 0, Long.BYTES)).array();
+  }
+
+  private static long readPosition(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    long position = ByteBuffer.wrap(Arrays.copyOf(content, Long.BYTES)).getLong();
+    if (!Arrays.equals(content, encodePosition(position))) {
+      throw new CorruptDataException(file, "its checksum does not match");
+    }
+    return position;
+  }
+}

@@ -1,0 +1,50 @@
+package com.nightjar.skyway.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The files in a store's directory that record a fault for later processes. */
+record StoreMarkers(Path directory) {
+  private static final String CORRUPTION_FILE_NAME = "corruption.txt";
+  private static final String DIVERGENCE_FILE_NAME = "diverged.txt";
+
+  CorruptDataException recordCorruption(CorruptDataException exception) {
+    try {
+      writeMarker(CORRUPTION_FILE_NAME, String.valueOf(exception.getMessage()));
+    } catch (IOException markerFailure) {
+      exception.addSuppressed(markerFailure);
+    }
+    return exception;
+  }
+
+  void requireNoCorruption() {
+    Path file = directory.resolve(CORRUPTION_FILE_NAME);
+    if (Files.exists(file)) {
+      throw new CorruptDataException(directory, "an earlier read failed, see " + file);
+    }
+  }
+
+  void recordDivergence(String reason) {
+    try {
+      writeMarker(DIVERGENCE_FILE_NAME, reason);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Returns the recorded reason, or an empty string. */
+  String readDivergence() throws IOException {
+    Path file = directory.resolve(DIVERGENCE_FILE_NAME);
+    return Files.exists(file)
+        ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip()
+        : "";
+  }
+
+  private void writeMarker(String fileName, String text) throws IOException {
+    DurableFiles.replaceFile(
+        directory.resolve(fileName), (text + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+}

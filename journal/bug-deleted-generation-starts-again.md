@@ -1,0 +1,20 @@
+# An erased node starts a deleted generation again
+
+Reports: layout 1, layout 8
+Status: fixed
+
+An independent tester (a model) of layout changes found it. After one region grew to three, the first node lost its disk, made a first start of the
+deleted generation, and booked a full cell again. A node whose peers were all replaced while it was down never learned the layout.
+
+The node's cluster directory still described the first layout, and it asked only the nodes of that layout.
+
+Each node now copies its layouts into its cluster directory. Where that is read-only, and the original regions would be no majority, the command waits for
+`layout.json` before the switch. Any knowledge of a change rules out a first start of generation 0, and `cluster bootstrap` is refused in later generations.
+For a machine that is rebuilt from its original files, members offer their layouts to absent members, and a starting node waits while an unknown generation
+connects. docs/protocol.md lists every path to a first start with its proof.
+
+`LayoutFaultClusterTest` has a test for each of the three mechanisms.
+
+A start beside no running majority takes 1 s longer. The peer protocol has a new document, and the systemd unit a writable directory. Members poll each absent
+member twice a second; that cost was not measured. A node with only its original files that is also cut off from all added nodes sees exactly what a new
+cluster sees, so no rule can stop it. It ends that generation when the first offer arrives.

@@ -1,0 +1,23 @@
+# A forced recovery never resumes, or discards the survivor
+
+Reports: recovery 2, recovery 3, known 15
+Status: fixed
+
+An independent tester (a model) of recovery found the first two. With the option on the survivors only, as documented, the empty majority waited for ever.
+With it on all nodes, the empty ones started an empty history if the survivor was over 2 s late, and the survivor's message advised erasing it. It was known
+that a survivor without the option could differ from the others.
+
+The option ended only the node's own recovery, accepted any majority, and nothing tied a disk to the history that continued.
+
+- A forced voter reports the incarnations that answered it, and those recover from it alone.
+- With a member missing, a forced quorum needs a member with data. It waits for every member that has once answered with data.
+- It also waits for a survivor with uneven stores until that has the option too, and names it.
+- A witness that missed the forced recovery and holds anything above the new origin ignores all frames, and sends no snapshot. It used to join unless the logs conflicted.
+- Every message and page now says to keep such a directory.
+
+A C++ model of one stream, outside the tree, started from the end of a forced recovery. Five exhaustive searches of 3 and 4 members, with one or two further
+restarts on intact, old or empty disks, found no violation. Letting *any* empty member recover from a forced voter lost a committed entry in it. So a member
+that restarts before it votes needs f + 1 voters, or another forced start. The other rules were not modelled.
+
+`ForcedQuorumTest` shows all of it; known 15 was reproduced only there. Frames have a new mask and flag. A disk that missed a forced recovery now always needs the
+documented new directory, unless it ends at or below the origin. A store without a log is not a witness, so only the digests check it.

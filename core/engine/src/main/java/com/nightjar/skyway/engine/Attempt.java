@@ -11,6 +11,9 @@ public interface Attempt {
   /** Returns the zones that {@link Engine#addAttempt} was given. */
   int[] getZones();
 
+  /** Returns the result of {@link FootprintSize#estimateExcessBytes}. */
+  long getExcessBytes();
+
   /** Returns whether the attempt has been deferred, also if it has an outcome by now. */
   boolean isDeferred();
 }

@@ -2,6 +2,7 @@ package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.TrackedAttempt.Phase;
 import com.nightjar.skyway.engine.index.PlanTable;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -24,6 +25,7 @@ final class AttemptScheduler {
    */
   private static final int MAX_BLOCKED_SHARED_COUNT = 24;
 
+  private final Airspace airspace;
   private final PlanDirectory directory;
   private final ChangeLog changes;
   private final EnginePositions positions;
@@ -47,6 +49,7 @@ final class AttemptScheduler {
   private final ArrayDeque<TrackedAttempt> suspendedAttempts = new ArrayDeque<>();
 
   AttemptScheduler(
+      Airspace airspace,
       PlanDirectory directory,
       ChangeLog changes,
       EnginePositions positions,
@@ -57,6 +60,7 @@ final class AttemptScheduler {
       Evaluator evaluator,
       int sliceCost) {
     this.sliceCost = sliceCost;
+    this.airspace = airspace;
     this.directory = directory;
     this.changes = changes;
     this.positions = positions;
@@ -76,9 +80,16 @@ final class AttemptScheduler {
     int handle = retention.addRow(plan.id(), operatorHash, position, preamble.latestEndSeconds());
 
     TrackedAttempt attempt =
-        new TrackedAttempt(position, plan, preamble.replaces(), handle, zones, isShared);
+        new TrackedAttempt(
+            position,
+            plan,
+            preamble.replaces(),
+            handle,
+            zones,
+            isShared,
+            FootprintSize.estimateExcessBytes(plan, airspace));
     directory.attempts.setAttempt(handle, attempt);
-    statistics.recordAdded();
+    statistics.recordAdded(attempt);
     if (plan.id().isChange()) {
       attempt.candidateRuleMask = Evaluator.ALL_RULES;
       attempt.path = Evidence.Path.RESIDUE;
@@ -180,7 +191,7 @@ final class AttemptScheduler {
     }
     directory.plans.dropRow(attempt.handle);
     directory.attempts.setAttempt(attempt.handle, null);
-    statistics.recordDropped();
+    statistics.recordDropped(attempt);
     if (attempt.hasSibling) {
       readyAttempts.addAll(directory.listUndecidedAttempts(attempt.plan.id()));
     }
@@ -208,7 +219,7 @@ final class AttemptScheduler {
       queues.decidedDeferred.add(attempt);
     }
     directory.plans.setFlag(attempt.handle, PlanTable.Flag.DECIDED);
-    statistics.recordDecided(plan, attempt.dependencyDepth);
+    statistics.recordDecided(attempt, plan);
     if (isReported) {
       listener.onDecided(attempt, plan);
     }

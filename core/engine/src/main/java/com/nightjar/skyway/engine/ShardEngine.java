@@ -82,6 +82,7 @@ final class ShardEngine implements Engine {
         new Evaluator(config, resources, capacities, changes, certificates, guard);
     scheduler =
         new AttemptScheduler(
+            airspace,
             directory,
             changes,
             positions,

@@ -12,19 +12,23 @@ final class StatisticsRecorder {
   private final long[] hyperedgeSizes = new long[Integer.SIZE];
   private final long[] dependencyDepths = new long[Integer.SIZE];
   private long undecidedCount;
+  private long undecidedBytes;
 
-  void recordAdded() {
+  void recordAdded(Attempt attempt) {
+    undecidedBytes += attempt.getExcessBytes();
     undecidedCount++;
   }
 
-  void recordDropped() {
+  void recordDropped(Attempt attempt) {
+    undecidedBytes -= attempt.getExcessBytes();
     undecidedCount--;
   }
 
-  void recordDecided(DecidedPlan plan, int dependencyDepth) {
+  void recordDecided(TrackedAttempt attempt, DecidedPlan plan) {
+    undecidedBytes -= attempt.getExcessBytes();
     undecidedCount--;
     pathCounts[plan.evidence().path().ordinal()]++;
-    addSample(dependencyDepths, dependencyDepth);
+    addSample(dependencyDepths, attempt.dependencyDepth);
     Conflict conflict = plan.verdict().conflict();
     if (conflict != null) {
       addSample(hyperedgeSizes, conflict.core().size() + 1);
@@ -40,6 +44,7 @@ final class StatisticsRecorder {
         rowCount,
         byteCount,
         freeByteCount,
+        undecidedBytes,
         copyHistogram(hyperedgeSizes),
         copyHistogram(dependencyDepths));
   }

@@ -57,6 +57,7 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   final List<PlanId> targets;
   final boolean isShared;
   final int[] zones;
+  private final long excessBytes;
 
   /** A row of one of the targets when the attempt arrived. It saves lookups of the id. */
   int targetHandle = PlanTable.NO_HANDLE;
@@ -117,7 +118,9 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
       List<PlanId> targets,
       int handle,
       int[] zones,
-      boolean isShared) {
+      boolean isShared,
+      long excessBytes) {
+    this.excessBytes = excessBytes;
     this.position = position;
     this.plan = plan;
     this.handle = handle;
@@ -139,6 +142,11 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   @Override
   public int[] getZones() {
     return zones;
+  }
+
+  @Override
+  public long getExcessBytes() {
+    return excessBytes;
   }
 
   @Override

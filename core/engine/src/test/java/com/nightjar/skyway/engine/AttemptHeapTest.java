@@ -18,7 +18,7 @@ class AttemptHeapTest {
     PriorityQueue<TrackedAttempt> expected = new PriorityQueue<>();
     for (int handle = 0; handle < 3000; handle++) {
       TrackedAttempt attempt =
-          new TrackedAttempt(random.nextInt(100), plan, List.of(), handle, new int[0], false);
+          new TrackedAttempt(random.nextInt(100), plan, List.of(), handle, new int[0], false, 0);
       heap.addAttempt(attempt);
       expected.add(attempt);
       while (!expected.isEmpty() && random.nextInt(10) < (handle / 1000 == 1 ? 7 : 2)) {

@@ -8,7 +8,9 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.MemoryLevel;
+import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.Query;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What nodes report and refuse when disks fill or the majority is lost. */
@@ -48,6 +50,39 @@ final class HealthScheduleTest {
 
     setDiskLevel(2, MemoryLevel.NORMAL);
     assertAdmitted(script.createFlight(1, cell));
+  }
+
+  @Test
+  void refusesPlansBehindBrokenLinkToFullDisk() {
+    setDiskLevel(1, MemoryLevel.FULL);
+    setDiskLevel(2, MemoryLevel.FULL);
+    Set<Integer> link = Set.of(node.getIndex(), script.getNode(0, 2).getIndex());
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, category) ->
+            category == MessageCategory.WORKER && link.contains(sender) && link.contains(receiver));
+    script.loop.runFor(5_000_000);
+
+    assertRefused(node, script.createFlight(1, cell));
+  }
+
+  @Test
+  void refusesCrossingPlanWhileRegionsNodeOfFullShardIsDown() {
+    Plan crossing = script.createFlight(1, cell, script.getCell(1));
+    int fullShard = cell < script.getCell(1) ? 1 : 0;
+    for (int region = 0; region < 3; region++) {
+      script
+          .getNode(fullShard, region)
+          .getProcess()
+          .getRegistry()
+          .publishOwnDiskLevel(MemoryLevel.FULL);
+    }
+    script.getNode(fullShard, 0).crashNode();
+    SimulatedNode homeNode = script.getNode(1 - fullShard, 0);
+    script.loop.runFor(5_000_000);
+
+    assertRefused(homeNode, crossing);
   }
 
   @Test

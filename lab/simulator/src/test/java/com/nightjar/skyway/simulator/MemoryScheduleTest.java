@@ -10,21 +10,27 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.MemoryLevel;
+import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.Submission;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** One node of shard 0 has a smaller heap than all others. */
 final class MemoryScheduleTest {
   private static final long DAY_SECONDS = 86_400;
+  private static final long BURST_LIMIT_BYTES = 2 << 20;
 
   private final ScriptedCluster script = new ScriptedCluster(3, 2);
   private final SimulatedNode node = script.getNode(0, 0);
@@ -131,6 +137,97 @@ final class MemoryScheduleTest {
 
     assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, cell))))
         .isEqualTo(Status.ADMITTED);
+  }
+
+  @Test
+  void refusesReservationsBehindBrokenLinkUntilFullNodeStops() {
+    limitIndexToPercent(97);
+    Set<Integer> link = Set.of(node.getIndex(), smallNode.getIndex());
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, _) -> link.contains(sender) && link.contains(receiver));
+    script.loop.runFor(15 * SECOND_MICROS);
+
+    assertRefused(node, script.createFlight(1, cell));
+
+    smallNode.crashNode();
+    script.loop.runFor(11 * SECOND_MICROS);
+    assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, cell))))
+        .isEqualTo(Status.ADMITTED);
+  }
+
+  @Test
+  void keepsIndexNearLimitInBurstOfLargePlans() {
+    script.cluster.getNodes().forEach(other -> restartWithLimit(other, BURST_LIMIT_BYTES));
+
+    for (int index = 0; index < 1500; index++) {
+      script.sendPlan(script.getNode(0, index % 3), createRecurringBooking(index, List.of()));
+    }
+    script.loop.runFor(5 * SECOND_MICROS);
+
+    assertThat(getStatus(smallNode).engine().livePlanCount()).isGreaterThan(3);
+    assertThat(getStatus(smallNode).engine().indexBytes()).isLessThan(BURST_LIMIT_BYTES);
+  }
+
+  /** The plans are stamped ahead, so the small node indexes none before the last is sent. */
+  @Test
+  void countsLargePlansOfLargerNodeBeforeTheyAreIndexed() {
+    restartWithLimit(smallNode, BURST_LIMIT_BYTES);
+    long session =
+        Positions.createPosition(script.cluster.getUnixMicros() + 3 * SECOND_MICROS / 2, 0);
+
+    for (int index = 0; index < 100; index++) {
+      script
+          .simulator
+          .getHistory()
+          .submitPlan(node, createRecurringBooking(index, List.of()), session, 10_000, _ -> {});
+      script.loop.runFor(10_000);
+    }
+
+    assertRefused(node, createRecurringBooking(0, List.of()));
+  }
+
+  @Test
+  void countsFootprintsOfDeferredPlans() {
+    script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
+    for (int shard = 0; shard < 2; shard++) {
+      script.sendPlan(script.getNode(shard, 0), script.createFlight(1, cell, script.getCell(1)));
+    }
+    script.loop.runFor(SECOND_MICROS);
+    List<Reservation> contested = flight.reservations();
+
+    // Each holds 600 buckets, but has only about 6 KB.
+    for (int index = 0; index < 400; index++) {
+      script.sendPlan(node, createRecurringBooking(index, contested));
+      script.loop.runFor(20_000);
+    }
+
+    assertThat(script.awaitError(script.sendPlan(node, createRecurringBooking(0, contested))))
+        .isEqualTo(ErrorCode.OVERLOADED);
+    Plan independent =
+        script.createPlan(1, List.of(new Reservation(CellSet.of(cell), 0b10, WINDOW)), List.of());
+    assertThat(script.awaitStatus(script.sendPlan(node, independent))).isEqualTo(Status.ADMITTED);
+  }
+
+  /** Reserves one slot in each of 600 hours. No two of 120 consecutive indexes conflict. */
+  private Plan createRecurringBooking(int index, List<Reservation> otherReservations) {
+    List<Reservation> reservations = new ArrayList<>(otherReservations);
+    for (int hour = 1; hour <= 600; hour++) {
+      reservations.add(
+          new Reservation(
+              CellSet.of(cell),
+              1L << index / 60 % 2,
+              WINDOW.shiftWindow(TimeUnit.MINUTES.toNanos(60L * hour + index % 60))));
+    }
+    return script.createPlan(otherReservations.isEmpty() ? 1 : 2, reservations, List.of());
+  }
+
+  private void restartWithLimit(SimulatedNode target, long limitBytes) {
+    target.setIndexLimit(limitBytes);
+    target.crashNode();
+    script.simulator.startCluster();
+    script.loop.runFor(SECOND_MICROS);
   }
 
   @Test

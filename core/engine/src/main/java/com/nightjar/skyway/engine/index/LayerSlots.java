@@ -23,7 +23,7 @@ public final class LayerSlots {
     return Math.ceilDiv(layerCount, BAND_LAYER_COUNT);
   }
 
-  static long getLayerMask(int band) {
+  public static long getLayerMask(int band) {
     return ((1L << BAND_LAYER_COUNT) - 1) << (band * BAND_LAYER_COUNT);
   }
 

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.replica.admission;
 
 import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.message.PeerMessage;
@@ -12,8 +11,6 @@ import com.nightjar.skyway.replication.ReplicationStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,57 +19,42 @@ import org.jspecify.annotations.Nullable;
  * majority. A minority that fills up only loses itself. See journal/node-health.md.
  */
 public final class DiskLimit {
-  private static final long ANNOUNCEMENT_INTERVAL_MICROS = 100_000;
   private static final long ANNOUNCEMENT_TIMEOUT_MICROS = 2_000_000;
-
-  private record Announcement(MemoryLevel level, long expiryMicros) {}
 
   private final ReplicaConfig config;
   private final Topology topology;
   private final StatusRegistry registry;
-  private final Outbox outbox;
-  private final IntervalTimer timer = new IntervalTimer(ANNOUNCEMENT_INTERVAL_MICROS);
-
-  /** Nobody announces NORMAL. A node of another shard announces the level of its group. */
-  private final Map<Integer, Announcement> announcementsByNode = new TreeMap<>();
+  private final LevelExchange exchange;
 
   public DiskLimit(ReplicaConfig config, StatusRegistry registry, Outbox outbox) {
     this.config = config;
     this.topology = config.topology();
     this.registry = registry;
-    this.outbox = outbox;
+    exchange =
+        new LevelExchange(
+            config, registry, outbox, ANNOUNCEMENT_TIMEOUT_MICROS, PeerMessage.DiskReport::new);
   }
 
-  public void recordLevel(int nodeIndex, MemoryLevel level) {
-    announcementsByNode.put(
-        nodeIndex,
-        new Announcement(level, registry.getMonotonicMicros() + ANNOUNCEMENT_TIMEOUT_MICROS));
+  public LevelExchange getExchange() {
+    return exchange;
   }
 
   /** Announces and publishes the levels. Called periodically. */
   public void updateLevels(long nowMicros) {
-    if (!timer.pollExpiry(nowMicros)) {
-      return;
-    }
-    announcementsByNode.values().removeIf(announcement -> announcement.expiryMicros() < nowMicros);
-    for (int region = 0; region < config.getRegionCount(); region++) {
-      announceLevel(config.getPeerNode(region), registry.getOwnDiskLevel());
-    }
-    List<MemoryLevels.NodeLevel> levels = new ArrayList<>();
+    MemoryLevel ownLevel = registry.getOwnDiskLevel();
+    exchange.recordLevel(config.nodeIndex(), ownLevel);
+    List<MemoryLevels.NodeLevel> levels = new ArrayList<>(exchange.listLevels());
+    levels.removeIf(level -> level.node().shard() == config.getShard());
     MemoryLevels.NodeLevel groupLevel = findGroupLevel();
     if (groupLevel != null) {
-      levels.add(groupLevel);
-      for (int shard = 0; shard < topology.getShardCount(); shard++) {
-        announceLevel(topology.getNodeIndex(shard, config.getRegion()), groupLevel.level());
-      }
+      levels.addFirst(groupLevel);
     }
-    announcementsByNode.forEach((nodeIndex, announcement) -> {
-      if (topology.getShard(nodeIndex) != config.getShard()) {
-        levels.add(
-            new MemoryLevels.NodeLevel(topology.nodes().get(nodeIndex), announcement.level()));
-      }
-    });
     registry.publishDiskLevels(new MemoryLevels(levels));
+    // A node that is cut off from its group cannot speak for it.
+    exchange.announceLevels(
+        ownLevel,
+        groupLevel != null && registry.hasMajority() ? groupLevel.level() : MemoryLevel.NORMAL,
+        nowMicros);
   }
 
   /**
@@ -84,25 +66,12 @@ public final class DiskLimit {
         .filter(region -> streams.get(region).isOwnerTimely())
         .map(config::getPeerNode)
         .mapToObj(nodeIndex ->
-            new MemoryLevels.NodeLevel(topology.nodes().get(nodeIndex), getLevel(nodeIndex)))
+            new MemoryLevels.NodeLevel(
+                topology.nodes().get(nodeIndex), exchange.getLevel(nodeIndex)))
         .sorted(Comparator.comparing(MemoryLevels.NodeLevel::level))
         .limit(config.getRegionCount() / 2 + 1)
         .filter(level -> level.level() != MemoryLevel.NORMAL)
         .max(Comparator.comparing(MemoryLevels.NodeLevel::level))
         .orElse(null);
-  }
-
-  private MemoryLevel getLevel(int nodeIndex) {
-    if (nodeIndex == config.nodeIndex()) {
-      return registry.getOwnDiskLevel();
-    }
-    Announcement announcement = announcementsByNode.get(nodeIndex);
-    return announcement == null ? MemoryLevel.NORMAL : announcement.level();
-  }
-
-  private void announceLevel(int nodeIndex, MemoryLevel level) {
-    if (level != MemoryLevel.NORMAL && nodeIndex != config.nodeIndex()) {
-      outbox.sendToNode(nodeIndex, new PeerMessage.DiskReport(level));
-    }
   }
 }

@@ -43,4 +43,9 @@ final class IndexThreshold {
     isReached = usedBytes >= capacityBytes - (isReached ? limitBytes / HYSTERESIS_DIVISOR : 0);
     return isReached;
   }
+
+  /** Returns what further plans can take. Free memory counts half, as it serves only some sizes. */
+  long getHeadroomBytes(long allocatedBytes, long freeBytes) {
+    return Math.max(limitBytes - allocatedBytes, (capacityBytes - allocatedBytes + freeBytes) / 2);
+  }
 }

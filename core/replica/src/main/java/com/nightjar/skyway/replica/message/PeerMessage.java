@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.message;
 
+import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.PlanPage;
@@ -43,11 +44,10 @@ public sealed interface PeerMessage extends WireMessage {
               new MessageCodec.Type<>(Ping.class, reader -> new Ping(reader.readInt())),
               new MessageCodec.Type<>(Pong.class, reader -> new Pong(reader.readInt())),
               new MessageCodec.Type<>(
-                  DiskReport.class,
-                  reader -> new DiskReport(reader.readElement(List.of(MemoryLevel.values())))),
+                  DiskReport.class, reader -> new DiskReport(LevelAnnouncement.readFrom(reader))),
               new MessageCodec.Type<>(
                   MemoryReport.class,
-                  reader -> new MemoryReport(reader.readElement(List.of(MemoryLevel.values()))))));
+                  reader -> new MemoryReport(LevelAnnouncement.readFrom(reader)))));
 
   /** Addresses a message to one of the receiver's partitions. */
   record ForPartition(int partition, PartitionMessage message) implements PeerMessage {
@@ -117,20 +117,44 @@ public sealed interface PeerMessage extends WireMessage {
     }
   }
 
-  /** The sender's memory level or, to another shard, the highest of its shard group. */
-  record MemoryReport(MemoryLevel level) implements PeerMessage {
-    @Override
+  /**
+   * A node's level or, in another shard, that of its shard group. Other nodes may relay it.
+   *
+   * @param startNonce identifies the node's process
+   * @param sequence rises with each announcement of that process
+   */
+  record LevelAnnouncement(int nodeIndex, long startNonce, long sequence, MemoryLevel level) {
+    static LevelAnnouncement readFrom(BinaryReader reader) {
+      return new LevelAnnouncement(
+          reader.readInt(),
+          reader.readLong(),
+          reader.readVarint(),
+          reader.readElement(List.of(MemoryLevel.values())));
+    }
+
     @SuppressWarnings("EnumOrdinal") // The ordinals are the wire format.
-    public void writeTo(BinaryWriter writer) {
-      writer.writeVarint(level.ordinal());
+    void writeTo(BinaryWriter writer) {
+      writer
+          .writeVarint(nodeIndex)
+          .writeLong(startNonce)
+          .writeVarint(sequence)
+          .writeVarint(level.ordinal());
     }
   }
 
-  /** The sender's disk level or, to another shard, that of its shard group. */
-  record DiskReport(MemoryLevel level) implements PeerMessage {
+  /** Announces which plans fit in memory. */
+  record MemoryReport(LevelAnnouncement announcement) implements PeerMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
-      new MemoryReport(level).writeTo(writer);
+      announcement.writeTo(writer);
+    }
+  }
+
+  /** Announces which plans fit on disk. */
+  record DiskReport(LevelAnnouncement announcement) implements PeerMessage {
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      announcement.writeTo(writer);
     }
   }
 }

@@ -83,11 +83,11 @@ final class DeferredAttempts {
     }
     store.getDeferredAttempts().removeAttempt(attempt.getPosition(), attempt.getPlan().id());
     tally.removeDeferredAttempt(attempt);
-    backlog.removeDeferredEntry(attempt.getPlan().content().length);
+    backlog.removeDeferredEntry(attempt);
   }
 
   private void trackAttempt(Attempt attempt) {
     tally.deferAttempt(attempt);
-    backlog.addDeferredEntry(attempt.getPlan().content().length);
+    backlog.addDeferredEntry(attempt);
   }
 }

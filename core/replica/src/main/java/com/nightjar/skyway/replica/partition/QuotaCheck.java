@@ -34,6 +34,7 @@ final class QuotaCheck {
   private final EngineReader engine;
   private final Supplier<EngineStatistics> getNodeStatistics;
   private final Counters counters;
+  private final InFlightBudget inFlightBudget;
   private final IntervalTimer updateTimer = new IntervalTimer(UPDATE_INTERVAL_MICROS);
   private long maxBytes = Long.MAX_VALUE;
 
@@ -47,10 +48,19 @@ final class QuotaCheck {
     this.engine = engine;
     this.getNodeStatistics = getNodeStatistics;
     this.counters = counters;
+    inFlightBudget = new InFlightBudget(config, getNodeStatistics);
   }
 
-  /** Raises {@link RequestException} if {@code plan} exceeds a quota of its operator. */
-  void requireQuota(EncodedPlan plan, long nowMicros) {
+  /**
+   * Raises {@link RequestException} if {@code plan} exceeds a quota of its operator, or this
+   * partition's share of the free memory.
+   */
+  void chargePlan(PendingPlan plan) {
+    requireQuota(plan.submit.plan(), plan.startMicros);
+    inFlightBudget.chargePlan(plan);
+  }
+
+  private void requireQuota(EncodedPlan plan, long nowMicros) {
     if (updateTimer.pollExpiry(nowMicros)) {
       EngineStatistics statistics = getNodeStatistics.get();
       // Freed memory counts half, because it serves only requests of some sizes.

@@ -84,9 +84,10 @@ final class SubmissionGate {
           ErrorCode.OVERLOADED,
           "the plan depends on an undecided one or needs a long evaluation, and too many such plans wait; the plan is not saved");
     }
-    quotas.requireQuota(submit.plan(), nowMicros);
+    PendingPlan plan = new PendingPlan(submit, nowMicros);
+    quotas.chargePlan(plan);
     waitingCount++;
-    return new PendingPlan(submit, nowMicros);
+    return plan;
   }
 
   void releasePlan() {
@@ -121,7 +122,7 @@ final class SubmissionGate {
             + " is full; the plan is not saved");
   }
 
-  private static boolean mayUseReserve(Plan plan) {
+  static boolean mayUseReserve(Plan plan) {
     return plan.reservations().isEmpty() || plan.isEmergency();
   }
 }

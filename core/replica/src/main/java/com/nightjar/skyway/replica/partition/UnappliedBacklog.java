@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.partition;
 
+import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.model.Positions;
 import java.util.TreeMap;
 
@@ -27,6 +28,7 @@ final class UnappliedBacklog {
   private long entryCount;
   private long byteCount;
   private long deferredByteCount;
+  private long deferredFootprintBytes;
 
   void addEntry(long position, int payloadBytes) {
     long entryBytes = (long) ENTRY_OVERHEAD_BYTES + payloadBytes;
@@ -54,12 +56,14 @@ final class UnappliedBacklog {
     return entryCount;
   }
 
-  void addDeferredEntry(int payloadBytes) {
-    deferredByteCount += getDeferredBytes(payloadBytes);
+  void addDeferredEntry(Attempt attempt) {
+    deferredByteCount += getDeferredBytes(attempt);
+    deferredFootprintBytes += attempt.getExcessBytes();
   }
 
-  void removeDeferredEntry(int payloadBytes) {
-    deferredByteCount -= getDeferredBytes(payloadBytes);
+  void removeDeferredEntry(Attempt attempt) {
+    deferredByteCount -= getDeferredBytes(attempt);
+    deferredFootprintBytes -= attempt.getExcessBytes();
   }
 
   /** Returns whether this node must append no more entries. */
@@ -69,11 +73,11 @@ final class UnappliedBacklog {
 
   /** Returns whether the rest of the memory is reserved for plans that will not be deferred. */
   boolean isDeferralLimitReached() {
-    return deferredByteCount > MAX_BYTES / 4;
+    return deferredByteCount + deferredFootprintBytes > MAX_BYTES / 4;
   }
 
   /** The store has a second copy of the payload. */
-  private static long getDeferredBytes(int payloadBytes) {
-    return ENTRY_OVERHEAD_BYTES + 2L * payloadBytes;
+  private static long getDeferredBytes(Attempt attempt) {
+    return ENTRY_OVERHEAD_BYTES + 2L * attempt.getPlan().content().length;
   }
 }

@@ -3,7 +3,6 @@ package com.nightjar.skyway.replica.worker;
 import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.replica.IntervalTimer;
-import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadOnlyGuard;
@@ -154,7 +153,8 @@ public final class Worker {
    * Passes on a batch from another node. Only {@link WorkerLayout#NETWORK_WORKER} gets this call.
    */
   public void receiveBatch(int senderNode, byte[] batch) {
-    Objects.requireNonNull(memory).recordSender(senderNode);
+    Objects.requireNonNull(memory).getExchange().recordSender(senderNode);
+    Objects.requireNonNull(disk).getExchange().recordSender(senderNode);
     try {
       dispatcher.dispatchBatch(senderNode, batch);
     } catch (MalformedDataException _) {
@@ -251,10 +251,10 @@ public final class Worker {
             Objects.requireNonNull(follower).receiveResponse(response);
         case PeerMessage.DelayReport report ->
             Objects.requireNonNull(delays).receiveReport(senderNode, report);
-        case PeerMessage.DiskReport(MemoryLevel level) ->
-            Objects.requireNonNull(disk).recordLevel(senderNode, level);
-        case PeerMessage.MemoryReport(MemoryLevel level) ->
-            Objects.requireNonNull(memory).recordLevel(senderNode, level);
+        case PeerMessage.DiskReport report ->
+            Objects.requireNonNull(disk).getExchange().receiveAnnouncement(report.announcement());
+        case PeerMessage.MemoryReport report ->
+            Objects.requireNonNull(memory).getExchange().receiveAnnouncement(report.announcement());
       }
     } catch (MalformedDataException _) {
       counters.incrementCounter(Counter.MALFORMED_MESSAGES);

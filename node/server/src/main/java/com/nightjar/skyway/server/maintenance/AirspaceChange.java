@@ -154,7 +154,10 @@ final class AirspaceChange {
 
   /** A new corridor has no constraints yet, so only an extended one can invalidate a plan. */
   private void checkActivePlans(History history) throws IOException {
-    SerialRule rule = new SerialRule(newAirspace);
+    // The plans fit the replicated capacities, which may exceed those of the file.
+    SerialRule rule =
+        new SerialRule(
+            new Airspace(newAirspace.getConfig().withCapacities(Integer.MAX_VALUE, List.of())));
     for (DecidedPlan decided : listAffectedPlans(history)) {
       Plan plan = decided.plan().decodePlan();
       // Without its targets an amendment is no longer exempt from a freeze.

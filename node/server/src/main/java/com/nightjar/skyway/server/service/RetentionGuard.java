@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanValidator;
@@ -13,12 +14,15 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RetentionEdit;
+import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -128,6 +132,7 @@ final class RetentionGuard {
   private CompletableFuture<Void> checkKeptPlans(RequestContext context, ArchivedRange range) {
     ReadBound bound = ReadBound.ofExact(range.through());
     List<PlanId> keptIds = new ArrayList<>();
+    Map<PlanId, Long> flightPositionById = new HashMap<>();
     return replica
         .scanKeys(
             context,
@@ -139,6 +144,9 @@ final class RetentionGuard {
                 requireKept(
                     range, replacement.id(), replacement.position(), "replaces a kept plan");
               }
+              if (!record.decided().plan().decodePlan().reservations().isEmpty()) {
+                flightPositionById.put(record.decided().getId(), record.getPosition());
+              }
               return keptIds.add(record.decided().getId());
             })
         .thenCompose(_ ->
@@ -148,7 +156,34 @@ final class RetentionGuard {
                 PlanFilter.ByInactiveTarget::new,
                 bound,
                 createKeptCheck(range, "names a kept plan")))
+        .thenCompose(_ -> checkAmendments(context, range, flightPositionById))
         .thenAccept(_ -> {});
+  }
+
+  /**
+   * An amendment within what a flight holds can be filed at any time. No index finds those that
+   * another rule has refused, so this reads all plans above a kept flight that were not admitted.
+   */
+  private CompletableFuture<Boolean> checkAmendments(
+      RequestContext context, ArchivedRange range, Map<PlanId, Long> flightPositionById) {
+    long after = flightPositionById.values().stream().reduce(range.through(), Math::min);
+    Predicate<PlanRecord> keptCheck = createKeptCheck(range, "names a kept plan");
+    return Futures.visitAll(
+        List.of(Status.EXCLUDED, Status.QUARANTINED).iterator(),
+        status ->
+            replica.scanListing(
+                context,
+                new Query.Listing(
+                    new PlanFilter.ByFields(null, status, null, null),
+                    after,
+                    range.through(),
+                    ReplicaCalls.STEP_PLAN_COUNT,
+                    /* omitsArchived= */ true),
+                ReadBound.ofExact(range.through()),
+                record ->
+                    PlanCodec.decodePreamble(record.decided().plan().content()).replaces().stream()
+                            .noneMatch(flightPositionById::containsKey)
+                        || keptCheck.test(record)));
   }
 
   private static Predicate<PlanRecord> createKeptCheck(ArchivedRange range, String reason) {

@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Verdict;
 import java.io.IOException;
@@ -58,6 +59,26 @@ class AirspaceChangeTest {
             Evidence.EMPTY));
 
     assertThat(findRefusal(createConfig(5, 12, NETWORK))).contains("skyway config airspace");
+    assertThat(findRefusal(EXTENDED)).isNull();
+  }
+
+  @Test
+  void extendsCorridorOverFlightsThatNeedRaisedCapacity() throws IOException {
+    RuleEdit edit = new RuleEdit(8L, List.of(), CellSet.of(), List.of(), List.of(), null);
+    List<Reservation> reservations =
+        List.of(new Reservation(CellSet.of(FREE_CELL), 1, TestHistory.WINDOW));
+    for (Plan plan :
+        List.of(
+            new ConfigurationChange(0, edit).toPlan("authority", "raise"),
+            new Plan("acme", "large", 8, 60, false, reservations, List.of(), List.of()))) {
+      history.plans.add(
+          new DecidedPlan(
+              PlanCodec.encodePlan(plan, history.getAirspace()),
+              ++history.through,
+              Verdict.ADMITTED,
+              Evidence.EMPTY));
+    }
+
     assertThat(findRefusal(EXTENDED)).isNull();
   }
 

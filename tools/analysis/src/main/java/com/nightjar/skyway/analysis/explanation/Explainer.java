@@ -231,6 +231,7 @@ public final class Explainer {
     boolean isNoise = conflict.rule() == Rule.NOISE;
     long total = 0;
     int flightCount = 0;
+    boolean hasDefaultNoise = false;
     long limit =
         isNoise || !isCapacityKnown
             ? Footprint.NO_LIMIT
@@ -239,7 +240,9 @@ public final class Explainer {
     boolean needsOpen =
         members.stream().anyMatch(member -> getFootprint(member).getDemand(conflict).needsOpen());
     for (PlanId member : members) {
-      CellDemand demand = getFootprint(member).getDemand(conflict);
+      Footprint memberFootprint = getFootprint(member);
+      CellDemand demand = memberFootprint.getDemand(conflict);
+      hasDefaultNoise |= demand.load() > 0 && memberFootprint.getPlan().noiseDb() == Noise.UNSTATED;
       total += demand.load();
       flightCount += Long.signum(demand.load());
       long memberLimit = needsOpen ? demand.getOrdinaryLimit() : demand.limit();
@@ -251,6 +254,13 @@ public final class Explainer {
     if (!isNoise && total <= limit) {
       return "the load of %s, %s, exceeded the cell's capacity at that time"
           .formatted(formatCount(flightCount, "flight"), formatCount(total, "unit"));
+    }
+    if (isNoise && hasDefaultNoise && !isCapacityKnown) {
+      // A reconfiguration may have lowered default_noise_db too.
+      return "the noise of %s exceeded the cap of %d dB"
+          .formatted(
+              formatCount(flightCount, "flight"),
+              findLimitDb(getFootprint(Objects.requireNonNull(limitSource)), conflict));
     }
     if (isNoise
         && footprint.getPlan().noiseDb() == Noise.UNSTATED

@@ -54,30 +54,40 @@ final class CellEdges {
       Set<Vertex> members = new TreeSet<>(Comparator.comparingLong(Vertex::getPosition));
       members.addAll(reservers);
       members.addAll(constrainersByCell.getOrDefault(cell, List.of()));
-      // The lowest capacity of any version may give needless edges, but omits none.
-      CellDemand base = CellDemand.ofCapacity(rules.getLowestCapacity(cell, location.slot()));
+      CellDemand lowest = CellDemand.ofCapacity(rules.getLowestCapacity(cell, location.slot()));
       for (int layer = 0; layer < airspace.getConfig().layerCount(); layer++) {
         Conflict triple = Conflict.createCapacity(location.slot(), cell, layer, List.of());
-        addLoadEdges(members, triple, base);
+        addLoadEdges(members, triple, lowest, rules);
       }
       addLoadEdges(
-          members, Conflict.createNoise(location.slot(), cell, List.of()), CellDemand.NONE);
+          members, Conflict.createNoise(location.slot(), cell, List.of()), CellDemand.NONE, rules);
       addFreezeEdges(members, Conflict.createFreeze(location.slot(), cell, List.of()));
     });
   }
 
-  private void addLoadEdges(Set<Vertex> candidates, Conflict location, CellDemand base) {
+  /**
+   * No order moves a plan across a change, so each is tested with the capacity at its own position.
+   * {@code base} has the lowest capacity at any position.
+   */
+  private void addLoadEdges(
+      Set<Vertex> candidates, Conflict location, CellDemand base, AirspaceRules rules) {
     List<Vertex> members =
         candidates.stream()
             .filter(member -> !base.addDemand(member.footprint.getDemand(location)).equals(base))
             .toList();
     edges.addReleaseEdges(
         members,
+        counted -> fitsDemands(counted, location, base),
         counted ->
-            !counted.stream()
-                .map(member -> member.footprint.getDemand(location))
-                .reduce(base, CellDemand::addDemand)
-                .isViolated());
+            fitsDemands(
+                counted, location, rules.getDemand(location, counted.getLast().getPosition())));
+  }
+
+  private static boolean fitsDemands(List<Vertex> members, Conflict location, CellDemand base) {
+    return !members.stream()
+        .map(member -> member.footprint.getDemand(location))
+        .reduce(base, CellDemand::addDemand)
+        .isViolated();
   }
 
   /** An amendment that its targets exempt gets an edge too, which is needless but harmless. */

@@ -63,7 +63,19 @@ final class EdgeSet {
    * @param guard whether a set of members is safe; it holds for every subset of a safe set
    */
   void addReleaseEdges(List<Vertex> members, Predicate<List<Vertex>> guard) {
-    if (members.stream().allMatch(member -> member.findRelease() == null) || guard.test(members)) {
+    addReleaseEdges(members, guard, guard);
+  }
+
+  /**
+   * The same for rules that change.
+   *
+   * @param isAlwaysSafe whether a set of members is safe under the rules at every position
+   * @param guard whether it is safe under the rules at the position of its last member
+   */
+  void addReleaseEdges(
+      List<Vertex> members, Predicate<List<Vertex>> isAlwaysSafe, Predicate<List<Vertex>> guard) {
+    if (members.stream().allMatch(member -> member.findRelease() == null)
+        || isAlwaysSafe.test(members)) {
       return;
     }
     List<Vertex> counted = new ArrayList<>();

@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
@@ -153,6 +154,27 @@ class ExplainerTest {
 
     assertThat(explanation.summary())
         .endsWith("1 flight, 5 units, exceeded the cell's capacity at that time.");
+    assertThat(explanation.figures()).isNull();
+  }
+
+  @Test
+  void citesNoDefaultNoiseForPlanFromBeforeReconfiguration() {
+    DecidedPlan cap =
+        history.addPlan(
+            createConstraintPlan(
+                "c", new Constraint.NoiseCap(createWindow(0, 1), getCells(0), 66)));
+    DecidedPlan excluded = history.addPlan(createFlight("p", 0, 1, Noise.UNSTATED));
+
+    Explanation explanation =
+        Explainer.explainPlan(
+            excluded,
+            Map.of(cap.getId(), new PlanState(cap, false, null)),
+            new AirspaceRules(AIRSPACE, List.of()),
+            _ -> true,
+            excluded.position());
+
+    assertThat(explanation.summary()).endsWith("the noise of 1 flight exceeded the cap of 66 dB.");
+    assertThat(explanation.formatText()).doesNotContain("70 dB");
     assertThat(explanation.figures()).isNull();
   }
 }

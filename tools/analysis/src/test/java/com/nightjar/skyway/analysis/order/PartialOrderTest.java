@@ -22,6 +22,7 @@ import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.TestHistory;
+import com.nightjar.skyway.model.TestPlans;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -159,6 +160,22 @@ class PartialOrderTest {
       }
     }
     return null;
+  }
+
+  @Test
+  void ordersFlightsOnlyIfTheyExceedCapacityOfTheirPosition() {
+    TestHistory raised = new TestHistory(AIRSPACE);
+    PlanId cancelled = raised.addPlan(TestPlans.createFlight("cancelled", 10, 3, 50)).getId();
+    RuleEdit edit = new RuleEdit(12L, List.of(), getCells(), List.of(), List.of(), null);
+    raised.addPlan(new ConfigurationChange(0, edit).toPlan("authority", "raise"));
+    raised.addPlan(TestPlans.createCancellation("cancellation", cancelled));
+    raised.addPlan(TestPlans.createFlight("fitting", 10, 9, 50));
+    PlanId reusing = raised.addPlan(TestPlans.createFlight("reusing", 10, 1, 50)).getId();
+
+    assertThat(buildOrder(raised, 0).edges())
+        .filteredOn(edge -> edge.reason() == PartialOrder.Reason.RELEASE)
+        .extracting(Edge::to)
+        .containsExactly(reusing);
   }
 
   /** Emits the plans in random priority, each directly after its missing predecessors. */

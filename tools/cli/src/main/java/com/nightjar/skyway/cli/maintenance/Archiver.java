@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -22,8 +23,8 @@ import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Writes, verifies and commits one archive file. The file is named after its start and is never
- * replaced, because an interrupted run's change may still commit.
+ * Writes, verifies and commits one archive file. The file is named after its start and keeps its
+ * plans once it exists, because an interrupted run's change may still commit.
  */
 final class Archiver {
   private static final long PROGRESS_INTERVAL_COUNT = 500_000;
@@ -47,17 +48,13 @@ final class Archiver {
         Math.min(
             Instant.now().getEpochSecond(),
             TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(cluster.getThrough())));
-    // An earlier run's file lacks the replacements since then.
-    long knownSeconds =
-        Files.exists(file) ? Files.getLastModifiedTime(file).to(TimeUnit.SECONDS) : nowSeconds;
     Airspace airspace = cluster.getAirspace();
     cutoffSeconds =
-        airspace.getSlotStartSeconds(
-            airspace.getStartSlot(Math.min(knownSeconds, nowSeconds - age.toSeconds())));
+        airspace.getSlotStartSeconds(airspace.getStartSlot(nowSeconds - age.toSeconds()));
   }
 
   void reportDryRun() throws IOException {
-    reportRange("Would archive", Files.exists(file) ? verifyFile() : selectPlans());
+    reportRange("Would archive", Files.exists(file) ? verifyFile(file) : selectPlans());
   }
 
   /** Returns the position through which the cluster's plans are then archived. */
@@ -68,15 +65,26 @@ final class Archiver {
         reportRange("Archived", planner);
         return cluster.getAfter();
       }
-      output.printf("Writing %s.%n", file);
-      BackupFile.writeFile(
-          file, new RunningCluster(cluster, planner.createRange().through(), planner.getSummary()));
+      writePlans(file, planner);
+    } else {
+      // An earlier run's file lacks the replacements since then. Readers ignore a hidden file.
+      Path newFile = file.resolveSibling("." + file.getFileName());
+      Files.deleteIfExists(newFile);
+      writePlans(newFile, verifyFile(file));
+      ArchivePlanner _ = verifyFile(newFile);
+      DurableFiles.renameFile(newFile, file);
     }
-    ArchivePlanner planner = verifyFile();
+    ArchivePlanner planner = verifyFile(file);
     ArchivedRange range = planner.createRange();
     commitEdit(planner.createEdit());
     reportRange("Archived", planner);
     return range.through();
+  }
+
+  private void writePlans(Path path, ArchivePlanner planner) throws IOException {
+    output.printf("Writing %s.%n", path);
+    BackupFile.writeFile(
+        path, new RunningCluster(cluster, planner.createRange().through(), planner.getSummary()));
   }
 
   private void commitEdit(RetentionEdit edit) throws IOException {
@@ -97,22 +105,22 @@ final class Archiver {
   }
 
   /** Reads the file from the disk. The cluster compares the resulting digest with its own. */
-  private ArchivePlanner verifyFile() throws IOException {
-    output.printf("Verifying %s.%n", file);
-    BackupFile archive = new BackupFile(file);
+  private ArchivePlanner verifyFile(Path path) throws IOException {
+    output.printf("Verifying %s.%n", path);
+    BackupFile archive = new BackupFile(path);
     if (!archive.getBase().equals(cluster.getBase())) {
-      throw new IOException(file + " does not continue this cluster's archive");
+      throw new IOException(path + " does not continue this cluster's archive");
     }
     ArchivePlanner planner = createPlanner();
     archive.scanPlans(plan -> {
       if (!PlanCodec.encodeSavedPlan(plan.plan().decodePlan(), archive.getAirspace())
           .equals(plan.plan())) {
-        throw new IOException("%s has other content for plan %s".formatted(file, plan.getId()));
+        throw new IOException("%s has other content for plan %s".formatted(path, plan.getId()));
       }
       if (!addPlan(planner, plan)) {
         throw new IOException(
             "%s has plan %s, which is too recent; repeat the run that wrote it, with its --older-than-days"
-                .formatted(file, plan.getId()));
+                .formatted(path, plan.getId()));
       }
     });
     return planner;

@@ -51,7 +51,8 @@ public final class CheckCertificateCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PlanId id = PlanId.parseId(idText);
     try (SkywayClient client = connection.openClient()) {
-      Airspace airspace = client.getAirspace();
+      // The related plans include the changes that lead to the plan's own version.
+      Airspace airspace = client.readAirspace(0);
       CertificateAnswer answer =
           client.readJson("/v1/plans/" + id + "/certificate", CertificateAnswer.class);
       List<CertificateAnswer.Member> related = answer.related();

@@ -7,14 +7,22 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -77,7 +85,8 @@ public final class OrderCommand implements Callable<Integer> {
     PartialOrder order;
     try (SkywayClient client = connection.openClient()) {
       List<DecidedPlan> range = new ArrayList<>();
-      readPlans(client, afterPosition, throughPosition, limit + 1L, range::add);
+      readPlans(
+          client, client::listHistory, afterPosition, throughPosition, limit + 1L, range::add);
       if (range.size() > limit) {
         range.removeLast();
         Output.printWarning(
@@ -85,9 +94,9 @@ public final class OrderCommand implements Callable<Integer> {
             "stopped at --limit %d; continue with --after %s"
                 .formatted(limit, Positions.formatPosition(range.getLast().position())));
       }
-      PartialOrderBuilder builder = new PartialOrderBuilder(client.getAirspace(), range);
+      PartialOrderBuilder builder = new PartialOrderBuilder(client.readAirspace(0), range);
       if (!range.isEmpty()) {
-        readPlans(client, Positions.ORIGIN, afterPosition, Long.MAX_VALUE, builder::addEarlierPlan);
+        readEarlierPlans(client, afterPosition, range, builder::addEarlierPlan);
       }
       order = builder.buildOrder();
     }
@@ -96,8 +105,44 @@ public final class OrderCommand implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
+  /** Reads the plans below {@code range}, and fails if an archived one could add an edge in it. */
+  private static void readEarlierPlans(
+      SkywayClient client,
+      long afterPosition,
+      List<DecidedPlan> range,
+      Consumer<DecidedPlan> consumer) {
+    Airspace airspace = client.getAirspace();
+    Set<PlanId> unreadTargets = new HashSet<>();
+    long firstSlot = Long.MAX_VALUE;
+    for (DecidedPlan plan : range) {
+      if (plan.verdict().conflict() instanceof Conflict conflict && conflict.target() != null) {
+        unreadTargets.add(conflict.target());
+      }
+      if (plan.plan().decodePlan().findEnclosingWindow() instanceof Window window) {
+        firstSlot = Math.min(firstSlot, airspace.getStartSlot(window));
+      }
+    }
+    Consumer<DecidedPlan> markRead = plan -> unreadTargets.remove(plan.getId());
+    range.forEach(markRead);
+    readPlans(
+        client,
+        client::listRetainedHistory,
+        Positions.ORIGIN,
+        afterPosition,
+        Long.MAX_VALUE,
+        consumer.andThen(markRead));
+    // The archive is read last, because plans can be removed during the listing.
+    ArchivedRange archived = client.readConfiguration().toConfiguration().getArchive().range();
+    if (!archived.isEmpty()
+        && (firstSlot < airspace.getEndSlot(archived.cutoffSeconds())
+            || !unreadTargets.isEmpty())) {
+      throw archived.createError("the order of this range can depend on archived plans");
+    }
+  }
+
   private static void readPlans(
       SkywayClient client,
+      BiFunction<String, Integer, ListingAnswer> readPage,
       long afterPosition,
       long throughPosition,
       long maxCount,
@@ -105,7 +150,7 @@ public final class OrderCommand implements Callable<Integer> {
     long count = 0;
     String nextAfter = Positions.formatPosition(afterPosition);
     while (nextAfter != null) {
-      ListingAnswer page = client.listHistory(nextAfter, PAGE_SIZE);
+      ListingAnswer page = readPage.apply(nextAfter, PAGE_SIZE);
       for (ListedPlan listed : page.plans()) {
         if (Positions.parsePosition("position", listed.position()) > throughPosition
             || count++ == maxCount) {

@@ -26,6 +26,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RetentionEdit;
+import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
@@ -187,6 +188,71 @@ class ArchiveTest {
       assertThatThrownBy(() -> submitEdit(client, 2, reviving, summary))
           .hasMessageContaining("base_version is 2");
       assertThat(submitEdit(client, 0, reviving, summary)).isEqualTo(PlanStatus.EXCLUDED);
+    }
+  }
+
+  @Test
+  void refusesEditThatRemovesExcludedAmendmentOfKeptPlan() throws Exception {
+    Plan flight = createFlight("kept", 3, createWindow(60));
+    Plan emergency =
+        new Plan(
+            "acme",
+            "kept",
+            flight.units(),
+            flight.noiseDb(),
+            true,
+            flight.reservations(),
+            List.of(),
+            List.of());
+    DecidedPlan kept = history.addPlan(66, emergency);
+    Constraint cap = new Constraint.CapacityCap(createWindow(60), getCells(3), 1, 0);
+    history.addPlan(65, flight.withEffects(List.of(), List.of(cap), List.of()));
+    DecidedPlan amendment =
+        history.addPlan(
+            64, flight.withEffects(flight.reservations(), List.of(), List.of(kept.getId())));
+    assertThat(amendment.verdict().conflict().rule()).isEqualTo(Rule.CAPACITY);
+    BackupFile.writeFile(directory.resolve("amended"), history);
+    StateSummary summary = history.scanPlans(_ -> {});
+
+    try (TestCluster source = restoreCluster("source", "amended", 1, 2)) {
+      ArchivedRange unsafe = createRange(63, Stream.of(closure, boundary, kept));
+      assertThatThrownBy(() -> submitEdit(source.client, 0, unsafe, summary))
+          .hasMessageContaining("removes plan " + amendment.getId());
+      ArchivedRange safe = createRange(63, Stream.of(closure, boundary, kept, amendment));
+      assertThat(submitEdit(source.client, 0, safe, summary)).isEqualTo(PlanStatus.ADMITTED);
+    }
+  }
+
+  @Test
+  void repeatedRunAddsReplacementsSinceItsFileWasWritten() throws Exception {
+    try (TestCluster source = restoreCluster("source", "old", 1, 1)) {
+      StateSummary summary =
+          StateSummary.EMPTY.addPlan(closure, List.of()).addPlan(flown, List.of());
+      BackupFile.writeFile(
+          archive.resolve("plans-0000000000000000.archive"),
+          new RunningCluster(new RunningCluster(source.client, null), flown.position(), summary));
+      PlanId withdrawal = source.client.submitPlan(createCancellation(flown.getId())).id();
+
+      assertThat(runArchive(0, 50)).contains("Archived 2 plans");
+
+      assertThat(runInquiry(0, 98, "--archive=" + archive, "--json"))
+          .contains(withdrawal.toString());
+    }
+  }
+
+  @Test
+  void ordersOnlyPlansThatNoArchivedPlanCanAffect() throws Exception {
+    try (TestCluster source = restoreCluster("source", "old", 1, 1)) {
+      runArchive(0, 50);
+      PlanId id = source.client.submitPlan(createFlight("new", 2, TestCluster.createWindow())).id();
+
+      assertThat(
+              runOnSource(
+                  0, "order", "--after=" + Positions.formatPosition(cancellation.position())))
+          .contains(id.toString());
+      assertThat(
+              runOnSource(1, "order", "--after=" + Positions.formatPosition(boundary.position())))
+          .contains("only in the archive");
     }
   }
 

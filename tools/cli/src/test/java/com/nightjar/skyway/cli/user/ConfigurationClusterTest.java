@@ -130,6 +130,33 @@ class ConfigurationClusterTest {
   }
 
   @Test
+  void ordersPlansByCapacityOfTheirPositions() throws IOException {
+    JsonNode first = submitPlan(createFlight("acme", "first", 41.5, 3, false));
+    String firstId = first.path("id").asText();
+    runSuccessfully("cancel", firstId);
+    JsonNode second = submitPlan(createFlight("acme", "second", 41.5, 3, false));
+
+    runSuccessfully("config", "airspace", "--at=41.5,-100", "--capacity=12");
+
+    assertThat(
+            runSuccessfully(
+                    "order",
+                    "--after=" + first.path("position").asText(),
+                    "--through=" + second.path("position").asText())
+                .output())
+        .contains("\"release\"");
+  }
+
+  @Test
+  void checksCertificateByCapacityOfItsPosition() throws IOException {
+    String id = submitPlan(createFlight("acme", "certified", 42.5, 3, false)).path("id").asText();
+
+    runSuccessfully("config", "airspace", "--at=42.5,-100", "--capacity=12");
+
+    assertThat(runSuccessfully("check-certificate", id).output()).contains("3 of 4");
+  }
+
+  @Test
   void adoptsCapacitiesOfAirspaceFile() throws IOException {
     String file;
     try (SkywayClient client = SkywayClient.connect(cluster.createConfig("acme", 0))) {

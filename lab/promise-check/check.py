@@ -75,8 +75,11 @@ class Checker:
         """Returns an RFC 3339 time on the recorder's monotonic clock."""
         return datetime.fromisoformat(text).timestamp() - self.cluster["wall_time"] + self.cluster["time"]
 
+    def get_wall_seconds(self, time):
+        return time - self.cluster["time"] + self.cluster["wall_time"]
+
     def get_slot(self, time):
-        return int(time - self.cluster["time"] + self.cluster["wall_time"]) // SLOT_SECONDS
+        return int(self.get_wall_seconds(time)) // SLOT_SECONDS
 
     def expect(self, promise, condition, *witness):
         self.check_counts[promise] += 1
@@ -240,18 +243,19 @@ class Checker:
     def check_clearances(self):
         for event in self.list_answered("clearance"):
             if event["id"] in self.saved_by_id:
-                slots = {self.get_slot(event["sent"] - 1), self.get_slot(event["time"] + 1)}
-                expected = [self.compute_denial(event["id"], self.create_predicate(event), slot) for slot in slots]
+                times = (event["sent"] - 1, event["time"] + 1)
+                expected = [self.compute_denial(event["id"], self.create_predicate(event), time) for time in times]
                 denial = event["answer"].get("denial")
                 is_right = denial in expected and event["answer"]["cleared"] == (denial is None)
                 self.expect("a clearance matches its applied set", is_right, expected, event)
 
-    def compute_denial(self, plan_id, includes, current_slot):
+    def compute_denial(self, plan_id, includes, time):
         plan = self.history.plans[plan_id]
         if not self.history.is_active(plan_id, includes):
             return "replaced" if plan_id in self.history.admitted_ids else "not_admitted"
-        if not (resources := [resource for resource in plan.layers if resource[1] >= current_slot]):
+        if plan.flight_end_seconds <= self.get_wall_seconds(time):
             return "ended" if plan.layers else "no_reservations"
+        resources = [resource for resource in plan.layers if resource[1] >= self.get_slot(time)]
         closed = self.history.find_closed_triples(resources, includes, [plan_id])
         is_closed = any(layer in plan.layers[cell, slot] for cell, slot, layer in closed)
         return "closed" if is_closed and not plan.is_emergency else None

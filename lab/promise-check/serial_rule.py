@@ -2,6 +2,7 @@
 
 import itertools
 from collections import defaultdict
+from datetime import datetime
 from decimal import Decimal
 
 from airspace import (
@@ -32,6 +33,9 @@ class Plan:
         is_silent = self.passes_caps or (rule_version == 1 and "noise_db" not in content)
         self.energy = 0 if is_silent else ENERGY_BY_DB[content.get("noise_db", DEFAULT_NOISE_DB)]
         self.target_ids = content.get("replaces", [])
+        self.flight_end_seconds = max(
+            (datetime.fromisoformat(item["end"]).timestamp() for item in content.get("reservations", [])), default=0
+        )
         self.layers = defaultdict(set)
         self.reserved_corridors = defaultdict(set)
         self.constraints = defaultdict(list)

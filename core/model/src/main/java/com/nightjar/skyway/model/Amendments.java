@@ -104,10 +104,7 @@ public final class Amendments {
             noiseDb,
             flight.isEmergency(),
             clipReservations(reservations, remainder),
-            flight.constraints().stream()
-                .filter(constraint -> constraint.window().overlapsWindow(remainder))
-                .map(this::omitPassedSlots)
-                .toList(),
+            clipConstraints(flight.constraints(), currentSlotStartNanos),
             List.of(flightId),
             new Plan.Options(RuleVersion.CURRENT, exit, null, false))
         .withAnnotations(
@@ -115,12 +112,18 @@ public final class Amendments {
                 flight.options().annotations().flightStartNanos()));
   }
 
-  private Constraint omitPassedSlots(Constraint constraint) {
+  /** Returns the parts of {@code constraints} from {@code startNanos} on. */
+  public static List<Constraint> clipConstraints(List<Constraint> constraints, long startNanos) {
+    return constraints.stream()
+        .filter(constraint -> constraint.window().endNanos() > startNanos)
+        .map(constraint -> omitPassedSlots(constraint, startNanos))
+        .toList();
+  }
+
+  private static Constraint omitPassedSlots(Constraint constraint, long startNanos) {
     Constraint.Terms terms = constraint.terms();
     Window window =
-        new Window(
-            Math.max(terms.window().startNanos(), currentSlotStartNanos),
-            terms.window().endNanos());
+        new Window(Math.max(terms.window().startNanos(), startNanos), terms.window().endNanos());
     return constraint.withTerms(new Constraint.Terms(window, terms.schedule(), terms.reason()));
   }
 

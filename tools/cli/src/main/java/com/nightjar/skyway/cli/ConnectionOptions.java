@@ -5,7 +5,6 @@ import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.security.Scope;
@@ -128,13 +127,13 @@ public final class ConnectionOptions {
   /** Reads the directory of {@code --cluster}, which must be given. */
   public ClusterDirectory openClusterDirectory() throws IOException {
     if (clusterDirectory == null) {
-      throw RequestException.createInvalid("this command needs --cluster or SKYWAY_CLUSTER");
+      throw new UsageException("this command needs --cluster or SKYWAY_CLUSTER");
     }
     return ClusterDirectory.open(clusterDirectory);
   }
 
   public ClientConfig createConfig() throws IOException {
-    PlanValidator.requireRange("--timeout-s", timeoutSeconds, 1, 3600);
+    UsageException.requireRange("--timeout-s", timeoutSeconds, 1, 3600);
     Path certificate = caCertificate;
     if (certificate == null
         && clusterDirectory != null
@@ -215,7 +214,7 @@ public final class ConnectionOptions {
     try {
       return new URI(text.contains("://") ? text : defaultPrefix + text);
     } catch (URISyntaxException _) {
-      throw RequestException.createInvalid(
+      throw new UsageException(
           "--endpoint has \"%s\", expected https://HOST:PORT or http://HOST:PORT", text);
     }
   }

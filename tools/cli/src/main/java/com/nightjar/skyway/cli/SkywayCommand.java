@@ -24,10 +24,13 @@ import com.nightjar.skyway.cli.user.InquiryCommand;
 import com.nightjar.skyway.cli.user.OccupancyCommand;
 import com.nightjar.skyway.cli.user.OperatorCommand;
 import com.nightjar.skyway.cli.user.OrderCommand;
+import com.nightjar.skyway.cli.user.Output;
 import com.nightjar.skyway.cli.user.QuarantineCommand;
 import com.nightjar.skyway.cli.user.StatusCommand;
 import com.nightjar.skyway.cli.user.SubmitCommand;
 import com.nightjar.skyway.cli.user.WatchCommand;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -156,12 +159,19 @@ public final class SkywayCommand {
   }
 
   private static int reportFailure(Exception error, CommandLine command, ParseResult parseResult) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    if (cause instanceof UsageException) {
+      return reportUsageError(new ParameterException(command, describeError(cause)), new String[0]);
+    }
     String name = command.getCommandSpec().qualifiedName();
     command.getErr().printf("%s: %s%n", name, describeError(error));
     if (System.getenv("SKYWAY_DEBUG") != null) {
       error.printStackTrace(command.getErr());
     }
-    return CommandLine.ExitCode.SOFTWARE;
+    return cause instanceof RequestException request
+            && request.getCode() == ErrorCode.OUTCOME_UNKNOWN
+        ? Output.EXIT_UNDECIDED
+        : CommandLine.ExitCode.SOFTWARE;
   }
 
   private static String describeError(Throwable error) {

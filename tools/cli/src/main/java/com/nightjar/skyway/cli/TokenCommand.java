@@ -56,12 +56,12 @@ final class TokenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    PlanValidator.requireRange(
+    UsageException.requireRange(
         "the length of --operator",
         operator.codePointCount(0, operator.length()),
         1,
         PlanValidator.MAX_LABEL_LENGTH);
-    PlanValidator.requireRange("--hours", lifetimeHours, 1, MAX_LIFETIME_HOURS);
+    UsageException.requireRange("--hours", lifetimeHours, 1, MAX_LIFETIME_HOURS);
     Path signingKeyPath = new SecurityFiles(clusterDirectory).getTokenSigningKey();
     if (!Files.exists(signingKeyPath)) {
       throw new IOException(

@@ -2,10 +2,10 @@ package com.nightjar.skyway.cli.dev;
 
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.cli.ExtractedLibraries;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.ReferenceNetwork;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardBalancer;
@@ -75,8 +75,8 @@ public final class DevCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
-    PlanValidator.requireRange("--regions", regionCount, 1, ReferenceNetwork.REGIONS.size());
-    PlanValidator.requireRange("--shards", shardCount, 1, MAX_SHARD_COUNT);
+    UsageException.requireRange("--regions", regionCount, 1, ReferenceNetwork.REGIONS.size());
+    UsageException.requireRange("--shards", shardCount, 1, MAX_SHARD_COUNT);
     ExtractedLibraries.deleteH3Library();
     Topology topology =
         LocalCluster.createTopology(
@@ -122,8 +122,7 @@ public final class DevCommand implements Callable<Integer> {
           : AirspaceJson.readFile(airspaceFile);
     }
     if (airspaceFile != null) {
-      throw RequestException.createInvalid(
-          "--demo has its own airspace, so it excludes --airspace");
+      throw new UsageException("--demo has its own airspace, so it excludes --airspace");
     }
     return new Airspace(new GeneratedWorkload(DemoTraffic.WORKLOAD).getAirspace());
   }

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.cli.maintenance;
 
 import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
@@ -65,7 +65,7 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    PlanValidator.requireRange("--older-than-days", ageDays, 1, 10_000);
+    UsageException.requireRange("--older-than-days", ageDays, 1, 10_000);
     connection.requireScope(Scope.CONFIGURATION, "archiving");
     connection.requireReadingAll();
     try (SkywayClient client =

@@ -2,14 +2,19 @@ package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,15 +86,62 @@ public final class AmendCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if ((exitPoint == null) != (exitAltitudeMeters == null)
         || (exitPoint != null && change.routeFile == null)) {
-      throw RequestException.createInvalid(
-          "an exit needs --exit-at, --exit-altitude-m and --route together");
+      throw new UsageException("an exit needs --exit-at, --exit-altitude-m and --route together");
     }
     try (SkywayClient client = connection.openClient()) {
+      List<PlanAnswer> plans = selector.readPlans(client, connection);
+      Plan saved = plans.size() == 1 ? findSavedAmendment(client, plans.getFirst()) : null;
       return ChangeSubmitter.submitChange(
           client,
-          createAmendment(selector.readActiveFlight(client, connection), client.getAirspace()),
+          saved != null
+              ? saved
+              : createAmendment(PlanSelector.selectActiveFlight(plans), client.getAirspace()),
           output);
     }
+  }
+
+  /** Returns the replacement of {@code flight} if it is the requested change. */
+  private @Nullable Plan findSavedAmendment(SkywayClient client, PlanAnswer flight)
+      throws IOException {
+    if (flight.replacedBy() == null
+        || Objects.requireNonNull(flight.plan()).reservations().isEmpty()) {
+      return null;
+    }
+    Plan amendment = createAmendment(flight, client.getAirspace());
+    Window remainder = Window.createOpenEnded(Instant.EPOCH.until(Instant.now()).toNanos());
+    Plan saved;
+    try {
+      saved = client.readPlan(flight.replacedBy()).plan();
+    } catch (RequestException error) {
+      // Another operator's replacement is private.
+      if (error.getCode() == ErrorCode.FORBIDDEN || error.getCode() == ErrorCode.NOT_FOUND) {
+        return null;
+      }
+      throw error;
+    }
+    return saved != null
+            && hashRemainder(saved, remainder, client.getAirspace())
+                .equals(hashRemainder(amendment, remainder, client.getAirspace()))
+        ? saved
+        : null;
+  }
+
+  /** Omits what depends on the time of the run: the past, and the time of an exit. */
+  private static PlanId hashRemainder(Plan plan, Window remainder, Airspace airspace) {
+    FreezeExit exit = plan.options().exit();
+    return PlanCodec.encodePlan(
+            plan.withEffects(
+                    Amendments.clipReservations(plan.reservations(), remainder),
+                    Amendments.clipConstraints(plan.constraints(), remainder.startNanos()),
+                    plan.replaces())
+                .withOptions(
+                    new Plan.Options(
+                        RuleVersion.CURRENT,
+                        exit == null ? null : new FreezeExit(exit.cell(), exit.layer(), 0),
+                        null,
+                        false)),
+            airspace)
+        .id();
   }
 
   private Plan createAmendment(PlanAnswer answer, Airspace airspace) throws IOException {

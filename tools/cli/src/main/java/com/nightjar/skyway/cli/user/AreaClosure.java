@@ -8,10 +8,14 @@ import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +26,9 @@ import java.util.concurrent.CompletionException;
 
 /** The steps of closing an area: freeze it, list its flights, withdraw them. */
 final class AreaClosure {
+  /** A listing may start {@link PlanValidator#MAX_PAST_SECONDS} ago by the cluster's clock. */
+  private static final Duration MAX_LISTING_AGE =
+      Duration.ofSeconds(PlanValidator.MAX_PAST_SECONDS / 2);
 
   private final SkywayClient client;
   private final String operator;
@@ -40,24 +47,41 @@ final class AreaClosure {
 
   /** Returns the ids of the freezes, all active. Admitted flights never exclude a freeze. */
   List<PlanId> freezeArea(String reason) {
-    List<CompletableFuture<SubmitAnswer>> answers =
+    List<Plan> freezes =
         PlanSplitter.createConstraintPlans(
-                operator,
-                reference,
-                List.of(
-                    new Constraint.Freeze(
-                        new Constraint.Terms(window, null, reason),
-                        cells,
-                        Constraint.Freeze.ALL_LAYERS)))
-            .stream()
-            .map(client::submitPlanAsync)
-            .toList();
+            operator,
+            reference,
+            List.of(
+                new Constraint.Freeze(
+                    new Constraint.Terms(window, null, reason),
+                    cells,
+                    Constraint.Freeze.ALL_LAYERS)));
+    List<CompletableFuture<SubmitAnswer>> answers =
+        freezes.stream().map(client::submitPlanAsync).toList();
     List<PlanId> ids = new ArrayList<>();
-    for (CompletableFuture<SubmitAnswer> future : answers) {
-      SubmitAnswer answer = joinAnswer(future);
-      Withdrawals.requireAdmitted("freeze", answer);
-
-      ids.add(answer.id());
+    List<PlanId> undecidedIds = new ArrayList<>();
+    RequestException failure = null;
+    for (int index = 0; index < freezes.size(); index++) {
+      try {
+        SubmitAnswer answer = joinAnswer(answers.get(index));
+        Withdrawals.requireAdmitted("freeze", answer);
+        ids.add(answer.id());
+      } catch (RequestException error) {
+        boolean isUndecided = error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+        if (isUndecided) {
+          undecidedIds.add(client.computePlanId(freezes.get(index)));
+        }
+        if (isUndecided || failure == null) {
+          failure = error;
+        }
+      }
+    }
+    if (failure != null) {
+      throw new RequestException(
+          failure.getCode(),
+          failure.getMessage()
+              + (ids.isEmpty() ? "" : "; these freezes are active: " + ids)
+              + (undecidedIds.isEmpty() ? "" : "; these freezes may be active: " + undecidedIds));
     }
     return ids;
   }
@@ -67,10 +91,17 @@ final class AreaClosure {
    * join.
    */
   List<ListedPlan> listActivePlans() {
+    long startNanos =
+        Math.max(
+            window.startNanos(),
+            Instant.EPOCH.until(Instant.now().minus(MAX_LISTING_AGE)).toNanos());
+    if (startNanos >= window.endNanos()) {
+      return List.of();
+    }
     Map<String, ListedPlan> plansByPosition = new TreeMap<>();
     for (CellSet part : PlanSplitter.splitCells(cells, PlanValidator.MAX_QUERY_CELL_COUNT)) {
       client
-          .listActivePlans(part, window)
+          .listActivePlans(part, new Window(startNanos, window.endNanos()))
           .forEach(plan -> plansByPosition.put(plan.position(), plan));
     }
     return List.copyOf(plansByPosition.values());

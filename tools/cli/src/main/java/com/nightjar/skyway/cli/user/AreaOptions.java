@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
@@ -7,7 +8,6 @@ import com.nightjar.skyway.importer.Margins;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -71,7 +71,7 @@ final class AreaOptions {
   private CellSet coverArea(Airspace airspace, Instant start, Instant end, Output output)
       throws IOException {
     if (Stream.of(center, areaFile, cells).filter(Objects::nonNull).count() != 1) {
-      throw RequestException.createInvalid("expected exactly one of --at, --area and --cells");
+      throw new UsageException("expected exactly one of --at, --area and --cells");
     }
     if (center != null) {
       double[] degrees = parsePoint("--at", center);
@@ -79,7 +79,7 @@ final class AreaOptions {
           degrees[0], degrees[1], Objects.requireNonNullElse(radiusMeters, 0.0), airspace);
     }
     if (radiusMeters != null) {
-      throw RequestException.createInvalid("--radius-m needs --at");
+      throw new UsageException("--radius-m needs --at");
     }
     if (cells != null) {
       return CellSet.of(cells.stream().mapToLong(AreaOptions::parseCell).toArray());
@@ -100,7 +100,7 @@ final class AreaOptions {
   /** Returns the latitude and longitude of the value of an option. */
   static double[] parsePoint(String optionName, String point) {
     if (!point.matches("\\s*[+-]?\\d+(\\.\\d+)?\\s*,\\s*[+-]?\\d+(\\.\\d+)?\\s*")) {
-      throw RequestException.createInvalid(
+      throw new UsageException(
           "%s is \"%s\", expected latitude,longitude such as 32.777,-96.797", optionName, point);
     }
     return Arrays.stream(point.split(",")).mapToDouble(Double::parseDouble).toArray();
@@ -108,7 +108,7 @@ final class AreaOptions {
 
   private static long parseCell(String text) {
     if (!text.matches("\\p{XDigit}{15}")) {
-      throw RequestException.createInvalid(
+      throw new UsageException(
           "--cells has \"%s\", expected an H3 cell such as 8926cb91287ffff", text);
     }
     return HexFormat.fromHexDigitsToLong(text);

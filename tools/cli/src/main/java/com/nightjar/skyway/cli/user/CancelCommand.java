@@ -8,9 +8,13 @@ import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -36,20 +40,46 @@ public final class CancelCommand implements Callable<Integer> {
                 .filter(
                     target -> target.status() == PlanStatus.ADMITTED && target.replacedBy() == null)
                 .toList();
-        targets = active.isEmpty() ? List.of(targets.getLast()) : active;
+        targets = active.isEmpty() ? findEarlierTargets(client, targets) : active;
       }
-      Plan first = targets.getFirst().plan();
-      if (first == null) {
-        throw RequestException.createInvalid(
-            "plan %s is still pending; cancel it once it is decided", targets.getFirst().id());
-      }
-      Plan cancellation =
-          createCancellation(
-              Objects.requireNonNullElse(connection.findTokenSubject(), first.operator()),
-              PlanSplitter.appendSuffix(first.reference(), " (cancellation)"),
-              targets.stream().map(PlanAnswer::id).toList());
-      return ChangeSubmitter.submitChange(client, cancellation, output);
+      return ChangeSubmitter.submitChange(client, buildCancellation(targets), output);
     }
+  }
+
+  private Plan buildCancellation(List<PlanAnswer> targets) {
+    Plan first = targets.getFirst().plan();
+    if (first == null) {
+      throw RequestException.createInvalid(
+          "plan %s is still pending; cancel it once it is decided", targets.getFirst().id());
+    }
+    return createCancellation(
+        Objects.requireNonNullElse(connection.findTokenSubject(), first.operator()),
+        PlanSplitter.appendSuffix(first.reference(), " (cancellation)"),
+        targets.stream().map(PlanAnswer::id).toList());
+  }
+
+  /**
+   * Returns the targets of an earlier run, which repeat its cancellation, or else the last plan.
+   */
+  private List<PlanAnswer> findEarlierTargets(SkywayClient client, List<PlanAnswer> plans) {
+    Map<PlanId, List<PlanAnswer>> targetsByReplacement = new LinkedHashMap<>();
+    for (PlanAnswer plan : plans) {
+      if (plan.replacedBy() instanceof PlanId replacement) {
+        targetsByReplacement.computeIfAbsent(replacement, _ -> new ArrayList<>()).add(plan);
+      }
+    }
+    // An amendment with another reference may still hold airspace.
+    if (plans.stream().allMatch(plan -> plan.current() == null)) {
+      for (List<PlanAnswer> targets : List.copyOf(targetsByReplacement.values()).reversed()) {
+        if (targets.size() <= PlanValidator.MAX_REPLACES_COUNT
+            && client
+                .computePlanId(buildCancellation(targets))
+                .equals(targets.getFirst().replacedBy())) {
+          return targets;
+        }
+      }
+    }
+    return List.of(plans.getLast());
   }
 
   static Plan createCancellation(String operator, String reference, List<PlanId> targets) {

@@ -1,6 +1,8 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.RecoveryAnswer;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
@@ -99,7 +101,17 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
       Airspace target = airspaceFile == null ? null : AirspaceJson.readFile(airspaceFile);
       ChangeOptions.EditFactory factory =
           configuration -> {
+            RecoveryAnswer clocks = client.readJson("/v1/recovery", RecoveryAnswer.class);
+            Instant slotStart =
+                Instant.ofEpochSecond(
+                    airspace.getSlotStartSeconds(
+                        airspace.getStartSlot(clocks.serviceTime().getEpochSecond())));
+            // Without a start, the change holds from its position, which may lag far behind the
+            // time.
             RuleEdit next = edit.withStart(start);
+            if (clocks.clockLagSeconds() > 0) {
+              next = raiseStart(next, slotStart);
+            }
             if (target != null) {
               AirspaceRules rules = new AirspaceRules(airspace, configuration.listVersions());
               Instant time = Objects.requireNonNullElseGet(start, Instant::now);
@@ -109,7 +121,8 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
             }
             boolean isApplied =
                 next.withStart(null).equals(RuleEdit.EMPTY)
-                    || next.equals(configuration.findLatest(RuleEdit.class));
+                    || (configuration.findLatest(RuleEdit.class) instanceof RuleEdit latest
+                        && raiseStart(next, slotStart).equals(raiseStart(latest, slotStart)));
             return isApplied ? null : next;
           };
       ChangeOptions.Report report = change.submitChange(client, change.getOperator(), factory);
@@ -118,6 +131,9 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
           startsAfterConflicts && count < MAX_POSTPONEMENT_COUNT && report.violations() != null;
           count++) {
         Instant earliestStart = report.violations().earliestStart();
+        if (earliestStart == null && !report.violations().ids().isEmpty()) {
+          break;
+        }
         if (earliestStart != null) {
           start = earliestStart.plusSeconds(airspace.getSlotStartSeconds((1L << count) - 1));
           change.printProgress("active plans conflict; starting at " + start);
@@ -128,14 +144,19 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
     }
   }
 
+  private static RuleEdit raiseStart(RuleEdit edit, Instant minStart) {
+    return edit.start() == null || edit.start().isBefore(minStart)
+        ? edit.withStart(minStart)
+        : edit;
+  }
+
   private RuleEdit createEdit(Airspace airspace) throws IOException {
     boolean needsArea = capacity != null || resetsCapacity;
     if ((capacity != null && resetsCapacity) || (area.isPresent() && !needsArea)) {
-      throw RequestException.createInvalid(
-          "an area needs exactly one of --capacity and --reset-capacity");
+      throw new UsageException("an area needs exactly one of --capacity and --reset-capacity");
     }
     if (airspaceFile != null && (needsArea || defaultCapacity != null)) {
-      throw RequestException.createInvalid("--capacities-from excludes the other capacity options");
+      throw new UsageException("--capacities-from excludes the other capacity options");
     }
     CellSet cells = needsArea ? area.coverArea(airspace, change.getOutput()) : CellSet.of();
     RuleEdit edit =

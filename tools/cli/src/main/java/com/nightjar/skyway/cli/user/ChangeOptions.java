@@ -154,14 +154,16 @@ public final class ChangeOptions {
               "undecided: the change may still apply; it is safe to run the command again";
         });
     ViolationsAnswer violations = report.violations();
-    if (violations != null && violations.earliestStart() != null) {
+    if (violations != null && !violations.ids().isEmpty()) {
       violations.ids().forEach(id -> lines.add("  conflicts with " + id));
       if (!violations.complete()) {
         lines.add("  and with more plans");
       }
       lines.add(
-          "withdraw them, or start after them with --after-conflicts or --start "
-              + violations.earliestStart());
+          violations.earliestStart() == null
+              ? "withdraw them; a later start does not help, because one has no end"
+              : "withdraw them, or start after them with --after-conflicts or --start "
+                  + violations.earliestStart());
     }
     output.printAnswer(report, lines);
     return switch (report.outcome()) {

@@ -2,8 +2,8 @@ package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.model.PlanId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class ClearanceCommand implements Callable<Integer> {
     boolean isCleared = true;
     try (SkywayClient client = connection.openClient()) {
       for (String id : ids) {
-        ClearanceAnswer answer = client.confirmClearance(PlanId.parseId(id));
+        ClearanceAnswer answer = client.confirmClearance(UsageException.parseId(id));
         output.printAnswer(answer, describeClearance(answer));
         isCleared &= answer.cleared();
       }

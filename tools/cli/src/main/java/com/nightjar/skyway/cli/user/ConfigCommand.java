@@ -1,12 +1,20 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.ConfigurationAnswer;
+import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.AirspaceRules;
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.TokenIssuers;
 import com.nightjar.skyway.server.security.TokenTrust;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -24,8 +32,27 @@ public final class ConfigCommand {
       ConfigurationAnswer answer = client.readConfiguration();
       output.printAnswer(
           answer,
-          ConfigurationText.describeConfiguration(answer, client.getAirspace().getConfig()));
+          ConfigurationText.describeConfiguration(answer, readPresentAirspace(client, answer)));
     }
+  }
+
+  /**
+   * Derives the capacities from {@code configuration}, because a node's may be of another version.
+   */
+  private static AirspaceConfig readPresentAirspace(
+      SkywayClient client, ConfigurationAnswer configuration) {
+    List<Configuration.Version> versions =
+        configuration.history().stream().map(entry -> entry.toVersion()).toList();
+    long position = versions.isEmpty() ? Positions.ORIGIN : versions.getLast().position();
+    client.getSession().advanceToken(Positions.formatPosition(position));
+    Airspace airspace = client.readAirspace(0);
+    // A change starts in the slot of its position, which may be just ahead of the service time.
+    long nowSeconds =
+        Math.max(
+            client.readJson("/v1/recovery", RecoveryAnswer.class).serviceTime().getEpochSecond(),
+            TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position)));
+    return new AirspaceRules(airspace, versions)
+        .createConfig(airspace.getStartSlot(nowSeconds), AirspaceRules.LATEST);
   }
 
   @Command(name = "history", description = "Lists the changes, oldest first.")

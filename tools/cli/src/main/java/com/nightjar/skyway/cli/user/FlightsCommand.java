@@ -1,8 +1,8 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ public final class FlightsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     String owner = operator != null ? operator : connection.findTokenSubject();
     if (owner == null) {
-      throw RequestException.createInvalid("expected --operator or a token");
+      throw new UsageException("expected --operator or a token");
     }
     try (SkywayClient client = connection.openClient()) {
       client

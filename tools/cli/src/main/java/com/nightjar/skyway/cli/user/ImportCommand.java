@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.PlanWriter;
 import com.nightjar.skyway.api.TimeFormat;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.importer.AreaRole;
 import com.nightjar.skyway.importer.ImportOptions;
 import com.nightjar.skyway.importer.Importer;
@@ -145,9 +146,9 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    PlanValidator.requireRange("--units", units, 1, PlanValidator.MAX_UNITS);
+    UsageException.requireRange("--units", units, 1, PlanValidator.MAX_UNITS);
     if (noiseDb != null) {
-      PlanValidator.requireRange("--noise-db", noiseDb, 0, Noise.MAX_DECIBELS);
+      UsageException.requireRange("--noise-db", noiseDb, 0, Noise.MAX_DECIBELS);
     }
     Airspace airspace =
         airspaceFile == null

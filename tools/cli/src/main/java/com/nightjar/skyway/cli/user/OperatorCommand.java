@@ -1,7 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.model.OperatorSettings;
-import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -93,7 +93,7 @@ public final class OperatorCommand {
           @Nullable String zoneUnitTriples)
       throws IOException {
     if (requestRate == null && memoryBytes == null && zoneUnitTriples == null) {
-      throw RequestException.createInvalid(
+      throw new UsageException(
           "expected one of --request-rate, --memory-bytes and --zone-unit-triples");
     }
     return target.changeSettings(settings ->
@@ -109,7 +109,7 @@ public final class OperatorCommand {
       return present;
     }
     if (!text.matches("default|[1-9]\\d{0,17}")) {
-      throw RequestException.createInvalid(
+      throw new UsageException(
           "%s is \"%s\", expected a positive integer or default", optionName, text);
     }
     return text.equals("default") ? null : Long.valueOf(text);

@@ -15,12 +15,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Prints answers as text or as JSON. Add it as a picocli mixin. */
-final class Output {
+public final class Output {
   /** The exit code when a plan is excluded, quarantined or already replaced. */
   static final int EXIT_NOT_ADMITTED = 3;
 
   /** The exit code when a plan is pending or may have been saved. */
-  static final int EXIT_UNDECIDED = 4;
+  public static final int EXIT_UNDECIDED = 4;
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;

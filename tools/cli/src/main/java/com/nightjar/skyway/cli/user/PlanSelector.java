@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
@@ -38,7 +39,10 @@ final class PlanSelector {
 
   /** Returns the one active flight that the arguments name, or raises {@link RequestException}. */
   PlanAnswer readActiveFlight(SkywayClient client, ConnectionOptions connection) {
-    List<PlanAnswer> plans = readPlans(client, connection);
+    return selectActiveFlight(readPlans(client, connection));
+  }
+
+  static PlanAnswer selectActiveFlight(List<PlanAnswer> plans) {
     List<PlanAnswer> flights =
         plans.stream()
             .filter(answer ->
@@ -70,14 +74,14 @@ final class PlanSelector {
   /** Returns at least one plan, or raises {@link RequestException}. */
   List<PlanAnswer> readPlans(SkywayClient client, ConnectionOptions connection) {
     if (ids.isEmpty() == (reference == null)) {
-      throw RequestException.createInvalid("expected either plan ids or --reference");
+      throw new UsageException("expected either plan ids or --reference");
     }
     if (reference == null) {
-      return ids.stream().map(PlanId::parseId).distinct().map(client::readPlan).toList();
+      return ids.stream().map(UsageException::parseId).distinct().map(client::readPlan).toList();
     }
     String owner = operator != null ? operator : connection.findTokenSubject();
     if (owner == null) {
-      throw RequestException.createInvalid("--reference needs --operator or a token");
+      throw new UsageException("--reference needs --operator or a token");
     }
     List<ListedPlan> plans = client.findPlans(owner, reference);
     if (plans.isEmpty()) {

@@ -3,9 +3,8 @@ package com.nightjar.skyway.cli.user;
 import com.nightjar.skyway.api.Review;
 import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,8 +39,7 @@ public final class QuarantineCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if ((isDismissing ? 1 : 0) + (revisionFile == null ? 0 : 1) != (id == null ? 0 : 1)) {
-      throw RequestException.createInvalid(
-          "expected no arguments, or an id with either --dismiss or --revise");
+      throw new UsageException("expected no arguments, or an id with either --dismiss or --revise");
     }
     try (SkywayClient client = connection.openClient()) {
       if (id == null) {
@@ -51,7 +49,7 @@ public final class QuarantineCommand implements Callable<Integer> {
       } else {
         ReviewAnswer answer =
             client.reviewPlan(
-                PlanId.parseId(id),
+                UsageException.parseId(id),
                 revisionFile == null
                     ? null
                     : PlanFileReader.readOnePlan(revisionFile, client.getAirspace()));

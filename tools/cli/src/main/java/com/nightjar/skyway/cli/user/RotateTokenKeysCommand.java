@@ -1,7 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.TokenKeySet;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
@@ -45,8 +45,7 @@ final class RotateTokenKeysCommand implements Callable<Integer> {
   public Integer call() throws IOException, GeneralSecurityException {
     ClusterDirectory cluster = change.getConnection().openClusterDirectory();
     if (!cluster.isSecure()) {
-      throw RequestException.createInvalid(
-          "expected --cluster with the directory of a secure cluster");
+      throw new UsageException("expected --cluster with the directory of a secure cluster");
     }
     SecurityFiles files = cluster.getSecurityFiles();
     if (!change.isDryRun() && !Files.exists(files.getNextTokenSigningKey())) {

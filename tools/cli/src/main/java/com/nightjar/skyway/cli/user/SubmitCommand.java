@@ -9,12 +9,12 @@ import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -94,7 +94,7 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    PlanValidator.requireRange("--concurrency", concurrency, 1, 256);
+    UsageException.requireRange("--concurrency", concurrency, 1, 256);
     try (InputStream input = InputFiles.openFile(file);
         SkywayClient client = connection.openClient()) {
       List<Plan> plans = PlanFileReader.readPlans(input, client.getAirspace());
@@ -108,7 +108,7 @@ public final class SubmitCommand implements Callable<Integer> {
           && (isDryRun
               || isPreempting
               || SplitFlight.groupParts(plans, client.getAirspace()).size() < plans.size())) {
-        throw RequestException.createInvalid(
+        throw new UsageException(
             "--max-delay-s excludes --dry-run, --preempt and flights of several parts");
       }
       return processPlans(client, plans);

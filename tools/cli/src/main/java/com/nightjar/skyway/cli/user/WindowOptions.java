@@ -1,6 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.model.Window;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,8 +46,7 @@ final class WindowOptions {
 
   Window createWindow() {
     if (!getEnd().isAfter(start)) {
-      throw RequestException.createInvalid(
-          "--end is %s, expected a time after --start %s", getEnd(), start);
+      throw new UsageException("--end is %s, expected a time after --start %s", getEnd(), start);
     }
     return new Window(
         ChronoUnit.NANOS.between(Instant.EPOCH, start),

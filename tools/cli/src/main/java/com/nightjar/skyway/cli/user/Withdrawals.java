@@ -156,9 +156,12 @@ final class Withdrawals {
 
   static void requireAdmitted(String description, SubmitAnswer answer) {
     if (answer.status() != PlanStatus.ADMITTED) {
-      throw new IllegalStateException(
+      String message =
           "%s %s is %s, so the command is incomplete; run it again"
-              .formatted(description, answer.id(), answer.status().getApiName()));
+              .formatted(description, answer.id(), answer.status().getApiName());
+      throw answer.status() == PlanStatus.PENDING
+          ? new RequestException(ErrorCode.OUTCOME_UNKNOWN, message)
+          : new IllegalStateException(message);
     }
   }
 }

@@ -25,6 +25,13 @@ public final class OldHistory implements History {
   private final List<DecidedPlan> plans = new ArrayList<>();
   private final SerialRule rule = new SerialRule(AIRSPACE);
 
+  private int endAgeDays;
+
+  /** Makes the history end this long ago. */
+  public void setAgeDays(int ageDays) {
+    endAgeDays = ageDays;
+  }
+
   public DecidedPlan addPlan(int ageDays, Plan plan) {
     EncodedPlan encoded = PlanCodec.encodePlan(plan, AIRSPACE);
     long position = Positions.createPosition(createWindow(ageDays).startNanos() / 1000, 0);
@@ -44,7 +51,7 @@ public final class OldHistory implements History {
 
   @Override
   public long getThrough() {
-    return Positions.createPosition(nowSeconds * 1_000_000, 0);
+    return Positions.createPosition(createWindow(endAgeDays).startNanos() / 1000, 0);
   }
 
   @Override

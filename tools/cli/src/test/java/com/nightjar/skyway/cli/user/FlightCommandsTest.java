@@ -81,7 +81,8 @@ class FlightCommandsTest {
     assertThat(readPlan(shifted))
         .extracting(Plan::units, Plan::noiseDb, Plan::findFlightWindow)
         .containsExactly(3, 55, before.shiftWindow(300 * Window.NANOS_PER_SECOND));
-    assertThat(runCommand(1, "acme", "amend", first, "--shift-s=300").errors())
+    assertThat(getId(runCommand(0, "acme", "amend", first, "--shift-s=300"))).isEqualTo(shifted);
+    assertThat(runCommand(1, "acme", "amend", first, "--shift-s=360").errors())
         .contains("the current plan is " + shifted);
     assertThat(runCommand(3, "acme", "clearance", first).output()).contains("replaced", shifted);
     runCommand(0, "acme", "clearance", shifted);

@@ -15,6 +15,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -23,9 +24,18 @@ import java.util.stream.Stream;
  *
  * @param beforeSubmission runs before a plan is forwarded. Its {@link RequestException} is the
  *     answer
+ * @param rewriteAnswer changes the answer to a request, given its path and query
  */
-record SubmissionProxy(SkywayClient client, Topology.Node node, Consumer<Plan> beforeSubmission) {
+record SubmissionProxy(
+    SkywayClient client,
+    Topology.Node node,
+    Consumer<Plan> beforeSubmission,
+    BiFunction<String, JsonNode, JsonNode> rewriteAnswer) {
   private static final String INJECTED_MESSAGE = "injected failure";
+
+  SubmissionProxy(SkywayClient client, Topology.Node node, Consumer<Plan> beforeSubmission) {
+    this(client, node, beforeSubmission, (_, answer) -> answer);
+  }
 
   static RequestException createFailure(ErrorCode code) {
     return new RequestException(code, INJECTED_MESSAGE);
@@ -64,7 +74,8 @@ record SubmissionProxy(SkywayClient client, Topology.Node node, Consumer<Plan> b
       if (body != null && exchange.getRequestURI().getPath().equals("/v1/plans")) {
         beforeSubmission.accept(new PlanReader(client.getAirspace().getConfig()).parsePlan(body));
       }
-      answer = client.callNode(node, exchange.getRequestURI().toString(), body, JsonNode.class);
+      String target = exchange.getRequestURI().toString();
+      answer = rewriteAnswer.apply(target, client.callNode(node, target, body, JsonNode.class));
     } catch (RequestException error) {
       statusCode = error.getCode().getHttpStatus();
       answer = ErrorAnswer.of(error);

@@ -1,13 +1,16 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/** Replaces files atomically. A private file is never readable by others, not even briefly. */
+/**
+ * Replaces files atomically and durably. A private file is never readable by others, not even
+ * briefly.
+ */
 final class ClusterFileWriter {
   private ClusterFileWriter() {}
 
@@ -20,7 +23,8 @@ final class ClusterFileWriter {
   }
 
   private static void writeFile(Path file, String content, String permissions) throws IOException {
-    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    Path directory = file.toAbsolutePath().resolveSibling("");
+    DurableFiles.createDirectory(directory);
     Path temporaryFile =
         Files.createTempFile(
             directory,
@@ -28,6 +32,6 @@ final class ClusterFileWriter {
             null,
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
     Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.renameFile(temporaryFile, file);
   }
 }

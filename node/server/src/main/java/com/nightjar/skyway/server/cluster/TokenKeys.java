@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.model.TokenKeySet;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.Curve;
@@ -69,6 +70,26 @@ public final class TokenKeys {
     writeKeySet(files, keys);
   }
 
+  /**
+   * Makes the directory's key set newer than {@code replicatedKeySets}, if it belongs to another
+   * cluster than those. An outdated set of the same cluster may hold revoked keys, and stays older.
+   */
+  public static void supersedeForeignKeys(SecurityFiles files, List<TokenKeySet> replicatedKeySets)
+      throws IOException {
+    List<JWK> keys = readKeySet(files).getKeys();
+    long latestMillis = -1;
+    for (TokenKeySet replicated : replicatedKeySets) {
+      JWKSet keySet = parseKeySet("a replicated key set", replicated.jwks());
+      if (keys.stream().anyMatch(key -> keySet.getKeyByKeyId(key.getKeyID()) != null)) {
+        return;
+      }
+      latestMillis = Math.max(latestMillis, getUpdateMillis(keySet));
+    }
+    if (latestMillis >= 0) {
+      writeKeySet(files, keys, latestMillis);
+    }
+  }
+
   private static JWK generateKey() throws GeneralSecurityException {
     try {
       return new ECKeyGenerator(Curve.P_256)
@@ -94,17 +115,25 @@ public final class TokenKeys {
   }
 
   private static JWKSet readKeySet(SecurityFiles files) throws IOException {
+    return parseKeySet(files.getTokenKeySet().toString(), Files.readString(files.getTokenKeySet()));
+  }
+
+  private static JWKSet parseKeySet(String sourceName, String json) throws IOException {
     try {
-      return JWKSet.load(files.getTokenKeySet().toFile());
+      return JWKSet.parse(json);
     } catch (ParseException exception) {
-      throw new IOException(
-          files.getTokenKeySet() + " is not a JWK set: " + exception.getMessage(), exception);
+      throw new IOException(sourceName + " is not a JWK set: " + exception.getMessage(), exception);
     }
   }
 
   private static void writeKeySet(SecurityFiles files, List<JWK> keys) throws IOException {
     long previousMillis =
         Files.exists(files.getTokenKeySet()) ? getUpdateMillis(readKeySet(files)) : 0;
+    writeKeySet(files, keys, previousMillis);
+  }
+
+  private static void writeKeySet(SecurityFiles files, List<JWK> keys, long previousMillis)
+      throws IOException {
     long updateMillis = Math.max(previousMillis + 1, System.currentTimeMillis());
     ClusterFileWriter.writePublicFile(
         files.getTokenKeySet(),

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.maintenance;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.MalformedDataException;
@@ -11,6 +12,8 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardBalancer;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.TokenKeySet;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
@@ -18,6 +21,7 @@ import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.cluster.TokenKeys;
 import com.nightjar.skyway.server.security.IssuerFiles;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DurableFiles;
@@ -35,6 +39,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -80,15 +85,18 @@ public record ClusterBuilder(
     AirspaceChange.checkChange(history, airspace);
     try (StagedDirectory stagedCluster = new StagedDirectory(outputDirectory);
         StagedDirectory stagedData = new StagedDirectory(outputDataRoot)) {
+      List<TokenKeySet> replicatedKeySets = new ArrayList<>();
       ClusterDirectory cluster =
           ClusterDirectory.create(
               stagedCluster.getPath(),
               topology,
               airspace,
-              sampleHistory(history).createShardMap(topology, partitionsPerShard),
+              sampleHistory(history, replicatedKeySets::add)
+                  .createShardMap(topology, partitionsPerShard),
               predecessor.isSecure());
       if (cluster.isSecure()) {
         inheritKeys(cluster.getSecurityFiles());
+        TokenKeys.supersedeForeignKeys(cluster.getSecurityFiles(), replicatedKeySets);
       }
       StateSummary summary = writeDataDirectories(history, cluster, stagedData.getPath());
       stagedData.publishDirectory();
@@ -97,13 +105,20 @@ public record ClusterBuilder(
     }
   }
 
-  private ShardBalancer sampleHistory(History history) throws IOException {
+  private ShardBalancer sampleHistory(History history, Consumer<TokenKeySet> keySetVisitor)
+      throws IOException {
     long minMicros =
         Positions.getMicros(history.getThrough()) - TimeUnit.MICROSECONDS.convert(BALANCING_PERIOD);
     ShardBalancer balancer = new ShardBalancer(airspace);
     history.scanPlans(plan -> {
+      Plan content = plan.plan().decodePlan();
       if (Positions.getMicros(plan.position()) >= minMicros) {
-        balancer.addPlan(plan.getId(), plan.plan().decodePlan());
+        balancer.addPlan(plan.getId(), content);
+      }
+      if (content.options().change() instanceof ConfigurationChange change
+          && change.edit() instanceof TokenKeySet keySet
+          && plan.verdict().status() == Status.ADMITTED) {
+        keySetVisitor.accept(keySet);
       }
     });
     return balancer;

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.security;
 
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.TokenIssuers;
 import com.nightjar.skyway.server.cluster.ReloadableSslContext;
 import com.nightjar.skyway.server.cluster.ReloadableValue;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
@@ -14,7 +15,9 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -31,6 +34,7 @@ public final class ApiSecurity {
   private final SecurityFiles files;
   private final String nodeName;
   private final ReloadableValue<TokenTrust> fileTrust;
+  private final Map<TokenIssuers.Issuer, TrustedIssuer> issuerCache = new HashMap<>();
   private volatile CachedVerifier cache;
   private Configuration latestConfiguration = Configuration.INITIAL;
   private final List<ReloadableSslContext> contexts = new CopyOnWriteArrayList<>();
@@ -42,7 +46,7 @@ public final class ApiSecurity {
         new ReloadableValue<>(
             () -> IssuerFiles.listFiles(files), () -> TokenTrust.readFiles(files));
     TokenTrust trust = fileTrust.get();
-    cache = new CachedVerifier(trust, 0, trust, trust.createVerifier());
+    cache = new CachedVerifier(trust, 0, trust, trust.createVerifier(issuerCache));
   }
 
   public static ApiSecurity load(SecurityFiles files, String nodeName) throws IOException {
@@ -86,7 +90,7 @@ public final class ApiSecurity {
     TokenTrust latestFileTrust = fileTrust.get();
     TokenTrust trust = latestFileTrust.applyConfiguration(latestConfiguration);
     TokenVerifier verifier =
-        trust.equals(cache.trust()) ? cache.verifier() : trust.createVerifier();
+        trust.equals(cache.trust()) ? cache.verifier() : trust.createVerifier(issuerCache);
     cache = new CachedVerifier(latestFileTrust, latestConfiguration.getVersion(), trust, verifier);
     return verifier;
   }

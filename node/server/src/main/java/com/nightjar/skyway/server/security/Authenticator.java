@@ -23,7 +23,7 @@ public final class Authenticator {
   private static final int MAX_CACHED_TOKEN_COUNT = 20_000;
 
   /** A token is verified again after this time, so that an issuer can withdraw a key. */
-  private static final Duration MAX_CACHE_AGE = Duration.ofMinutes(10);
+  static final Duration MAX_CACHE_AGE = Duration.ofMinutes(10);
 
   private static final CompletableFuture<Caller> UNRESTRICTED =
       CompletableFuture.completedFuture(Caller.UNRESTRICTED);
@@ -99,7 +99,9 @@ public final class Authenticator {
                   Objects.requireNonNull(security),
                   getConfiguration,
                   verificationExecutor);
-          verification.caller().complete(caller.withAccessCheck(grant::requireAccess));
+          verification
+              .caller()
+              .complete(caller.withAccessCheck(() -> grant.requireAccess(System.nanoTime())));
         } catch (RuntimeException exception) {
           failVerification.accept(exception);
         }

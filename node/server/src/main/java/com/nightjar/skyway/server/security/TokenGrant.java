@@ -19,6 +19,7 @@ final class TokenGrant {
   private final Supplier<Configuration> getConfiguration;
   private final Executor verificationExecutor;
   private volatile TokenVerifier verifier;
+  private volatile long verificationNanos = System.nanoTime();
   private volatile @Nullable RequestException rejection;
 
   TokenGrant(
@@ -38,7 +39,7 @@ final class TokenGrant {
   }
 
   /** Raises {@link RequestException} once the token, its key or its operator is not accepted. */
-  void requireAccess() {
+  void requireAccess(long nowNanos) {
     Configuration configuration = getConfiguration.get();
     OperatorSettings settings = configuration.findOperatorSettings(operator);
     if (settings != null) {
@@ -52,9 +53,11 @@ final class TokenGrant {
       settings.requireNotSuspended();
     }
     TokenVerifier latestVerifier = security.getVerifier(configuration);
-    if (!latestVerifier.equals(verifier)) {
+    if (!latestVerifier.equals(verifier)
+        || nowNanos - verificationNanos >= Authenticator.MAX_CACHE_AGE.toNanos()) {
       verificationExecutor.execute(() -> verifyAgain(latestVerifier));
       verifier = latestVerifier;
+      verificationNanos = nowNanos;
     }
     RequestException error = rejection;
     if (error != null) {

@@ -11,7 +11,9 @@ import com.nimbusds.jose.jwk.JWKSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -66,11 +68,21 @@ public record TokenTrust(TokenKeySet keys, TokenIssuers issuers) {
   }
 
   TokenVerifier createVerifier() {
+    return createVerifier(new HashMap<>());
+  }
+
+  /** Reuses the issuers in {@code issuerCache}, with their fetched keys, and updates that map. */
+  TokenVerifier createVerifier(Map<TokenIssuers.Issuer, TrustedIssuer> issuerCache) {
     var own =
         new TokenIssuers.Issuer(
             TokenSigner.CLUSTER_ISSUER, TokenSigner.CLUSTER_ISSUER, keys.jwks(), null, null);
+    List<TokenIssuers.Issuer> allIssuers =
+        Stream.concat(Stream.of(own), issuers.issuers().stream()).toList();
+    issuerCache.keySet().retainAll(allIssuers);
     return new TokenVerifier(
-        Stream.concat(Stream.of(own), issuers.issuers().stream()).map(TrustedIssuer::of).toList());
+        allIssuers.stream()
+            .map(issuer -> issuerCache.computeIfAbsent(issuer, TrustedIssuer::of))
+            .toList());
   }
 
   private boolean isOlder(TokenKeySet other) {

@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
@@ -40,6 +41,12 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
       List.of("issuer", "audience", "jwks_file", "jwks_url", "ca_file");
   private static final int FETCH_TIMEOUT_MILLIS = 3000;
   private static final int MAX_KEY_SET_BYTES = 256 << 10;
+
+  /** With the two caches in front of it, a key works for 50 minutes after its last fetch. */
+  private static final Duration OUTAGE_CACHE_AGE =
+      Duration.ofMinutes(50)
+          .minusMillis(JWKSourceBuilder.DEFAULT_CACHE_TIME_TO_LIVE)
+          .minus(Authenticator.MAX_CACHE_AGE);
 
   /** Raises {@link RequestException} for invalid keys, URLs or certificates. */
   static TrustedIssuer of(TokenIssuers.Issuer issuer) {
@@ -166,7 +173,7 @@ record TrustedIssuer(String issuer, String audience, JWKSource<SecurityContext> 
             new DefaultResourceRetriever(
                 FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES, true, socketFactory))
         .refreshAheadCache(false)
-        .outageTolerant(true)
+        .outageTolerant(OUTAGE_CACHE_AGE.toMillis())
         .build();
   }
 }

@@ -3,10 +3,12 @@ package com.nightjar.skyway.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.cluster.TokenKeys;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
@@ -14,6 +16,11 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.source.CachingJWKSetSource;
+import com.nimbusds.jose.jwk.source.JWKSetBasedJWKSource;
+import com.nimbusds.jose.jwk.source.JWKSetSource;
+import com.nimbusds.jose.jwk.source.JWKSetSourceWrapper;
+import com.nimbusds.jose.jwk.source.OutageTolerantJWKSetSource;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -26,6 +33,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -41,11 +49,12 @@ import org.junit.jupiter.api.io.TempDir;
 class KeySetUrlTest {
   private final AtomicReference<ECKey> publishedKey = new AtomicReference<>();
   private HttpsServer issuer;
+  private SecurityFiles files;
   private TokenVerifier verifier;
 
   @BeforeEach
   void startIssuer(@TempDir Path directory) throws Exception {
-    SecurityFiles files = new SecurityFiles(directory);
+    files = new SecurityFiles(directory);
     CertificateAuthority.create(files, UUID.randomUUID())
         .issueNodeCertificate("issuer", "127.0.0.1");
     SSLContext context =
@@ -108,6 +117,66 @@ class KeySetUrlTest {
     for (int attempt = 0; attempt < 4; attempt++) {
       assertThat(getFailureCode(token)).isEqualTo(ErrorCode.UNAVAILABLE);
     }
+  }
+
+  @Test
+  void keepsCachedIssuerKeysWhenOwnKeyRotates() throws Exception {
+    TokenKeys.generateKeys(files);
+    ApiSecurity security = ApiSecurity.load(files, "issuer");
+    publishedKey.set(generateKey("first"));
+    String token = signToken(publishedKey.get());
+    var _ = security.getVerifier(Configuration.INITIAL).verifyToken(token);
+
+    issuer.removeContext("/keys");
+    TokenKeys.rotateKeys(files);
+    security.reloadIfChanged();
+
+    assertThat(security.getVerifier(Configuration.INITIAL).verifyToken(token).operator())
+        .isEqualTo("acme");
+  }
+
+  @Test
+  void endsGrantOfWithdrawnKey() throws Exception {
+    TokenKeys.generateKeys(files);
+    ApiSecurity security = ApiSecurity.load(files, "issuer");
+    verifier = security.getVerifier(Configuration.INITIAL);
+    publishedKey.set(generateKey("first"));
+    String token = signToken(publishedKey.get());
+    TokenGrant grant =
+        new TokenGrant(
+            token,
+            verifier.verifyToken(token),
+            verifier,
+            security,
+            () -> Configuration.INITIAL,
+            Runnable::run);
+
+    publishedKey.set(generateKey("second"));
+    var _ = verifier.verifyToken(signToken(publishedKey.get()));
+
+    long laterNanos = System.nanoTime() + Authenticator.MAX_CACHE_AGE.toNanos();
+    assertThat(catchThrowableOfType(RequestException.class, () -> grant.requireAccess(laterNanos)))
+        .isNotNull();
+  }
+
+  @Test
+  void cachesKeysForAtMostFiftyMinutesInTotal() throws Exception {
+    Path path = files.clusterDirectory().resolve(ApiSecurity.ISSUERS_FILE_NAME);
+    var keys =
+        (JWKSetBasedJWKSource<?>) TrustedIssuer.of(TrustedIssuer.readFile(path).getFirst()).keys();
+    Duration totalAge = Authenticator.MAX_CACHE_AGE;
+    for (JWKSetSource<?> source = keys.getJWKSetSource();
+        source instanceof JWKSetSourceWrapper<?> wrapper;
+        source = wrapper.getSource()) {
+      totalAge =
+          totalAge.plusMillis(
+              switch (source) {
+                case CachingJWKSetSource<?> cache -> cache.getTimeToLive();
+                case OutageTolerantJWKSetSource<?> cache -> cache.getTimeToLive();
+                default -> 0;
+              });
+    }
+    assertThat(totalAge).isEqualTo(Duration.ofMinutes(50));
   }
 
   private ErrorCode getFailureCode(String token) {

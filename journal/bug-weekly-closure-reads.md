@@ -12,6 +12,6 @@ to no budget.
 The runs now come from the schedule's periods. A scan whose visitor takes over 50 ms continues in a further step. `JsonArrayStream` streams every list of an
 answer, and the periods count toward the operator's unsent answers as they are collected.
 
-Tests: `ClosedAreasTest`. Its tests of chunks and of the charge failed before the fix; the third compares the runs with the slots across both changes of the UTC offset.
+Tests: `ClosedAreasTest`. Its tests of chunks, of the charge and of a streamed clearance failed before the fix; another compares the runs with the slots across both changes of the UTC offset.
 
 Cost: none known.

@@ -3,7 +3,9 @@ package com.nightjar.skyway.server.cluster;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.ClusterOrigin.LostRange;
 import java.util.List;
 import java.util.UUID;
@@ -30,6 +32,22 @@ public record Lineage(UUID sessionKey, List<LostRange> lostRanges) {
     return new Lineage(
         new UUID(reader.readLong(), reader.readLong()),
         reader.readList(range -> new LostRange(range.readLong(), range.readLong())));
+  }
+
+  /** Refuses a session token or a feed position that covers plans which a restore may have lost. */
+  public void requireRetained(String fieldName, long clientPosition) {
+    for (LostRange range : lostRanges) {
+      if (range.after() < clientPosition && clientPosition < range.before()) {
+        throw new RequestException(
+            ErrorCode.HISTORY_LOST,
+            ("%s is %s, but the cluster was restored from a backup that ends at position %s, and later"
+                    + " plans are lost; discard the value, read your plans again and resend the missing ones")
+                .formatted(
+                    fieldName,
+                    Positions.formatPosition(clientPosition),
+                    Positions.formatPosition(range.after())));
+      }
+    }
   }
 
   public void writeTo(BinaryWriter writer) {

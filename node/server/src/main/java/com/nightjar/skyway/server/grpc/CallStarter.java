@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.grpc;
 
 import com.google.protobuf.Message;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.BufferBudget;
@@ -65,6 +66,9 @@ final class CallStarter {
                       arrivalNanos,
                       answerLease)
                   .withConsistency(CommonFields.parseConsistency(request));
+          Lineage lineage = services.config().lineage();
+          lineage.requireRetained("session", context.session());
+          lineage.requireRetained("after", CommonFields.parseAfter(request));
           Supplier<CompletableFuture<T>> call =
               () ->
                   isInline

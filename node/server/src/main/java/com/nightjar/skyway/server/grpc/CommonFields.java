@@ -18,6 +18,10 @@ final class CommonFields {
     return RequestContext.parseSession("session", (String) findValue(request, "session"));
   }
 
+  static long parseAfter(Message request) {
+    return RequestContext.parseSession("after", (String) findValue(request, "after"));
+  }
+
   static Consistency parseConsistency(Message request) {
     if (!(findValue(request, "consistency") instanceof EnumValueDescriptor value)) {
       return Consistency.DEFAULT;

@@ -5,6 +5,8 @@ import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AnswerWriter;
 import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.ClearanceAnswer;
+import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.ListingAnswer;
@@ -42,7 +44,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between HTTP and the services, for each {@link Route}. It is thread-safe. */
 final class Endpoints {
@@ -122,7 +126,7 @@ final class Endpoints {
               .flights()
               .confirmFlight(context, request.getPlanId())
               .thenApply(answer ->
-                  createSuccess(answer)
+                  createClearanceResponse(context, answer)
                       .addHeader(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE));
       case REVIEW_PLAN -> reviewPlan(request, context);
       case SUBMIT_FLIGHT -> submitFlight(request, context);
@@ -273,7 +277,11 @@ final class Endpoints {
         () -> {
           GridAnswer grid = services.configurations().createGrid(center, ringCount);
           return streamArray(
-              context, "cells", grid.cells(), () -> {}, Map.of("center", grid.center()));
+              context,
+              "cells",
+              grid.cells(),
+              services.responseBudget().reserveResponse(context, grid),
+              Map.of("center", grid.center()));
         },
         services.workers());
   }
@@ -319,13 +327,19 @@ final class Endpoints {
         request.getChoiceParameter("changes", List.of("true")) != null);
   }
 
+  /** A reconnecting EventSource repeats its first URL, so a feed's header is the later position. */
+  static @Nullable String findAfter(Request request) {
+    String lastEventId =
+        request.target().route() == Route.GET_FEED
+            ? request.head().getHeader(LAST_EVENT_HEADER)
+            : null;
+    return lastEventId != null ? lastEventId : request.getParameter("after");
+  }
+
   private CompletableFuture<Response> openFeed(Request request, RequestContext context) {
-    // A reconnecting EventSource repeats its first URL, so the header is the later position.
-    String lastEventId = request.head().getHeader(LAST_EVENT_HEADER);
     return services
         .feed()
-        .openSubscription(
-            context, lastEventId != null ? lastEventId : request.getParameter("after"))
+        .openSubscription(context, findAfter(request))
         .thenApply(subscription ->
             Response.createStreamed(
                     HttpHeaderValues.TEXT_EVENT_STREAM, new EventStream(subscription))
@@ -371,12 +385,35 @@ final class Endpoints {
     return createSuccess(json.putPOJO("applied_set", explained.appliedSet()));
   }
 
+  private static int countCells(List<ClosedArea> closed) {
+    return closed.isEmpty() ? 0 : closed.stream().mapToInt(area -> area.cells().size()).sum();
+  }
+
+  private Response createClearanceResponse(RequestContext context, ClearanceAnswer answer) {
+    if (countCells(answer.closed()) <= MAX_INLINE_ENTRY_COUNT) {
+      return createSuccess(answer);
+    }
+    ObjectNode fields =
+        AnswerJson.MAPPER.valueToTree(
+            new ClearanceAnswer(
+                answer.id(),
+                answer.cleared(),
+                answer.denial(),
+                answer.replacedBy(),
+                answer.current(),
+                List.of(),
+                answer.appliedSet()));
+    fields.remove("closed");
+    return streamArray(
+        context,
+        "closed",
+        answer.closed(),
+        () -> {},
+        fields.propertyStream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+  }
+
   private Response createOccupancyResponse(RequestContext context, OccupancyAnswer answer) {
-    int closedCount =
-        answer.closed().isEmpty()
-            ? 0
-            : answer.closed().stream().mapToInt(area -> area.cells().size()).sum();
-    return closedCount + answer.entries().size() <= MAX_INLINE_ENTRY_COUNT
+    return countCells(answer.closed()) + answer.entries().size() <= MAX_INLINE_ENTRY_COUNT
         ? Response.createFormattedJson(200, AnswerWriter.formatOccupancyAnswer(answer))
         : streamArray(
             context,

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.http;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.BufferBudget;
@@ -174,6 +175,7 @@ final class Router {
           connectionLimit.markAuthenticated(channel);
           trace.recordAuthentication(
               authenticated.target().route(), RequestContext.getAccount(caller));
+          requireRetained(authenticated, session);
           return admitRequest(
               authenticated,
               new RequestContext(
@@ -190,6 +192,14 @@ final class Router {
     Request detached = request.detachBody();
     return authentication.thenComposeAsync(
         caller -> admitter.apply(caller, detached), channel.eventLoop());
+  }
+
+  /** Refuses a request whose client has seen more than a restore kept. */
+  private void requireRetained(Request request, long session) {
+    Lineage lineage = services.config().lineage();
+    lineage.requireRetained("Skyway-Session", session);
+    lineage.requireRetained(
+        "after", RequestContext.parseSession("after", Endpoints.findAfter(request)));
   }
 
   private CompletableFuture<Response> admitRequest(

@@ -136,8 +136,10 @@ public final class ConfigurationService {
     }
     return calls
         .runQuery(context, new Query.Violations(PlanCodec.encodePlan(plan, layouts.getAirspace())))
-        .thenApply(
-            result -> ViolationsAnswer.of(result.value(), layouts.getAirspace(), result.through()));
+        .thenApply(result -> {
+          context.requireCurrent(result.isStale());
+          return ViolationsAnswer.of(result.value(), layouts.getAirspace(), result.through());
+        });
   }
 
   /** Refuses a suspended operator's plan, also in an insecure cluster, and an unusable change. */

@@ -285,17 +285,21 @@ final class ReplicaCalls {
 
   /**
    * Returns those of {@code ids} that are decided. It waits for {@code bound} only if one is not
-   * yet.
+   * yet. The request may keep them, so they count toward its answer.
    */
   CompletableFuture<Map<PlanId, DecidedPlan>> readDecidedPlans(
       RequestContext context, List<PlanId> ids, ReadBound bound) {
     Map<PlanId, DecidedPlan> planById = new ConcurrentHashMap<>();
+    AtomicLong byteCount = new AtomicLong();
     return visitDecidedPlans(
             context,
             ids,
             bound,
             /* isContinuation= */ false,
-            plan -> planById.put(plan.getId(), plan))
+            plan -> {
+              context.reserveAnswer(byteCount.addAndGet(plan.plan().content().length));
+              planById.put(plan.getId(), plan);
+            })
         .thenApply(_ -> planById);
   }
 

@@ -103,7 +103,12 @@ final class BufferLimitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/v1/plans/ID", "/v1/plans?include=plan"})
+  @ValueSource(
+      strings = {
+        "/v1/plans/ID",
+        "/v1/plans?include=plan",
+        "/v1/grid?center=8926cb91287ffff&rings=57"
+      })
   void refusesReadsOfOperatorWithTooManyUnreadAnswers(String path) throws Exception {
     TestClient client = connectClient(token);
     PlanId id = client.submitPlan(createLargeFlight("acme", "a")).id();

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.security.Caller;
@@ -124,6 +127,37 @@ final class ClosedAreasTest {
       }
 
       assertThat(status).endsWith(" 429");
+    }
+  }
+
+  @Test
+  void streamsClearanceWithManyPeriods() throws Exception {
+    Window window =
+        Window.ofSeconds(
+            TestServer.WINDOW.getStartSeconds(), TestServer.WINDOW.getStartSeconds() + 6 * 86_400);
+    try (TestServer server = TestServer.startInsecure()) {
+      TestClient client = TestClient.connect(server, HttpClient.Version.HTTP_1_1);
+      PlanId id =
+          client
+              .submitPlan(
+                  TestServer.createFlight("acme", "a", 1)
+                      .withEffects(
+                          List.of(new Reservation(CELLS, 1, window)), List.of(), List.of()))
+              .id();
+      server
+          .getReplica()
+          .savePlan(
+              createPlan(
+                  IntStream.range(0, 64)
+                      .mapToObj(index -> createFreeze(window, "reason " + index))
+                      .toList()));
+
+      TestClient.Reply reply = client.sendGet("/v1/plans/" + id + "/clearance");
+
+      assertThat(reply.getHeader("transfer-encoding")).isEqualTo("chunked");
+      ClearanceAnswer answer = reply.parseSuccess(ClearanceAnswer.class);
+      assertThat(answer.denial()).isEqualTo(ClearanceAnswer.Denial.CLOSED);
+      assertThat(answer.closed()).hasSizeGreaterThan(700);
     }
   }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Window;
 import java.net.http.HttpClient;
 import java.util.List;
@@ -107,6 +109,18 @@ final class CurrentAnswersTest {
     server.getReplica().loseMajority();
 
     client.sendGet("/v1/plans/" + id + "/clearance").assertError(503, "majority");
+  }
+
+  @Test
+  void listsNoViolationsWithoutMajority() throws Exception {
+    RuleEdit edit = new RuleEdit(1L, List.of(), CellSet.of(), List.of(), List.of(), null);
+    server.getReplica().loseMajority();
+
+    client
+        .sendPost(
+            "/v1/configuration/violations",
+            new ConfigurationChange(0, edit).toPlan("authority", "capacity"))
+        .assertError(503, "majority");
   }
 
   private static Plan createAmendment(PlanId target) {

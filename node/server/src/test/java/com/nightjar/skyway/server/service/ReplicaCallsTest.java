@@ -11,11 +11,13 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
@@ -108,6 +110,28 @@ final class ReplicaCallsTest {
 
     assertThatThrownBy(quarantine.listQueue(context, new PageRequest(0, 10))::join)
         .hasMessageContaining("lost touch with a majority");
+  }
+
+  @Test
+  void chargesPlansThatOpenRequestsHaveRead() {
+    DecidedPlan target =
+        new DecidedPlan(
+            new EncodedPlan(PLAN.id(), new byte[1 << 20]), 1, Verdict.ADMITTED, Evidence.EMPTY);
+    ReplicaCalls calls = createCalls(_ -> new ReadResult<>(9, new PlanState(target, false, null)));
+    BufferBudget budget = new BufferBudget(new ResponseBudget());
+
+    assertThatThrownBy(
+            () -> {
+              for (int count = 0; count < 129; count++) {
+                calls
+                    .readDecidedPlans(
+                        new RequestContext(Caller.UNRESTRICTED, 0, thread, 0, budget.createLease()),
+                        List.of(PLAN.id()),
+                        ReadBound.NONE)
+                    .join();
+              }
+            })
+        .hasMessageContaining("one operator may have half");
   }
 
   private static ReadResult<PlanPage> createPage(DecidedPlan plan, boolean isStale) {

@@ -6,15 +6,19 @@ import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,6 +63,28 @@ class RestoreLossTest {
     try (TestCluster second = restoreIntoNewCluster("first", "second")) {
       second.client.getSession().advanceToken(session);
       assertHistoryLost(second.client::readState);
+    }
+  }
+
+  @Test
+  void refusesLostSessionAndPositionInEveryCall() throws Exception {
+    String session = losePlan();
+    try (TestCluster restored = restoreIntoNewCluster("source", "restored")) {
+      SkywayClient client = restored.client;
+      List<ThrowingCallable> calls =
+          List.of(
+              () -> client.readJson("/v1/airspace", Object.class),
+              () -> client.readJson("/v1/configuration", Object.class),
+              () -> client.openFeed(null).close());
+      for (ThrowingCallable call : calls) {
+        client.getSession().advanceToken(session);
+        assertHistoryLost(call);
+      }
+      Reservation reservation = flight.reservations().getFirst();
+      byte[] area = new AreaRequest(reservation.cells(), reservation.window()).formatArea();
+      Topology.Node node = restored.cluster.getTopology().nodes().getFirst();
+      assertHistoryLost(
+          () -> client.callNode(node, "/v1/active-plans?after=" + session, area, Object.class));
     }
   }
 

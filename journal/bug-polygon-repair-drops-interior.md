@@ -8,6 +8,7 @@ and a flight inside was admitted.
 
 Cause: JTS's `GeometryFixer` subtracts each later ring that intersects the first.
 
-Fix: a later ring is a hole only if the first covers it, shares no edge with it, and no larger hole overlaps it. Every other ring is an area.
+Fix: a later ring is a hole only if it is simple, the first covers it and shares no edge with it, and no larger hole overlaps it. Every other ring
+is an area. A first version also subtracted self-crossing rings, and failed `ConservativeCoverTest`'s comparison with the even-odd rule.
 
 Test: `CompleteClosureTest.closesTheInteriorOfEachRingThatIsNoHole`. Cost: a hole that crosses or follows the outline is now closed.

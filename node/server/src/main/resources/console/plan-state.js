@@ -17,10 +17,10 @@ const REVIEW_REFERENCE = /^(dismissed|revised as [0-9a-f]{48})$/;
 
 /** The label and kind of an active flight's badge, by the `denial` of its clearance. */
 const BADGE_BY_DENIAL = {
-  closed: ["admitted, not cleared: area closed", "excluded"],
+  closed: ["not cleared", "excluded"],
   ended: ["admitted, ended", "inactive"],
   replaced: ["holds no airspace", "inactive"],
-  unknown: ["admitted, clearance unknown", "quarantined"],
+  unknown: ["clearance unknown", "quarantined"],
 };
 
 export function isReview({ conflict, reference }) {

@@ -29,7 +29,7 @@ import org.locationtech.jts.operation.distance.IndexedFacetDistance;
 final class CellCover {
   static final int MAX_CELL_COUNT = 500_000;
 
-  private static final int MAX_MEAN_OVERLAP = 4;
+  private static final int MAX_MEAN_OVERLAP = 2;
   private static final int MIN_SUMMED_CELL_LIMIT = 100_000;
 
   /** The shortest degree of latitude on the WGS84 ellipsoid. */
@@ -128,6 +128,11 @@ final class CellCover {
     if (cellCount > maxCellCount) {
       throw createLimitError();
     }
+    requireSummedBudget(cellCount);
+  }
+
+  /** Raises {@link RequestException} unless shapes whose cells sum to {@code cellCount} fit. */
+  void requireSummedBudget(long cellCount) {
     if (summedCellCount + cellCount > maxSummedCellCount) {
       throw RequestException.createLimitExceeded(
           "the legs and volumes sum to more than the limit of %d (shape, cell) pairs; use fewer points or a smaller margin, or split the input",

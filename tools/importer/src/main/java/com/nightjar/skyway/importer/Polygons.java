@@ -86,12 +86,14 @@ final class Polygons {
     List<Geometry> areas = new ArrayList<>();
     List<Geometry> holes = new ArrayList<>();
     Quadtree holeIndex = new Quadtree();
-    // In descending order of size, so that an island follows the hole that contains it.
-    for (Geometry ring :
-        IntStream.range(0, polygon.getNumInteriorRing())
-            .mapToObj(index -> fillRing(polygon.getInteriorRingN(index)))
-            .sorted(Comparator.comparingDouble(Geometry::getArea).reversed())
-            .toList()) {
+    List<Geometry> simpleRings = new ArrayList<>();
+    for (int index = 0; index < polygon.getNumInteriorRing(); index++) {
+      LinearRing ring = polygon.getInteriorRingN(index);
+      (ring.isSimple() ? simpleRings : areas).add(fillRing(ring));
+    }
+    // An island must follow the hole that contains it.
+    simpleRings.sort(Comparator.comparingDouble(Geometry::getArea).reversed());
+    for (Geometry ring : simpleRings) {
       List<?> nearbyHoles = holeIndex.query(ring.getEnvelopeInternal());
       if (isInsideOutline(outlineRelation.evaluate(ring))
           && nearbyHoles.stream()

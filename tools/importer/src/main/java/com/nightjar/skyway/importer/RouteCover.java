@@ -56,6 +56,8 @@ final class RouteCover {
     if (route.start() == null) {
       throw RequestException.createInvalid("the route has no take-off time; pass --start");
     }
+    double lengthMeters = Tracks.measureMeters(route.waypoints(), 0, route.waypoints().size() - 1);
+    cellCover.requireSummedBudget((long) (lengthMeters / cellCover.getEdgeMeters()));
     if (route.timing().hasAirspeeds() && route.end() != null) {
       tailwindFactor = MAX_TAILWIND_FACTOR;
     }

@@ -139,7 +139,7 @@ final class Tracks {
     return Windows.convertToSeconds(last) - Windows.convertToSeconds(first);
   }
 
-  private static double measureMeters(List<Waypoint> waypoints, int firstIndex, int lastIndex) {
+  static double measureMeters(List<Waypoint> waypoints, int firstIndex, int lastIndex) {
     return IntStream.range(firstIndex, lastIndex)
         .mapToDouble(index ->
             Shape.measureMeters(

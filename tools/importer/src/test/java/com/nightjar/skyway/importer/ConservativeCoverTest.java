@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.uber.h3core.LengthUnit;
 import com.uber.h3core.util.LatLng;
+import java.awt.geom.Path2D;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -158,6 +160,41 @@ class ConservativeCoverTest {
           .as("the cell of %s", point)
           .isTrue();
     }
+  }
+
+  /** The vertices lie on a lattice, so that rings often touch, repeat or have no area. */
+  @Property(tries = 300, seed = "5")
+  void polygonOfAnyRingsCoversEachPointInAnOddCountOfThem(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    List<String> rings = new ArrayList<>();
+    Path2D area = new Path2D.Double(Path2D.WIND_EVEN_ODD);
+    for (int count = random.nextInt(2, 5); count > 0; count--) {
+      List<LatLng> ring =
+          rings.isEmpty() && random.nextBoolean()
+              ? List.of(
+                  new LatLng(46, 7),
+                  new LatLng(46, 7.05),
+                  new LatLng(46.05, 7.05),
+                  new LatLng(46.05, 7))
+              : Stream.generate(() ->
+                      new LatLng(46 + random.nextInt(6) / 100.0, 7 + random.nextInt(6) / 100.0))
+                  .limit(random.nextInt(3, 8))
+                  .toList();
+      rings.add(formatPositions(ring));
+      area.moveTo(ring.getLast().lng, ring.getLast().lat);
+      ring.forEach(vertex -> area.lineTo(vertex.lng, vertex.lat));
+    }
+    Set<Long> cover =
+        ImportFixture.listClosedCells(
+            new ImportFixture().importText("{\"type\":\"Polygon\",\"coordinates\":" + rings + "}"));
+    assertThat(
+            Stream.generate(
+                    () -> new LatLng(random.nextDouble(46, 46.05), random.nextDouble(7, 7.05)))
+                .limit(2000)
+                .filter(point -> area.contains(point.lng, point.lat))
+                .filter(point -> !cover.contains(ImportFixture.findCell(point.lat, point.lng))))
+        .as("the open points of %s", rings)
+        .isEmpty();
   }
 
   private static long countCells(Set<ImportFixture.Triple> triples) {

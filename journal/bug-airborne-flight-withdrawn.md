@@ -1,6 +1,6 @@
 # The airspace of a drone in the air is given away
 
-Reports: clients 1, rules 2, layout 3, rules 14
+Reports: clients 1, rules 2, layout 3, rules 14, flights 2, flights 3, flights 4
 Status: fixed
 
 Independent testers (models) of the clients, the rules and layout changes saw `close-area --withdraw`, `submit --preempt` and
@@ -18,8 +18,13 @@ Stored parts lack the field. The commands therefore also look up a flight's othe
 all in one plan or none. If no node can read some shard at all, they go on without that lookup, so that an emergency in a healthy shard
 does not wait. A later part that 0.2.0 saved is then unprotected, as it is against a hand-written withdrawal.
 
+A tester of the first fix found three mistakes, which are fixed. `import` dropped the field. The commands withdrew a part that had become an
+emergency along with its flight. And they missed parts that were saved out of order, or amended under another reference. The node does not
+read the other parts, so a hand-written withdrawal must name them all to spare a flight that took off before its `flight_start`.
+
 Tests: `SplitFlightClusterTest.withdrawalsSpareLaterPartsOfStartedFlight`, `nodeSparesLaterPartAndItsAmendment`,
-`closureWithdrawsAllPartsOfUnstartedFlight` and `flightThatIsDelayedInTheAirStaysStarted`.
+`closureWithdrawsAllPartsOfUnstartedFlight`, `flightThatIsDelayedInTheAirStaysStarted`, `importedPartsAreLinkedWithoutSubmitCommand`,
+`closureKeepsPartThatBecameEmergency` and `withdrawalsSpareFlightThatTookOffEarlyUnderAnotherReference`.
 
 Cost: data format 3, one listing for each withdrawn flight and one read for each earlier plan of it (unmeasured). Where the
 cluster cannot know, a flight counts as started: if it was postponed after its start without taking off, or if it is a postponed later part

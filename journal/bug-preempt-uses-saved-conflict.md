@@ -1,6 +1,6 @@
 # `submit --preempt` loops for ever, or withdraws a flight without need
 
-Reports: clients 2, clients 3
+Reports: clients 2, clients 3, record 6
 Status: fixed
 
 An independent tester (a model) of the clients submitted an emergency, which was excluded, cancelled a flight in its way, and ran
@@ -11,4 +11,5 @@ no run saves, remembers the targets that the cluster rejected, and has a bounded
 
 Test: `PreemptionClusterTest.ignoresSavedConflictOnceEmergencyFits`.
 
-Cost: a new field of plans, in data format 3. It also replaces the suffix "(attempt 2)", which hid a plan from `cancel --reference`.
+Cost: a new field of plans, in data format 3. It also replaces the suffix "(attempt 2)", which hid a plan from `cancel --reference`,
+as another tester found.

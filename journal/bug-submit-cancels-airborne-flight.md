@@ -1,6 +1,6 @@
 # A refused `submit` cancels a split flight in the air
 
-Reports: clients 32
+Reports: clients 32, record 2, flights 1
 Status: fixed
 
 An independent tester (a model) of the clients submitted the file of an airborne emergency again, with a token without scope
@@ -10,9 +10,15 @@ An independent tester (a model) of the clients submitted the file of an airborne
 failure it reads every part, and never cancels a flight whose parts were all admitted. Without a verdict that ends the flight, its
 cancellation has `unless_started`.
 
-The same mistake had a second trigger. A route with a later end begins with the same plans, so its exclusion cancelled the first parts
-of the booked flight. Parts that belong to another flight with that reference now stay.
+The same mistake had a second trigger, which a tester of recorded histories also found. A route with a later end begins with the same plans, so its exclusion cancelled the first parts
+of the booked flight. Parts that belong to another flight with that reference now stay: each saved part names its flight in `flight_parts`,
+and those of 0.2.0 are grouped by their times.
 
-Tests: `SplitFlightClusterTest.refusedRepetitionKeepsWholeFlight` and `excludedExtensionKeepsPartsOfBookedFlight`.
+Our first fix caused a third, which a tester of that fix found. `--preempt` now saves a part as excluded before it books it with targets, so
+a later run without the option took the flight for incomplete. Every emergency's parts are now looked up with their targets.
+
+Tests: `SplitFlightClusterTest.repetitionWithoutPreemptKeepsWholeEmergency`,
+ `refusedRepetitionKeepsWholeFlight`, `excludedExtensionKeepsPartsOfBookedFlight` and
+`excludedExtensionKeepsFlightThatIsItsPrefix`.
 
 Cost: after a failure, one read for each part.

@@ -601,6 +601,19 @@ components:
           description: The start of the split flight of which this plan is a later part. Not part of the id.
           type: string
           format: date-time
+        flight_parts:
+          description: The ids of all parts of this plan's split flight. Not part of the id.
+          type: array
+          items: {type: string}
+        exit_freeze_windows:
+          description: Present in answers if the exit also passes the freezes with these windows, as parts of one closure. Ignored in requests.
+          type: array
+          items:
+            type: object
+            required: [start]
+            properties:
+              start: {$ref: "#/components/schemas/Time"}
+              end: {$ref: "#/components/schemas/Time"}
         retry_count:
           description: Makes this another plan than an excluded one with the same reference.
           type: integer

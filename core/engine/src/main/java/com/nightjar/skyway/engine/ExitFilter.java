@@ -71,7 +71,8 @@ final class ExitFilter {
     evaluation.addCost(-plan.content().length);
     for (Constraint constraint : plan.decodePlan().constraints()) {
       if (constraint instanceof Constraint.Freeze freeze
-          && !exit.passesFreeze(freeze, slot, resources.airspace)) {
+          && !exit.passesFreeze(
+              freeze, slot, evaluation.footprint.options().annotations(), resources.airspace)) {
         addFreeze(handle, freeze);
       }
     }

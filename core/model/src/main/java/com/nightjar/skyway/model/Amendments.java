@@ -108,8 +108,9 @@ public final class Amendments {
             List.of(flightId),
             new Plan.Options(RuleVersion.CURRENT, exit, null, false))
         .withAnnotations(
-            PlanAnnotations.NONE.withFlightStart(
-                flight.options().annotations().flightStartNanos()));
+            PlanAnnotations.NONE
+                .withFlightParts(FlightParts.listPartIds(flightId, flight))
+                .withFlightStart(flight.options().annotations().flightStartNanos()));
   }
 
   /** Returns the parts of {@code constraints} from {@code startNanos} on. */

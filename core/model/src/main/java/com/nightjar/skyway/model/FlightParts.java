@@ -30,6 +30,28 @@ public final class FlightParts {
     return tripleCount + airspace.getConfig().layerCount() > PlanValidator.MAX_TRIPLE_COUNT;
   }
 
+  /** Returns the parts of one flight, annotated with its start and with the ids of all. */
+  public static List<Plan> linkParts(List<Plan> parts, Airspace airspace) {
+    if (parts.size() == 1 || parts.size() > PlanValidator.MAX_REPLACES_COUNT) {
+      return addFlightStart(parts);
+    }
+    List<PlanId> ids =
+        parts.stream().map(part -> PlanCodec.encodePlan(part, airspace).id()).toList();
+    return addFlightStart(parts).stream()
+        .map(part -> part.withAnnotations(part.options().annotations().withFlightParts(ids)))
+        .toList();
+  }
+
+  /**
+   * Returns the parts of the flight of {@code plan}. A part that is not among those that it names
+   * was edited after they were linked, and has none.
+   */
+  public static List<PlanId> listPartIds(PlanId id, Plan plan) {
+    List<PlanId> ids = plan.options().annotations().flightParts();
+    boolean isDerived = !plan.replaces().isEmpty() || plan.options().retryCount() > 0;
+    return isDerived || ids.contains(id) ? ids : List.of();
+  }
+
   /** Returns the parts of one flight, of which those that begin later state its start. */
   public static List<Plan> addFlightStart(List<Plan> parts) {
     long startNanos =

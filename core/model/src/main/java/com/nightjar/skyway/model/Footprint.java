@@ -169,7 +169,8 @@ public final class Footprint {
     return constraint instanceof Constraint.Freeze freeze
         && !plan.isEmergency()
         && Constraint.Freeze.bindsLayers(freeze.layerMask(), getLayerMask(location), exemptLayers)
-        && (exit == null || !exit.passesFreeze(freeze, location.slot(), airspace));
+        && (exit == null
+            || !exit.passesFreeze(freeze, location.slot(), plan.options().annotations(), airspace));
   }
 
   public CorridorDemand getCorridorDemand(NetworkSlot location) {

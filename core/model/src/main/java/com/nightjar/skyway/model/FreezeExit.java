@@ -57,12 +57,20 @@ public record FreezeExit(long cell, int layer, long timeNanos) {
     return new Window(timeNanos, timeNanos + DURATION.toNanos());
   }
 
-  /** Returns whether the plan may reserve the cells of {@code freeze} in {@code slot}. */
-  public boolean passesFreeze(Constraint.Freeze freeze, long slot, Airspace airspace) {
-    Window window = getWindow();
-    return airspace.overlapsSlot(window, slot)
-        && startsIn(freeze.cells(), freeze.layerMask())
-        && freeze.coversSlot(airspace.getStartSlot(window), airspace);
+  /**
+   * Returns whether a plan with {@code annotations} may reserve the cells of {@code freeze} in
+   * {@code slot}.
+   */
+  public boolean passesFreeze(
+      Constraint.Freeze freeze, long slot, PlanAnnotations annotations, Airspace airspace) {
+    return airspace.overlapsSlot(getWindow(), slot)
+        && (startsUnder(freeze, airspace)
+            || annotations.exitFreezeWindows().contains(freeze.window()));
+  }
+
+  public boolean startsUnder(Constraint.Freeze freeze, Airspace airspace) {
+    return startsIn(freeze.cells(), freeze.layerMask())
+        && freeze.coversSlot(airspace.getStartSlot(getWindow()), airspace);
   }
 
   private boolean isReservedBy(Plan flight, Airspace airspace) {

@@ -4,53 +4,79 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a plan's filer records with it. No rule reads it and the id omits it, so all copies of a
- * plan find the annotations of the copy that was saved. Concurrent filers agree through that.
+ * What a plan's filer or receiving node records with it. The id omits it, so all copies of a plan
+ * find the annotations of the copy that was saved. Concurrent filers agree through that.
  *
  * @param flightStartNanos the start of the flight of which the plan is a later part
+ * @param flightParts the ids of all parts of the plan's split flight, as its file has them
  * @param retryShiftSeconds by how much the flight is shifted next if the plan is not admitted, or 0
  *     if it is not filed again. It only coordinates requests in progress, so no API shows it
  * @param preemptionTargets the flights that an emergency replaces next if the plan is excluded
+ * @param exitFreezeWindows the plan's exit also passes the freezes with one of these windows. The
+ *     receiving node sets them, and no rule reads another annotation
  */
 public record PlanAnnotations(
     @Nullable Long flightStartNanos,
+    List<PlanId> flightParts,
     @Nullable Long retryShiftSeconds,
-    List<PlanId> preemptionTargets) {
-  public static final PlanAnnotations NONE = new PlanAnnotations(null, null, List.of());
+    List<PlanId> preemptionTargets,
+    List<Window> exitFreezeWindows) {
+  public static final PlanAnnotations NONE =
+      new PlanAnnotations(null, List.of(), null, List.of(), List.of());
 
   public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
-    return new PlanAnnotations(startNanos, retryShiftSeconds, preemptionTargets);
+    return new PlanAnnotations(
+        startNanos, flightParts, retryShiftSeconds, preemptionTargets, exitFreezeWindows);
+  }
+
+  public PlanAnnotations withFlightParts(List<PlanId> partIds) {
+    return new PlanAnnotations(
+        flightStartNanos, partIds, retryShiftSeconds, preemptionTargets, exitFreezeWindows);
   }
 
   public PlanAnnotations withRetryShift(long shiftSeconds) {
-    return new PlanAnnotations(flightStartNanos, shiftSeconds, preemptionTargets);
+    return new PlanAnnotations(
+        flightStartNanos, flightParts, shiftSeconds, preemptionTargets, exitFreezeWindows);
   }
 
   public PlanAnnotations withPreemptionTargets(List<PlanId> targets) {
-    return new PlanAnnotations(flightStartNanos, retryShiftSeconds, targets);
+    return new PlanAnnotations(
+        flightStartNanos, flightParts, retryShiftSeconds, targets, exitFreezeWindows);
+  }
+
+  public PlanAnnotations withExitFreezeWindows(List<Window> windows) {
+    return new PlanAnnotations(
+        flightStartNanos, flightParts, retryShiftSeconds, preemptionTargets, windows);
   }
 
   static PlanAnnotations decodeAnnotations(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
     return new PlanAnnotations(
-        readOptionalLong(reader), readOptionalLong(reader), reader.readList(PlanId::readFrom));
+        readOptionalLong(reader),
+        reader.readList(PlanId::readFrom),
+        readOptionalLong(reader),
+        reader.readList(PlanId::readFrom),
+        reader.readList(_ -> new Window(reader.readLong(), reader.readLong())));
   }
 
   byte[] encodeAnnotations() {
     BinaryWriter writer = new BinaryWriter(32);
     writeOptionalLong(flightStartNanos, writer);
+    writer.writeList(flightParts, PlanId::writeTo);
     writeOptionalLong(retryShiftSeconds, writer);
-    return writer.writeList(preemptionTargets, PlanId::writeTo).toByteArray();
+    return writer
+        .writeList(preemptionTargets, PlanId::writeTo)
+        .writeList(
+            exitFreezeWindows,
+            (window, _) -> writer.writeLong(window.startNanos()).writeLong(window.endNanos()))
+        .toByteArray();
   }
 
   private static @Nullable Long readOptionalLong(BinaryReader reader) {
-    return reader.readBoolean() ? reader.readSignedVarint() : null;
+    return reader.readOptional(BinaryReader::readSignedVarint);
   }
 
   private static void writeOptionalLong(@Nullable Long value, BinaryWriter writer) {
-    writer.writeBoolean(value != null);
-    if (value != null) {
-      writer.writeSignedVarint(value);
-    }
+    writer.writeOptional(value, (present, _) -> writer.writeSignedVarint(present));
   }
 }

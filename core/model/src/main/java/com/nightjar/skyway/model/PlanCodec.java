@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +143,27 @@ public final class PlanCodec {
     return decodeNoiseDb(plan.content()) == Noise.UNSTATED
         ? hashContent(plan, airspace.getConfig().defaultNoiseDb())
         : null;
+  }
+
+  /** Returns the ids under which {@code plan} may be saved. See also {@link #hasEqualNoise}. */
+  public static List<PlanId> listPossibleIds(EncodedPlan plan, Airspace airspace) {
+    return Stream.of(
+            Stream.ofNullable(findAliasId(plan, airspace)),
+            Stream.of(plan.id()),
+            Stream.ofNullable(findStatedDefaultId(plan, airspace)))
+        .flatMap(Function.identity())
+        .toList();
+  }
+
+  /** Returns whether two plans state the same noise level, where none means the default. */
+  public static boolean hasEqualNoise(EncodedPlan first, EncodedPlan second, Airspace airspace) {
+    return Stream.of(first, second)
+            .mapToInt(plan -> decodeNoiseDb(plan.content()))
+            .map(noiseDb ->
+                noiseDb == Noise.UNSTATED ? airspace.getConfig().defaultNoiseDb() : noiseDb)
+            .distinct()
+            .count()
+        == 1;
   }
 
   /** Returns whether a saved plan with this content can have {@code id}. */

@@ -138,6 +138,7 @@ public final class PlanValidator {
     requireRange("retry_count", options.retryCount(), 0, Integer.MAX_VALUE);
     requireLimit(
         "preemption_targets", options.annotations().preemptionTargets().size(), MAX_REPLACES_COUNT);
+    requireLimit("flight_parts", options.annotations().flightParts().size(), MAX_REPLACES_COUNT);
     requireLimit("unless_started_except", options.unsparedTargets().size(), MAX_REPLACES_COUNT);
     for (PlanId target : options.unsparedTargets()) {
       if (!options.sparesStarted() || !plan.replaces().contains(target)) {
@@ -246,8 +247,16 @@ public final class PlanValidator {
     requireRange("constraints.at_least", constraint.atLeast(), 1, names.size());
   }
 
-  /** Counts overlapping reservations once. The plain sum settles all but the largest plans. */
   private static void validateTripleCount(List<Reservation> reservations, Airspace airspace) {
+    if (exceedsTripleLimit(reservations, airspace)) {
+      throw RequestException.createLimitExceeded(
+          "reservations cover more than the limit of %d (cell, layer, slot) triples",
+          MAX_TRIPLE_COUNT);
+    }
+  }
+
+  /** Counts overlapping reservations once. The plain sum settles all but the largest plans. */
+  public static boolean exceedsTripleLimit(List<Reservation> reservations, Airspace airspace) {
     double sum = 0;
     for (Reservation reservation : reservations) {
       Window window = reservation.window();
@@ -256,17 +265,10 @@ public final class PlanValidator {
               * reservation.cells().size()
               * Long.bitCount(reservation.layerMask());
     }
-    if (sum > MAX_TRIPLE_COUNT && isTripleLimitExceeded(reservations, airspace)) {
-      throw RequestException.createLimitExceeded(
-          "reservations cover more than the limit of %d (cell, layer, slot) triples",
-          MAX_TRIPLE_COUNT);
-    }
-  }
-
-  private static boolean isTripleLimitExceeded(List<Reservation> reservations, Airspace airspace) {
     int[] tripleCount = {0};
-    return !ReservedTriples.visitTriples(
-        reservations, airspace, _ -> ++tripleCount[0] <= MAX_TRIPLE_COUNT);
+    return sum > MAX_TRIPLE_COUNT
+        && !ReservedTriples.visitTriples(
+            reservations, airspace, _ -> ++tripleCount[0] <= MAX_TRIPLE_COUNT);
   }
 
   static Instant formatTime(long unixNanos) {

@@ -59,7 +59,12 @@ class PlanCodecTest {
   @Property(tries = 200)
   void annotationsAreStoredButChangeNoId(@ForAll long seed) {
     Plan plan = new RandomPlans(seed, AIRSPACE, CELLS.size(), 30, 2).createPlan();
-    PlanAnnotations annotations = new PlanAnnotations(seed, -60L, List.of(getId(plan)));
+    PlanAnnotations annotations =
+        PlanAnnotations.NONE
+            .withFlightStart(seed)
+            .withFlightParts(List.of(new PlanId(1, 2, 3)))
+            .withRetryShift(-60)
+            .withPreemptionTargets(List.of(getId(plan)));
     EncodedPlan plain = PlanCodec.encodePlan(plan, AIRSPACE);
     EncodedPlan annotated = PlanCodec.encodePlan(plan.withAnnotations(annotations), AIRSPACE);
 

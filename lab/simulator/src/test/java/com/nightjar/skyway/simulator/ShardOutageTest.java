@@ -4,7 +4,9 @@ import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Reservation;
@@ -69,6 +71,22 @@ final class ShardOutageTest {
     PlanState state = readWithSession(restarted, new Query.PlanById(dependent.id()), dependent);
     assertThat(state.decided().verdict().status())
         .isEqualTo(isPartCommitted ? Status.EXCLUDED : Status.ADMITTED);
+  }
+
+  @Test
+  void refusesExpiredPlanUnlessItsOwnAttemptIsDeferred() {
+    startOutage(true);
+    Plan dependent = script.createFlight(2, cell);
+    assertThat(script.awaitResult(script.sendPlan(node, dependent)).verdict()).isNull();
+    script.loop.runFor(
+        ScriptedCluster.WINDOW.getEndSeconds() * SECOND_MICROS
+            - SimulatedCluster.START_UNIX_MICROS);
+
+    assertThat(script.awaitError(script.sendPlan(node, script.createFlight(1, cell))))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(script.awaitError(script.sendPlan(script.getNode(0, 1), dependent)))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+    script.checkPromises();
   }
 
   @Test

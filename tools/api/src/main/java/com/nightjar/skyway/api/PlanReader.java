@@ -42,11 +42,14 @@ public final class PlanReader {
           "unless_started",
           "unless_started_except",
           "flight_start",
+          "flight_parts",
+          "exit_freeze_windows",
           "retry_count",
           "preemption_targets",
           "rule_version",
           "change");
   private static final List<String> EXIT_FIELDS = List.of("cell", "layer", "time");
+  private static final List<String> WINDOW_FIELDS = List.of("start", "end");
   private static final List<String> REQUIRED_PLAN_FIELDS = List.of("operator", "reference");
   private static final List<String> RESERVATION_FIELDS = List.of("cells", "layers", "start", "end");
   private static final List<String> CONSTRAINT_FIELDS =
@@ -122,6 +125,11 @@ public final class PlanReader {
         case "unless_started_except" -> unsparedTargets = parseIds(readIds(input));
         case "flight_start" ->
             annotations = annotations.withFlightStart(timeFormat.readNanos(input));
+        case "flight_parts" -> annotations = annotations.withFlightParts(parseIds(readIds(input)));
+        case "exit_freeze_windows" ->
+            annotations =
+                annotations.withExitFreezeWindows(
+                    input.readList(this::readFreezeWindow, PlanValidator.MAX_CONSTRAINT_COUNT));
         case "retry_count" -> retryCount = input.readInt(0, Integer.MAX_VALUE);
         case "preemption_targets" ->
             annotations = annotations.withPreemptionTargets(parseIds(readIds(input)));
@@ -177,6 +185,21 @@ public final class PlanReader {
       }
     }
     return targets;
+  }
+
+  private Window readFreezeWindow(JsonInput input) throws IOException {
+    long startNanos = 0;
+    long endNanos = Window.OPEN_END_NANOS;
+    JsonInput.Fields fields = input.startObject(WINDOW_FIELDS);
+    while (fields.advanceField()) {
+      switch (fields.getName()) {
+        case "start" -> startNanos = timeFormat.readNanos(input);
+        case "end" -> endNanos = timeFormat.readNanos(input);
+        default -> throw fields.createUnhandled();
+      }
+    }
+    fields.requireFields(List.of("start"));
+    return new Window(startNanos, endNanos);
   }
 
   private FreezeExit readExit(JsonInput input) throws IOException {

@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.WeeklySchedule;
+import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -97,8 +98,20 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     if (annotations.flightStartNanos() instanceof Long startNanos) {
       timeFormat.writeTimeField(generator, "flight_start", startNanos);
     }
+    if (!annotations.flightParts().isEmpty()) {
+      writeStringsField(generator, "flight_parts", annotations.flightParts());
+    }
     if (!annotations.preemptionTargets().isEmpty()) {
       writeStringsField(generator, "preemption_targets", annotations.preemptionTargets());
+    }
+    if (!annotations.exitFreezeWindows().isEmpty()) {
+      generator.writeArrayFieldStart("exit_freeze_windows");
+      for (Window window : annotations.exitFreezeWindows()) {
+        generator.writeStartObject();
+        timeFormat.writeWindowFields(generator, window);
+        generator.writeEndObject();
+      }
+      generator.writeEndArray();
     }
     if (options.change() != null) {
       generator.writeFieldName("change");

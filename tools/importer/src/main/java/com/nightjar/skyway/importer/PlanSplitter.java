@@ -8,11 +8,16 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Splits content that is too large for one plan or one read. */
 public final class PlanSplitter {
   private static final int MAX_PART_COUNT = 1000;
+  private static final Pattern PART_REFERENCE =
+      Pattern.compile("(?s)(.*) \\(\\d{1,4}/(\\d{1,4})\\)");
 
   private PlanSplitter() {}
 
@@ -68,6 +73,19 @@ public final class PlanSplitter {
   /** Returns {@code name}, numbered if there are several parts and cut to the length limit. */
   private static String createReference(String name, int partIndex, int partCount) {
     return appendSuffix(name, partCount == 1 ? "" : " (%d/%d)".formatted(partIndex + 1, partCount));
+  }
+
+  /**
+   * Returns the reference of the last plan of a split closure, or null if {@code reference} names
+   * no part.
+   */
+  public static @Nullable String findLastReference(String reference) {
+    Matcher matcher = PART_REFERENCE.matcher(reference);
+    if (!matcher.matches()) {
+      return null;
+    }
+    int partCount = Integer.parseInt(matcher.group(2));
+    return createReference(matcher.group(1), partCount - 1, partCount);
   }
 
   /** Appends {@code suffix}, and cuts {@code name} so that the result is a valid reference. */

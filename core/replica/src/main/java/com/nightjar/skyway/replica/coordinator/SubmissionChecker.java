@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.coordinator;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -158,7 +159,7 @@ final class SubmissionChecker {
             handler));
   }
 
-  /** Runs {@code onValid} if a new plan with this content could be filed now. */
+  /** Runs {@code onValid} if the plan is saved, or could be filed now. */
   void checkDryRun(EncodedPlan plan, long session, Runnable onValid, ResponseHandler<?> handler) {
     resources
         .guard()
@@ -177,12 +178,58 @@ final class SubmissionChecker {
             ResponseHandlers.createHandler(
                 result -> {
                   if (getNowMicros() > result.deadline().unixMicros()) {
-                    handler.onError(result.deadline().createError());
+                    requireSavedPlan(
+                        submission,
+                        PlanCodec.listPossibleIds(submission.encodedPlan(), airspace),
+                        result.deadline(),
+                        onValid,
+                        handler);
                   } else {
                     onValid.run();
                   }
                 },
                 handler::onError)));
+  }
+
+  /**
+   * Runs {@code onSaved} if the expired plan has one of {@code ids}, since it keeps its verdict.
+   */
+  private void requireSavedPlan(
+      Submission submission,
+      List<PlanId> ids,
+      FilingDeadline deadline,
+      Runnable onSaved,
+      ResponseHandler<?> handler) {
+    if (ids.isEmpty()) {
+      ArchivedRange archived = registry.getConfiguration().getArchive().range();
+      handler.onError(
+          archived.mayIncludePlan(submission.deadline())
+              ? archived.createError("the plan is too old to be filed, and may have been saved")
+              : deadline.createError());
+      return;
+    }
+    Runnable readNextId =
+        () -> requireSavedPlan(submission, ids.subList(1, ids.size()), deadline, onSaved, handler);
+    finder.findPlan(
+        "id",
+        ids.getFirst(),
+        submission.session(),
+        ResponseHandlers.createHandler(
+            state ->
+                (PlanCodec.hasEqualNoise(
+                            Objects.requireNonNull(state.decided()).plan(),
+                            submission.encodedPlan(),
+                            airspace)
+                        ? onSaved
+                        : readNextId)
+                    .run(),
+            error -> {
+              if (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.ARCHIVED) {
+                readNextId.run();
+              } else {
+                handler.onError(error);
+              }
+            }));
   }
 
   private Result checkWindowEnd(Submission submission) {

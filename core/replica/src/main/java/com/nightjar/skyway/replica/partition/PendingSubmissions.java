@@ -72,7 +72,9 @@ final class PendingSubmissions {
     try {
       if (plan == null) {
         retrier.requireAvailableShards(submit);
-        plan = gate.admitPlan(submit, engine.getAppliedPosition(), nowMicros);
+        // The gate finds a deferred attempt of this plan, so those of others must not delay a
+        // refusal.
+        plan = gate.admitPlan(submit, engine.getAppendPosition(), nowMicros);
         plansById.put(id, plan);
         retrier.proposePlan(plan, nowMicros);
       } else if (plan.requests.size() >= MAX_REQUESTS_PER_PLAN) {

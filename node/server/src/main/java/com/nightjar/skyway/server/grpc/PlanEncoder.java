@@ -66,6 +66,7 @@ public final class PlanEncoder {
         .setUnlessStarted(options.sparesStarted())
         .addAllUnlessStartedExcept(formatIds(options.unsparedTargets()))
         .setRetryCount(options.retryCount())
+        .addAllFlightParts(formatIds(options.annotations().flightParts()))
         .addAllPreemptionTargets(formatIds(options.annotations().preemptionTargets()));
     if (options.annotations().flightStartNanos() instanceof Long startNanos) {
       builder.setFlightStart(encodeTime(Instant.EPOCH.plusNanos(startNanos)));

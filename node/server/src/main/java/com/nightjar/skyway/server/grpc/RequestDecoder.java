@@ -89,10 +89,14 @@ final class RequestDecoder {
         /* change= */ null,
         PlanReader.parseIds(plan.getUnlessStartedExceptList()),
         plan.getRetryCount(),
-        new PlanAnnotations(
-            plan.hasFlightStart() ? decodeTime(plan.getFlightStart()) : null,
-            /* retryShiftSeconds= */ null,
-            PlanReader.parseIds(plan.getPreemptionTargetsList())));
+        decodeAnnotations(plan));
+  }
+
+  private static PlanAnnotations decodeAnnotations(SkywayProto.Plan plan) {
+    return PlanAnnotations.NONE
+        .withFlightStart(plan.hasFlightStart() ? decodeTime(plan.getFlightStart()) : null)
+        .withFlightParts(PlanReader.parseIds(plan.getFlightPartsList()))
+        .withPreemptionTargets(PlanReader.parseIds(plan.getPreemptionTargetsList()));
   }
 
   static AreaRequest decodeArea(SkywayProto.Area area) {

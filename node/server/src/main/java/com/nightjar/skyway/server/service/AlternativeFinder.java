@@ -81,7 +81,11 @@ final class AlternativeFinder {
                   findFirstAdmitted(
                       pinned,
                       flight,
-                      listLayerOffsets(flight).map(offset -> moveFlight(flight, 0, offset))),
+                      listLayerOffsets(flight)
+                          .map(offset -> moveFlight(flight, 0, offset))
+                          .filter(candidate ->
+                              !PlanValidator.exceedsTripleLimit(
+                                  candidate.plan().reservations(), airspace.get()))),
                   (delay, layer) -> new AlternativesAnswer(delay, layer, check.appliedSet()));
         });
   }

@@ -2,14 +2,15 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class AmendmentChain {
   private final RequestContext context;
   private final ReadBound bound;
   private @Nullable PlanId nextId;
-  private @Nullable String operator;
+  private @Nullable EncodedPlan previous;
   private @Nullable PlanId current;
   private int length;
 
@@ -95,10 +96,11 @@ final class AmendmentChain {
       return false;
     }
     Plan plan = decided.plan().decodePlan();
-    operator = Objects.requireNonNullElse(operator, plan.operator());
-    if (!plan.operator().equals(operator) || plan.findEnclosingWindow() == null) {
+    if ((previous != null && PreemptionPlans.withdrawsTarget(plan, previous))
+        || plan.findEnclosingWindow() == null) {
       return false;
     }
+    previous = decided.plan();
     nextId = state.replacedBy();
     current = nextId == null ? decided.getId() : null;
     return true;

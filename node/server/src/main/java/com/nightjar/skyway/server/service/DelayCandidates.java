@@ -4,7 +4,6 @@ import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -29,7 +28,7 @@ final class DelayCandidates {
   /** The decided candidates at the position {@code through}. */
   record Lookup(long through, Map<Integer, DecidedPlan> planByIndex) {}
 
-  private record CandidateId(int index, PlanId id, int noiseDb) {}
+  private record CandidateId(int index, PlanId id, EncodedPlan plan) {}
 
   private final Airspace airspace;
   private final ReplicaCalls replica;
@@ -109,7 +108,8 @@ final class DelayCandidates {
           for (int offset = 0; offset < ids.size(); offset++) {
             DecidedPlan saved = results.get(offset).value().decided();
             CandidateId candidate = ids.get(offset);
-            if (saved != null && getNoiseDb(saved.plan()) == candidate.noiseDb()) {
+            if (saved != null
+                && PlanCodec.hasEqualNoise(saved.plan(), candidate.plan(), airspace)) {
               lookup.planByIndex().putIfAbsent(candidate.index(), saved);
             }
           }
@@ -120,16 +120,8 @@ final class DelayCandidates {
   /** Returns the ids under which a candidate may be saved. */
   private List<CandidateId> listIds(int index) {
     EncodedPlan plan = PlanCodec.encodePlan(createCandidate(index).plan(), airspace);
-    return Stream.of(
-            Stream.ofNullable(PlanCodec.findAliasId(plan, airspace)),
-            Stream.of(plan.id()),
-            Stream.ofNullable(PlanCodec.findStatedDefaultId(plan, airspace)))
-        .flatMap(ids -> ids.map(id -> new CandidateId(index, id, getNoiseDb(plan))))
+    return PlanCodec.listPossibleIds(plan, airspace).stream()
+        .map(id -> new CandidateId(index, id, plan))
         .toList();
-  }
-
-  private int getNoiseDb(EncodedPlan plan) {
-    int noiseDb = PlanCodec.decodeNoiseDb(plan.content());
-    return noiseDb == Noise.UNSTATED ? airspace.getConfig().defaultNoiseDb() : noiseDb;
   }
 }

@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
@@ -22,11 +23,15 @@ import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +40,12 @@ import org.jspecify.annotations.Nullable;
 public final class FlightService {
   public static final long DEFAULT_MAX_DELAY_SECONDS = 1800;
 
+  private static final int MAX_CONCURRENT_PART_COUNT = 16;
+
   /** A client may assume after a minute that a flight which it cannot find was not filed. */
   private static final long MAX_CONVERSION_WAIT_MILLIS = 30_000;
+
+  private record PartClearance(boolean isSaved, ClearanceAnswer answer) {}
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
@@ -160,39 +169,109 @@ public final class FlightService {
           }
           context.caller().authorizeReading(decided);
           Plan flight = decided.plan().decodePlan();
-          Window window = flight.findFlightWindow();
-          long nowNanos = replica.getTimeNanos();
-          if (decided.verdict().status() != Status.ADMITTED
-              || window == null
-              || window.endNanos() <= nowNanos) {
-            ClearanceAnswer.Denial denial =
-                window == null
-                    ? ClearanceAnswer.Denial.NO_RESERVATIONS
-                    : ClearanceAnswer.Denial.ENDED;
-            return createClearance(context, decided, latest, denial, List.of());
-          }
-          AreaRequest rest =
-              new AreaRequest(
-                  PlanParts.listCells(flight),
-                  new Window(Math.max(window.startNanos(), nowNanos), window.endNanos()));
-          return closures
-              .findClosures(
-                  context,
-                  rest,
-                  latest,
-                  closure ->
-                      !flight.isEmergency()
-                          && Closures.coversFlight(closure, flight, airspace.get()))
-              .thenCompose(result -> {
-                List<ClosedArea> closed =
-                    result.value().stream().filter(area -> !area.plan().equals(id)).toList();
-                return createClearance(
-                    context,
-                    decided,
-                    ReadBound.ofExact(result.through()),
-                    closed.isEmpty() ? null : ClearanceAnswer.Denial.CLOSED,
-                    closed);
-              });
+          return confirmPlan(context, decided, flight)
+              .thenCompose(answer -> confirmOtherParts(context, flight, answer));
+        });
+  }
+
+  /** Yields {@code answer}, unless it is a clearance that another part of {@code flight} denies. */
+  private CompletableFuture<ClearanceAnswer> confirmOtherParts(
+      RequestContext context, Plan flight, ClearanceAnswer answer) {
+    List<PlanId> partIds = FlightParts.listPartIds(answer.id(), flight);
+    if (!answer.cleared() || partIds.isEmpty()) {
+      return CompletableFuture.completedFuture(answer);
+    }
+    boolean hasStarted =
+        Objects.requireNonNull(flight.findFlightStartNanos()) <= replica.getTimeNanos();
+    List<CompletableFuture<PartClearance>> parts = new ArrayList<>();
+    return Futures.visitAll(
+            partIds.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_PART_COUNT)).iterator(),
+            batch -> {
+              batch.forEach(id -> parts.add(confirmPart(context, id, flight.operator(), answer)));
+              return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                  .thenApply(_ -> findDenial(parts, hasStarted).isEmpty());
+            })
+        .thenApply(_ ->
+            findDenial(parts, hasStarted)
+                .map(part ->
+                    new ClearanceAnswer(
+                        answer.id(),
+                        false,
+                        part.denial(),
+                        null,
+                        null,
+                        part.closed(),
+                        part.appliedSet()))
+                .orElse(answer));
+  }
+
+  /** The leading parts of a started flight may be archived, or have ended before it was filed. */
+  private static Optional<ClearanceAnswer> findDenial(
+      List<CompletableFuture<PartClearance>> parts, boolean hasStarted) {
+    return parts.stream()
+        .map(CompletableFuture::resultNow)
+        .dropWhile(part -> hasStarted && !part.isSaved())
+        .map(PartClearance::answer)
+        .filter(part -> !part.cleared() && part.denial() != ClearanceAnswer.Denial.ENDED)
+        .findFirst();
+  }
+
+  private CompletableFuture<PartClearance> confirmPart(
+      RequestContext context, PlanId partId, String operator, ClearanceAnswer ownAnswer) {
+    return new FlightPartFinder(replica, context, airspace.get(), operator)
+        .findPart(partId)
+        .thenCompose(part -> {
+          CompletableFuture<ClearanceAnswer> answer =
+              part.activePlan() instanceof DecidedPlan active
+                      && !active.getId().equals(ownAnswer.id())
+                  ? confirmPlan(context, active, active.plan().decodePlan())
+                  : CompletableFuture.completedFuture(
+                      new ClearanceAnswer(
+                          partId,
+                          part.denial() == null,
+                          part.denial(),
+                          null,
+                          null,
+                          List.of(),
+                          AppliedSet.of(part.through())));
+          replica.flushRequests();
+          return answer.thenApply(clearance -> new PartClearance(part.isSaved(), clearance));
+        });
+  }
+
+  private CompletableFuture<ClearanceAnswer> confirmPlan(
+      RequestContext context, DecidedPlan decided, Plan flight) {
+    PlanId id = decided.getId();
+    ReadBound latest = context.withConsistency(Consistency.LATEST).getBound();
+    Window window = flight.findFlightWindow();
+    long nowNanos = replica.getTimeNanos();
+    if (decided.verdict().status() != Status.ADMITTED
+        || window == null
+        || window.endNanos() <= nowNanos) {
+      ClearanceAnswer.Denial denial =
+          window == null ? ClearanceAnswer.Denial.NO_RESERVATIONS : ClearanceAnswer.Denial.ENDED;
+      return createClearance(context, decided, latest, denial, List.of());
+    }
+    AreaRequest rest =
+        new AreaRequest(
+            PlanParts.listCells(flight),
+            new Window(Math.max(window.startNanos(), nowNanos), window.endNanos()));
+    return closures
+        .findClosures(
+            context,
+            rest,
+            latest,
+            closure ->
+                !flight.isEmergency() && Closures.coversFlight(closure, flight, airspace.get()))
+        .thenCompose(result -> {
+          List<ClosedArea> closed =
+              result.value().stream().filter(area -> !area.plan().equals(id)).toList();
+          return createClearance(
+              context,
+              decided,
+              ReadBound.ofExact(result.through()),
+              closed.isEmpty() ? null : ClearanceAnswer.Denial.CLOSED,
+              closed);
         });
   }
 

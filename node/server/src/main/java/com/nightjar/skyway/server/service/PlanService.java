@@ -10,6 +10,7 @@ import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -89,6 +90,26 @@ public final class PlanService {
   public <R> CompletableFuture<R> submitPlan(
       RequestContext context, Plan plan, long waitMillis, Function<SubmitAnswer, R> formatter) {
 
+    return plan.options().exit() instanceof FreezeExit exit
+        ? resolveExit(context, context.caller(), plan, exit)
+            .thenCompose(resolved ->
+                flushAfter(submitResolvedPlan(context, resolved, waitMillis, formatter)))
+        : submitResolvedPlan(context, plan, waitMillis, formatter);
+  }
+
+  private CompletableFuture<Plan> resolveExit(
+      RequestContext context, Caller caller, Plan plan, FreezeExit exit) {
+    EncodedPlan _ = encodePermittedPlan(caller, plan);
+    return flushAfter(new ExitResolver(plan, exit, airspace.get()).resolveExit(replica, context));
+  }
+
+  private <T> CompletableFuture<T> flushAfter(CompletableFuture<T> call) {
+    replica.flushRequests();
+    return call;
+  }
+
+  private <R> CompletableFuture<R> submitResolvedPlan(
+      RequestContext context, Plan plan, long waitMillis, Function<SubmitAnswer, R> formatter) {
     EncodedPlan encoded = encodePermittedPlan(context.caller(), plan);
     Airspace current = airspace.get();
     Submission submission =
@@ -127,6 +148,13 @@ public final class PlanService {
 
   /** Returns the verdict that {@code plan} would get now, and saves nothing. */
   public CompletableFuture<CheckAnswer> checkPlan(RequestContext context, Plan plan) {
+    return plan.options().exit() instanceof FreezeExit exit
+        ? resolveExit(context, context.caller().withDryRunScopes(), plan, exit)
+            .thenCompose(resolved -> flushAfter(checkResolvedPlan(context, resolved)))
+        : checkResolvedPlan(context, plan);
+  }
+
+  private CompletableFuture<CheckAnswer> checkResolvedPlan(RequestContext context, Plan plan) {
     EncodedPlan encodedPlan = encodePermittedPlan(context.caller().withDryRunScopes(), plan);
     PlanId id = encodedPlan.id();
     return authorizeTargets(context, plan)

@@ -157,7 +157,10 @@ public final class TestServer implements AutoCloseable {
                 RuleVersion.CURRENT, new FreezeExit(CELL, 2, window.startNanos()), null, true)
             .withRetryCount(2)
             .withAnnotations(
-                new PlanAnnotations(window.startNanos() - 1, null, List.of(new PlanId(1, 2, 3)))));
+                PlanAnnotations.NONE
+                    .withFlightStart(window.startNanos() - 1)
+                    .withFlightParts(List.of(new PlanId(4, 5, 6)))
+                    .withPreemptionTargets(List.of(new PlanId(1, 2, 3)))));
   }
 
   /** Returns a second set of services in front of the same replica. */

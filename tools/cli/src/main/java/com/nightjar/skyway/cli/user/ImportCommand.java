@@ -12,6 +12,7 @@ import com.nightjar.skyway.importer.Importer;
 import com.nightjar.skyway.importer.Margins;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
@@ -176,10 +177,14 @@ public final class ImportCommand implements Callable<Integer> {
     // The grid makes a cluster with other settings refuse the plans.
     PlanWriter writer = new PlanWriter(TimeFormat.RFC_3339, AirspaceGrid.of(airspace.getConfig()));
     PrintWriter standardOutput = command.commandLine().getOut();
-    for (Plan plan : plans) {
+    List<Plan> linkedPlans =
+        SplitFlight.groupParts(plans.stream().map(this::applyFlightOptions).toList(), airspace)
+            .stream()
+            .flatMap(parts -> FlightParts.linkParts(parts, airspace).stream())
+            .toList();
+    for (Plan plan : linkedPlans) {
       standardOutput.println(
-          Output.formatJson(
-              AnswerJson.MAPPER.readTree(writer.formatPlan(applyFlightOptions(plan)))));
+          Output.formatJson(AnswerJson.MAPPER.readTree(writer.formatPlan(plan))));
     }
     if (standardOutput.checkError()) {
       throw new IOException("cannot write to standard output");

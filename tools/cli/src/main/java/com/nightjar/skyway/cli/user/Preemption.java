@@ -11,10 +11,10 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.RequestException;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class Preemption {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  /** No plan with this retry count is saved, so its dry run reflects the present state. */
-  private static final int DRY_RUN_RETRY_COUNT = Integer.MAX_VALUE;
-
   /** The plan that was sent, with its targets, and its answer. */
   record Result(Plan plan, SubmitAnswer answer) {}
 
@@ -41,10 +38,36 @@ final class Preemption {
   private final SavedFlights savedFlights;
   private final Plan flight;
 
-  Preemption(SkywayClient client, Plan flight) {
+  private final List<List<PlanId>> preferredFlights;
+
+  /**
+   * {@code preferredFlights} is the result of {@link #chooseFlights}, or empty for a whole flight.
+   */
+  Preemption(SkywayClient client, Plan flight, List<List<PlanId>> preferredFlights) {
+    this.preferredFlights = preferredFlights;
     this.client = client;
     this.flight = flight;
     savedFlights = new SavedFlights(client);
+  }
+
+  /**
+   * Returns a minimal set of flights whose replacement admits all unbooked {@code parts}. After a
+   * failure it returns none, and each part's own search reports the cause.
+   */
+  static List<List<PlanId>> chooseFlights(SkywayClient client, List<Plan> parts) {
+    try {
+      List<Plan> unbooked =
+          parts.stream()
+              .filter(part -> new Preemption(client, part, List.of()).findBooking() == null)
+              .toList();
+      return unbooked.isEmpty()
+          ? List.of()
+          : new PreemptionSearch(client, new SavedFlights(client), unbooked, List.of())
+              .chooseTargets()
+              .flights();
+    } catch (RequestException _) {
+      return List.of();
+    }
   }
 
   /** Retries when a concurrent plan invalidates the dry run on which the targets were chosen. */
@@ -71,7 +94,7 @@ final class Preemption {
         attemptCount++;
         plan =
             plan.withAnnotations(
-                plan.options().annotations().withPreemptionTargets(choice.targets()));
+                plan.options().annotations().withPreemptionTargets(choice.getTargets()));
       }
       result = submitRetry(plan);
       if (result.answer().status() != PlanStatus.EXCLUDED) {
@@ -87,7 +110,7 @@ final class Preemption {
     Progress progress = readProgress();
     return progress.booking() instanceof PlanAnswer booking && booking.plan() instanceof Plan plan
         ? plan
-        : createPlan(progress.retryCount(), chooseTargets().targets());
+        : createPlan(progress.retryCount(), chooseTargets().getTargets());
   }
 
   /** Returns the saved plan of this emergency that is not excluded, or null. */
@@ -137,8 +160,7 @@ final class Preemption {
   }
 
   private PreemptionSearch.Choice chooseTargets() {
-    return new PreemptionSearch(
-            client, savedFlights, targets -> createPlan(DRY_RUN_RETRY_COUNT, targets))
+    return new PreemptionSearch(client, savedFlights, List.of(flight), preferredFlights)
         .chooseTargets();
   }
 
@@ -182,16 +204,6 @@ final class Preemption {
   }
 
   private Plan createPlan(int retryCount, List<PlanId> targets) {
-    Plan.Options options = flight.options().withRetryCount(retryCount);
-    return flight
-        .withEffects(
-            flight.reservations(),
-            flight.constraints(),
-            Stream.concat(flight.replaces().stream(), targets.stream()).distinct().toList())
-        // The emergency's own earlier plan may have started.
-        .withOptions(
-            targets.isEmpty() || options.sparesStarted()
-                ? options
-                : options.spareStartedTargets(flight.replaces()));
+    return PreemptionPlans.createPlan(flight, retryCount, targets);
   }
 }

@@ -9,13 +9,13 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,27 +26,38 @@ final class PreemptionSearch {
   /** A step adds or removes a flight, and a plan has at most 256 targets. */
   private static final int MAX_STEP_COUNT = 4 * PlanValidator.MAX_REPLACES_COUNT;
 
+  /** No plan with this retry count is saved, so its dry run repeats no old verdict. */
+  private static final int DRY_RUN_RETRY_COUNT = Integer.MAX_VALUE;
+
   /**
-   * A minimal set of targets, or none with the emergency's {@code conflict} if no set admits it.
+   * A minimal set of flights, or none with the emergency's {@code conflict} if no set admits it.
    */
-  record Choice(List<PlanId> targets, @Nullable ConflictAnswer conflict) {}
+  record Choice(List<List<PlanId>> flights, @Nullable ConflictAnswer conflict) {
+    List<PlanId> getTargets() {
+      return listTargets(flights);
+    }
+  }
 
   private final SkywayClient client;
   private final SavedFlights savedFlights;
-  private final Function<List<PlanId>, Plan> createPlan;
+  private final List<Plan> emergencyParts;
 
   /** The active parts of each chosen flight. */
-  private final List<List<PlanId>> flights = new ArrayList<>();
+  private final List<List<PlanId>> flights;
 
   /** The plans that the cluster reported as started or inactive. */
   private final Set<PlanId> rejectedIds = new HashSet<>();
 
-  /** {@code createPlan} returns no saved plan, whose dry run would repeat its old verdict. */
+  /** The search starts with {@code initialFlights}, and keeps those that are needed. */
   PreemptionSearch(
-      SkywayClient client, SavedFlights savedFlights, Function<List<PlanId>, Plan> createPlan) {
+      SkywayClient client,
+      SavedFlights savedFlights,
+      List<Plan> emergencyParts,
+      List<List<PlanId>> initialFlights) {
     this.client = client;
     this.savedFlights = savedFlights;
-    this.createPlan = createPlan;
+    this.emergencyParts = emergencyParts;
+    flights = new ArrayList<>(initialFlights);
   }
 
   Choice chooseTargets() {
@@ -64,9 +75,9 @@ final class PreemptionSearch {
       ConflictAnswer conflict = answer.conflict();
       if (conflict == null) {
         removeNeedlessFlights();
-        return new Choice(listTargets(flights), null);
+        return new Choice(List.copyOf(flights), null);
       }
-      ownConflict = flights.isEmpty() ? conflict : ownConflict;
+      ownConflict = flights.isEmpty() || ownConflict == null ? conflict : ownConflict;
       if (conflict.target() instanceof PlanId inactive && listTargets(flights).contains(inactive)) {
         rejectPlans(List.of(inactive));
       } else if (!addReplaceableFlight(conflict)) {
@@ -121,10 +132,21 @@ final class PreemptionSearch {
     }
   }
 
-  /** Returns null if one of {@code chosenFlights} has started. */
+  /**
+   * Returns the answer of the first part that fails, or of the last, or null if one of {@code
+   * chosenFlights} has started.
+   */
   private @Nullable CheckAnswer checkFlights(List<List<PlanId>> chosenFlights) {
     try {
-      return client.checkPlan(createPlan.apply(listTargets(chosenFlights)));
+      for (int index = 0; ; index++) {
+        CheckAnswer answer =
+            client.checkPlan(
+                PreemptionPlans.createPlan(
+                    emergencyParts.get(index), DRY_RUN_RETRY_COUNT, listTargets(chosenFlights)));
+        if (answer.status() != PlanStatus.ADMITTED || index == emergencyParts.size() - 1) {
+          return answer;
+        }
+      }
     } catch (RequestException error) {
       if (error.getCode() != ErrorCode.INVALID_REQUEST || chosenFlights.isEmpty()) {
         throw error;

@@ -17,16 +17,19 @@ import com.nightjar.skyway.model.Window;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up what one plan does not tell of its flight: the other parts, and the take-off. */
@@ -99,40 +102,49 @@ final class SavedFlights {
   /** Groups the admitted new flights among {@code plans}, which are in position order. */
   static List<List<ListedPlan>> groupParts(List<ListedPlan> plans, Airspace airspace) {
     List<List<ListedPlan>> groups = new ArrayList<>();
-    List<List<ListedPlan>> openGroups = new ArrayList<>();
-    for (ListedPlan listed : plans) {
-      Plan plan = getPlan(listed);
-      if (listed.status() != PlanStatus.ADMITTED
-          || !plan.replaces().isEmpty()
-          || !plan.constraints().isEmpty()) {
-        continue;
+    NavigableMap<String, List<ListedPlan>> openGroups = new TreeMap<>();
+    List<ListedPlan> flights =
+        plans.stream()
+            .filter(listed ->
+                listed.status() == PlanStatus.ADMITTED
+                    && getPlan(listed).replaces().isEmpty()
+                    && getPlan(listed).constraints().isEmpty())
+            .sorted(Comparator.comparingLong(listed -> getWindow(listed).startNanos()))
+            .toList();
+    for (ListedPlan listed : flights) {
+      // Of flights with equal times, the one that was filed last before this part is the likeliest.
+      NavigableMap<String, List<ListedPlan>> earlierGroups =
+          openGroups.headMap(listed.position(), false).descendingMap();
+      List<ListedPlan> group =
+          Stream.concat(
+                  earlierGroups.values().stream(),
+                  openGroups.tailMap(listed.position()).values().stream())
+              .filter(parts -> isNextPart(parts, listed, airspace))
+              .findFirst()
+              .orElseGet(ArrayList::new);
+      if (group.isEmpty()) {
+        groups.add(group);
+      } else {
+        openGroups.remove(group.getLast().position());
       }
-      int index = openGroups.size() - 1;
-      while (index >= 0 && !isNextPart(openGroups.get(index), listed, airspace)) {
-        index--;
-      }
-      if (index < 0) {
-        groups.add(new ArrayList<>());
-      }
-      List<ListedPlan> group = index < 0 ? groups.getLast() : openGroups.remove(index);
       group.add(listed);
-      if (FlightParts.isFull(plan, airspace)) {
-        openGroups.add(group);
+      if (FlightParts.isFull(getPlan(listed), airspace)) {
+        openGroups.put(listed.position(), group);
       }
     }
     return groups;
   }
 
   private static boolean isNextPart(List<ListedPlan> parts, ListedPlan next, Airspace airspace) {
-    if (parts.getLast().replacedPosition() instanceof String replaced
-        && replaced.compareTo(next.position()) < 0) {
-      return false;
+    ListedPlan previous = parts.getLast();
+    List<PlanId> partIds = FlightParts.listPartIds(previous.id(), getPlan(previous));
+    if (!partIds.isEmpty()) {
+      return partIds.contains(next.id());
     }
-    Plan plan = getPlan(next);
-    Window previous = Objects.requireNonNull(getPlan(parts.getLast()).findFlightWindow());
-    Long startNanos = plan.options().annotations().flightStartNanos();
-    return airspace.getEndSlot(previous) - 1
-            <= airspace.getStartSlot(Objects.requireNonNull(plan.findFlightWindow()))
+    Long startNanos = getPlan(next).options().annotations().flightStartNanos();
+    return !(previous.replacedPosition() instanceof String replaced
+            && replaced.compareTo(next.position()) < 0)
+        && airspace.getEndSlot(getWindow(previous)) - 1 <= airspace.getStartSlot(getWindow(next))
         && (startNanos == null
             || startNanos.equals(getPlan(parts.getFirst()).findFlightStartNanos()));
   }
@@ -146,33 +158,60 @@ final class SavedFlights {
         plans.stream().collect(Collectors.toMap(ListedPlan::id, Function.identity()));
     Map<PlanId, Flight> flightById = new HashMap<>();
     for (List<ListedPlan> parts : groupParts(plans, client.getAirspace())) {
-      if (parts.size() > 1) {
-        Flight flight = followAmendments(parts, planById);
-        flight.activeIds().forEach(id -> flightById.put(id, flight));
+      List<ListedPlan> versions =
+          parts.stream().map(part -> findLastVersion(part, planById)).toList();
+      if (parts.size() > 1
+          && versions.stream()
+              .anyMatch(version ->
+                  version.replacedBy() == null
+                      && !getPlan(version).reservations().isEmpty()
+                      && getWindow(version).endNanos() > getUnixNanos(Instant.now()))) {
+        addFlight(versions, flightById);
       }
     }
     return flightById;
   }
 
-  private static Flight followAmendments(List<ListedPlan> parts, Map<PlanId, ListedPlan> planById) {
-    Set<PlanId> activeIds = new LinkedHashSet<>();
+  private static ListedPlan findLastVersion(ListedPlan part, Map<PlanId, ListedPlan> planById) {
+    ListedPlan version = part;
+    while (planById.get(version.replacedBy()) instanceof ListedPlan next) {
+      version = next;
+    }
+    return version;
+  }
+
+  /** {@code versions} has the last plan of each part that keeps the flight's reference. */
+  private void addFlight(List<ListedPlan> versions, Map<PlanId, Flight> flightById) {
+    Map<PlanId, Plan> activePlanById = new LinkedHashMap<>();
     boolean hasStarted = false;
-    for (ListedPlan part : parts) {
-      ListedPlan last = part;
-      for (ListedPlan version = part;
-          version != null && getPlan(version).findFlightStartNanos() instanceof Long startNanos;
-          version = planById.get(version.replacedBy())) {
-        // A replacement with another reference may have the same start.
-        Instant end =
-            planById.containsKey(version.replacedBy()) ? version.replacedAt() : Instant.now();
-        hasStarted |= startNanos <= getUnixNanos(Objects.requireNonNull(end));
-        last = version;
-      }
-      if (last.replacedBy() == null) {
-        activeIds.add(last.id());
+    for (ListedPlan version : versions) {
+      hasStarted |= hasStarted(version.id(), getPlan(version), version.filedAt());
+      if (version.replacedBy() == null) {
+        activePlanById.put(version.id(), getPlan(version));
+      } else if (client.readPlan(version.id()).current() instanceof PlanId currentId) {
+        PlanAnswer current = client.readPlan(currentId);
+        Plan plan = Objects.requireNonNull(current.plan());
+        activePlanById.put(currentId, plan);
+        hasStarted |= hasStarted(currentId, plan, Objects.requireNonNull(current.filedAt()));
       }
     }
-    return new Flight(List.copyOf(activeIds), hasStarted);
+    // No emergency or constraint is withdrawn only because another part is.
+    List<PlanId> ordinaryIds =
+        activePlanById.entrySet().stream()
+            .filter(entry ->
+                !entry.getValue().isEmergency()
+                    && entry.getValue().constraints().isEmpty()
+                    && !entry.getValue().reservations().isEmpty())
+            .map(Map.Entry::getKey)
+            .toList();
+    for (PlanId id : activePlanById.keySet()) {
+      flightById.put(
+          id, new Flight(ordinaryIds.contains(id) ? ordinaryIds : List.of(id), hasStarted));
+    }
+  }
+
+  private static Window getWindow(ListedPlan flight) {
+    return Objects.requireNonNull(getPlan(flight).findFlightWindow());
   }
 
   private boolean hasStarted(PlanId id, Plan plan, Instant filedAt) {

@@ -12,9 +12,11 @@ import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -26,14 +28,16 @@ import picocli.CommandLine;
 /** Submits the parts of a flight that exceeds one plan, so that all or none stay active. */
 final class SplitFlight {
   private final SkywayClient client;
-  private final List<Plan> parts;
-  private final Function<Plan, @Nullable PlanAnswer> findSavedPart;
 
-  SplitFlight(
-      SkywayClient client, List<Plan> parts, Function<Plan, @Nullable PlanAnswer> findSavedPart) {
+  /** Loses the leading parts that ended before they were filed. */
+  private final List<Plan> parts;
+
+  private final boolean isPreempting;
+
+  SplitFlight(SkywayClient client, List<Plan> parts, boolean isPreempting) {
     this.client = client;
-    this.parts = FlightParts.addFlightStart(parts);
-    this.findSavedPart = findSavedPart;
+    this.parts = new ArrayList<>(FlightParts.linkParts(parts, client.getAirspace()));
+    this.isPreempting = isPreempting;
   }
 
   /** Returns {@code plans} in order, with the parts of each split flight in one list. */
@@ -56,6 +60,11 @@ final class SplitFlight {
    */
   List<Report> submitParts(
       Function<Plan, Report> checker, Function<Plan, Report> submitter, AtomicBoolean isStopped) {
+    while (parts.size() > 1
+        && hasEnded(parts.getFirst())
+        && hasError(submitter.apply(parts.getFirst()), ErrorCode.INVALID_REQUEST)) {
+      parts.removeFirst();
+    }
     // A part that fails its dry run goes first, so that no other holds or preempts airspace in
     // vain.
     List<Plan> orderedParts = new ArrayList<>(parts);
@@ -91,6 +100,11 @@ final class SplitFlight {
     return reports;
   }
 
+  private static boolean hasEnded(Plan part) {
+    return Objects.requireNonNull(part.findFlightWindow()).getEndSeconds()
+        <= Instant.now().getEpochSecond();
+  }
+
   private static boolean hasFiledPart(List<Report> reports, String startPosition) {
     return reports.stream()
         .anyMatch(report -> report.json().path("position").asText().compareTo(startPosition) > 0);
@@ -116,29 +130,35 @@ final class SplitFlight {
     }
     try {
       List<PlanAnswer> savedParts =
-          parts.stream().flatMap(part -> Stream.ofNullable(findSavedPart.apply(part))).toList();
+          parts.stream().flatMap(part -> Stream.ofNullable(findSavedPart(part))).toList();
       if (savedParts.stream().anyMatch(part -> part.status() == PlanStatus.PENDING)) {
         return reportActiveParts(failure, "one is pending");
       }
       List<PlanAnswer> admittedParts =
           savedParts.stream().filter(part -> part.status() == PlanStatus.ADMITTED).toList();
+      // After a refusal, or an exclusion that a preemption overcomes, another run may complete the
+      // flight. A part may also have an amendment, or belong to a flight that it does not name.
+      boolean mayBeAirborne =
+          !hasVerdict
+              || (parts.getFirst().isEmergency() && !isPreempting)
+              || failure.json().has("current")
+              || admittedParts.stream().anyMatch(part -> getPartIds(part).isEmpty());
       return admittedParts.size() == parts.size()
           ? unchanged
-          : cancelParts(
-              failure,
-              admittedParts,
-              /* mayBeAirborne= */ !hasVerdict || failure.json().has("current"));
+          : cancelParts(failure, admittedParts, mayBeAirborne);
     } catch (RequestException error) {
       return reportActiveParts(failure, String.valueOf(error.getMessage()));
     }
   }
 
-  /**
-   * Cancels the active parts of an incomplete flight.
-   *
-   * @param mayBeAirborne whether a concurrent run may complete the flight, or a part has an
-   *     amendment
-   */
+  /** An emergency may have been booked with targets, whether or not this run preempts. */
+  private @Nullable PlanAnswer findSavedPart(Plan part) {
+    return part.isEmergency()
+        ? new Preemption(client, part, List.of()).findBooking()
+        : new SavedFlights(client).findSavedPlan(part);
+  }
+
+  /** Cancels the active parts of an incomplete flight. */
   private Report cancelParts(
       Report failure, List<PlanAnswer> admittedParts, boolean mayBeAirborne) {
     Plan first = parts.getFirst();
@@ -194,12 +214,24 @@ final class SplitFlight {
   private Set<PlanId> findSharedParts(List<PlanAnswer> admittedParts) {
     Set<PlanId> ownIds = admittedParts.stream().map(PlanAnswer::id).collect(Collectors.toSet());
     Plan first = parts.getFirst();
-    return SavedFlights.groupParts(
-            client.findPlansWithContent(first.operator(), first.reference()), client.getAirspace())
-        .stream()
-        .filter(group -> group.stream().anyMatch(part -> !ownIds.contains(part.id())))
-        .flatMap(group -> group.stream().map(ListedPlan::id))
-        .collect(Collectors.toSet());
+    Stream<PlanId> linkedElsewhere =
+        admittedParts.stream()
+            .filter(part ->
+                !getPartIds(part).isEmpty()
+                    && !getPartIds(part).equals(first.options().annotations().flightParts()))
+            .map(PlanAnswer::id);
+    Stream<PlanId> continuedElsewhere =
+        SavedFlights.groupParts(
+                client.findPlansWithContent(first.operator(), first.reference()),
+                client.getAirspace())
+            .stream()
+            .filter(group -> group.stream().anyMatch(part -> !ownIds.contains(part.id())))
+            .flatMap(group -> group.stream().map(ListedPlan::id));
+    return Stream.concat(linkedElsewhere, continuedElsewhere).collect(Collectors.toSet());
+  }
+
+  private static List<PlanId> getPartIds(PlanAnswer part) {
+    return FlightParts.listPartIds(part.id(), Objects.requireNonNull(part.plan()));
   }
 
   private static Report reportActiveParts(Report failure, String cause) {

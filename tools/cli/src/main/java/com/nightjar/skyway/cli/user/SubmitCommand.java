@@ -150,26 +150,31 @@ public final class SubmitCommand implements Callable<Integer> {
 
   private List<Report> processParts(
       SkywayClient client, List<Plan> parts, AtomicBoolean isStopped) {
+    List<List<PlanId>> preferredFlights =
+        isPreempting && parts.size() > 1 ? Preemption.chooseFlights(client, parts) : List.of();
     if (parts.size() == 1 || isDryRun) {
-      return parts.stream().map(part -> processPlan(client, part, isDryRun, isStopped)).toList();
+      return parts.stream()
+          .map(part -> processPlan(client, part, preferredFlights, isDryRun, isStopped))
+          .toList();
     }
-    return new SplitFlight(
-            client,
-            parts,
-            isPreempting
-                ? part -> new Preemption(client, part).findBooking()
-                : new SavedFlights(client)::findSavedPlan)
+
+    return new SplitFlight(client, parts, isPreempting)
         .submitParts(
-            part -> processPlan(client, part, true, isStopped),
-            part -> processPlan(client, part, false, isStopped),
+            part -> processPlan(client, part, preferredFlights, true, isStopped),
+            part -> processPlan(client, part, preferredFlights, false, isStopped),
             isStopped);
   }
 
   private Report processPlan(
-      SkywayClient client, Plan plan, boolean isCheck, AtomicBoolean isStopped) {
+      SkywayClient client,
+      Plan plan,
+      List<List<PlanId>> preferredFlights,
+      boolean isCheck,
+      AtomicBoolean isStopped) {
     try {
       if (isCheck) {
-        Plan checked = isPreempting ? new Preemption(client, plan).choosePlan() : plan;
+        Plan checked =
+            isPreempting ? new Preemption(client, plan, preferredFlights).choosePlan() : plan;
         CheckAnswer answer = client.checkPlan(checked);
         return createReport(checked, answer, answer.id(), answer.status(), answer.conflict());
       }
@@ -179,7 +184,7 @@ public final class SubmitCommand implements Callable<Integer> {
       }
       Preemption.Result result =
           isPreempting
-              ? new Preemption(client, plan).submitFlight()
+              ? new Preemption(client, plan, preferredFlights).submitFlight()
               : new Preemption.Result(plan, client.submitPlan(plan));
       SubmitAnswer answer = result.answer();
       return createReport(result.plan(), answer, answer.id(), answer.status(), answer.conflict());

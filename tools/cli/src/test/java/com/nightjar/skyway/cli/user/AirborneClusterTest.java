@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Rule;
@@ -26,6 +27,8 @@ import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -101,6 +104,44 @@ class AirborneClusterTest {
   }
 
   @Test
+  void exitPassesOtherPartsOfItsClosureAndNoOtherFreeze() {
+    Plan flight = createFlight("acme", "a", 36, -120, 600);
+    Amendments amendments = createAmendments(submitAdmitted(acme, flight), flight);
+    Window window = createWindow(-60, 3600);
+    Map.of("fire (1/2)", 36.0, "fire (2/2)", 36.01, "parade (2/2)", 36.02)
+        .forEach((reference, latitude) ->
+            submitAdmitted(
+                authority,
+                createFlight("authority", reference, latitude, 0, 1)
+                    .withEffects(
+                        List.of(),
+                        List.of(new Constraint.Freeze(window, getCells(latitude))),
+                        List.of())));
+    FreezeExit exit = new FreezeExit(getCells(36).getCell(0), 1, createWindow(0, 1).startNanos());
+    List<Reservation> route =
+        Stream.of(36.01, 36.02)
+            .map(latitude -> new Reservation(getCells(latitude), 0b10, createWindow(0, 300)))
+            .toList();
+    Plan crossing = amendments.leaveFreeze("exit", exit, route);
+    Plan leaving = amendments.leaveFreeze("exit", exit, route.subList(0, 1));
+
+    assertThat(
+            findFailedRule(
+                acme,
+                crossing.withAnnotations(
+                    PlanAnnotations.NONE.withExitFreezeWindows(List.of(window)))))
+        .isEqualTo(Rule.FREEZE);
+    assertThat(acme.checkPlan(leaving).status()).isEqualTo(PlanStatus.ADMITTED);
+    assertThat(
+            acme.readPlan(submitAdmitted(acme, leaving))
+                .plan()
+                .options()
+                .annotations()
+                .exitFreezeWindows())
+        .containsExactly(window);
+  }
+
+  @Test
   void contingencyKeepsNewPlansOutOfFullCell() {
     PlanId flight = submitAdmitted(acme, createFlight("acme", "a", 31, -120, 100));
     PlanId rivalFlight = submitAdmitted(rival, createFlight("rival", "b", 31.005, -60, 120));
@@ -161,6 +202,15 @@ class AirborneClusterTest {
 
     assertThatThrownBy(() -> acme.submitPlan(flight)).hasMessageContaining("has wholly ended");
     assertThatThrownBy(() -> acme.checkPlan(flight)).hasMessageContaining("has wholly ended");
+  }
+
+  @Test
+  void dryRunRepeatsVerdictOfFlightThatHasEnded() throws InterruptedException {
+    Plan flight = createFlight("acme", "a", 37, -60, 15);
+    submitAdmitted(acme, flight);
+    Thread.sleep(Instant.now().until(Instant.ofEpochSecond(nowSeconds + 16)));
+
+    assertThat(acme.checkPlan(flight).status()).isEqualTo(PlanStatus.ADMITTED);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static com.nightjar.skyway.cli.user.SecureCluster.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
@@ -101,6 +102,17 @@ class PreemptionClusterTest {
 
     assertThat(runPreemption(emergency).output()).contains("replaces " + newest);
     assertThat(clients.listActiveIds(emergency)).hasSize(1);
+  }
+
+  @Test
+  void emergencyIsNoAmendmentOfItsOperatorsPreemptedFlight() throws IOException {
+    PlanId delivery = clients.submitPlan(createFlight("authority", "delivery", 41, 4, false)).id();
+
+    assertThat(runPreemption(createEmergency(41)).exitCode()).isZero();
+
+    assertThat(authority.readPlan(delivery))
+        .extracting(PlanAnswer::active, PlanAnswer::current)
+        .containsExactly(false, null);
   }
 
   @Test

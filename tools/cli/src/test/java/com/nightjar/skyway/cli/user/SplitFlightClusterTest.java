@@ -3,6 +3,9 @@ package com.nightjar.skyway.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ClearanceAnswer;
+import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
@@ -91,6 +94,198 @@ class SplitFlightClusterTest {
   }
 
   @Test
+  void excludedExtensionKeepsFlightThatIsItsPrefix() throws IOException {
+    List<Plan> extension = createParts(32, -60, 3, false);
+    assertThat(runSubmit(extension.subList(0, 2)).exitCode()).isZero();
+    clients.submitPlan(createObstacle(extension.getLast(), false));
+
+    assertThat(runSubmit(extension).exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
+
+    assertThat(clients.listActiveIds(extension.getFirst())).hasSize(2);
+  }
+
+  @Test
+  void clearanceCoversLaterParts() throws IOException {
+    List<Plan> parts = createParts(33, 1800, 2, false);
+    PlanId firstId = authority.computePlanId(parts.getFirst());
+    assertThat(refusePart(parts, 1, ErrorCode.UNAVAILABLE).exitCode())
+        .isEqualTo(Output.EXIT_UNDECIDED);
+    assertThat(authority.confirmClearance(firstId).denial())
+        .isEqualTo(ClearanceAnswer.Denial.NOT_ADMITTED);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    PlanId lastId = delayFlight(authority.computePlanId(parts.getLast()));
+    assertThat(authority.confirmClearance(firstId).cleared()).isTrue();
+
+    assertThat(
+            cluster
+                .runAs("authority", "close-area", "--at=33,-100", "--start=+70m", "--end=+3h")
+                .exitCode())
+        .isZero();
+    assertThat(authority.confirmClearance(firstId).closed()).isNotEmpty();
+
+    clients.cancelPlan(lastId);
+    assertThat(authority.confirmClearance(delayFlight(firstId)).denial())
+        .isEqualTo(ClearanceAnswer.Denial.REPLACED);
+  }
+
+  @Test
+  void flightThatItsOperatorShortenedIsCleared() throws IOException {
+    List<Plan> parts = createParts(34, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    List<PlanId> ids = clients.listActiveIds(parts.getFirst());
+
+    assertThat(
+            cluster
+                .runAs(parts.getFirst().operator(), "cancel", ids.getLast().toString())
+                .exitCode())
+        .isZero();
+
+    assertThat(authority.confirmClearance(ids.getFirst()).cleared()).isTrue();
+  }
+
+  @Test
+  void splitEmergencyReplacesMinimalSetOverAllParts() throws IOException {
+    List<Plan> parts = createParts(35, 1800, 2, true);
+    Reservation first = parts.getFirst().reservations().getFirst();
+    Window second = parts.getLast().findFlightWindow();
+    PlanId longId =
+        fileInFirstCell(first, new Window(first.window().startNanos(), second.endNanos()), false);
+    PlanId newerId = fileInFirstCell(first, first.window(), false);
+    fileInFirstCell(first, second, true);
+
+    assertThat(
+            cluster
+                .runWithToken(
+                    clients.signToken(parts.getFirst().operator()),
+                    "submit",
+                    "--preempt",
+                    writeParts(parts))
+                .exitCode())
+        .isZero();
+
+    assertThat(authority.readPlan(longId).active()).isFalse();
+    assertThat(authority.readPlan(newerId).active()).isTrue();
+    assertThat(clients.listActiveIds(parts.getFirst()))
+        .hasSize(2)
+        .allMatch(id -> authority.confirmClearance(id).cleared());
+  }
+
+  @Test
+  void layerAlternativeStaysWithinLimitOfTriples() {
+    Reservation full = createParts(36, 1800, 1, false).getFirst().reservations().getFirst();
+    Reservation climb =
+        new Reservation(
+            full.cells(),
+            0b11,
+            Window.ofSeconds(
+                full.window().getStartSeconds(),
+                full.window().getEndSeconds() + PART_SECONDS - 60));
+    Reservation cruise =
+        new Reservation(CellSet.of(Cells.H3.latLngToCell(36.5, -100, 9)), 0b1, full.window());
+    Plan flight =
+        new Plan(
+            "authority",
+            "climb",
+            4,
+            Noise.UNSTATED,
+            false,
+            List.of(climb, cruise),
+            List.of(),
+            List.of());
+    clients.submitPlan(flight.withEffects(List.of(cruise), List.of(), List.of()));
+
+    assertThat(authority.findAlternatives(flight, Duration.ZERO).layer()).isNull();
+  }
+
+  @Test
+  void importedPartsAreLinkedWithoutSubmitCommand() throws IOException {
+    String area =
+        cluster.writeFile(
+            "{\"type\":\"Polygon\",\"coordinates\":[[[-100,37],[-99.98,37],[-99.98,37.02],[-100,37.02],[-100,37]]]}");
+    CommandResult result =
+        CommandResult.runCommand(
+            "import",
+            area,
+            "--operator=acme",
+            "--polygons=reservation",
+            "--altitude-m=50",
+            "--units=2",
+            "--start=now",
+            "--end=+4h");
+    PlanReader reader = new PlanReader(authority.getAirspace().getConfig());
+    List<PlanId> ids =
+        result.parseLines().stream()
+            .map(json -> clients.submitPlan(reader.parsePlan(AnswerJson.formatAnswer(json))).id())
+            .toList();
+
+    assertThat(ids).as(result.errors()).hasSizeGreaterThan(1);
+    assertWithdrawalRefused(ids.getLast());
+  }
+
+  @Test
+  void filesFlightWhoseFirstPartHasEnded() throws IOException {
+    List<Plan> parts = createParts(38, -1800, 2, false);
+
+    assertThat(runSubmit(parts).exitCode()).isZero();
+
+    assertThat(authority.confirmClearance(authority.computePlanId(parts.getLast())).cleared())
+        .isTrue();
+  }
+
+  @Test
+  void repetitionWithoutPreemptKeepsWholeEmergency() throws IOException {
+    List<Plan> parts = createParts(39, -60, 2, true);
+    clients.submitPlan(createObstacle(parts.getLast(), false));
+    assertThat(
+            cluster
+                .runWithToken(
+                    clients.signToken(parts.getFirst().operator()),
+                    "submit",
+                    "--preempt",
+                    writeParts(parts))
+                .exitCode())
+        .isZero();
+
+    runSubmit(parts);
+
+    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(2);
+  }
+
+  @Test
+  void closureKeepsPartThatBecameEmergency() throws IOException {
+    List<Plan> parts = createParts(40, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    Plan emergency =
+        createParts(40, 1800, 2, true)
+            .getLast()
+            .withEffects(
+                parts.getLast().reservations(),
+                List.of(),
+                List.of(authority.computePlanId(parts.getLast())));
+    PlanId emergencyId = clients.submitPlan(emergency).id();
+
+    assertThat(
+            cluster
+                .runAs("authority", "close-area", "--withdraw", "--at=40,-100", "--end=+3h")
+                .exitCode())
+        .isZero();
+
+    assertThat(clients.listActiveIds(emergency)).containsExactly(emergencyId);
+  }
+
+  @Test
+  void withdrawalsSpareFlightThatTookOffEarlyUnderAnotherReference() throws IOException {
+    List<Plan> parts = createParts(41, 600, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    clients.submitPlan(
+        authority
+            .prepareAmendments(authority.computePlanId(parts.getFirst()))
+            .shiftFlight("early", Duration.ofMinutes(-11)));
+
+    runAllWithdrawals(parts.getLast());
+  }
+
+  @Test
   void runWithoutProgressCancelsIncompleteFlight() throws IOException {
     List<Plan> parts = createParts(23, 1800, 2, false);
 
@@ -141,7 +336,7 @@ class SplitFlightClusterTest {
   void withdrawalsSpareLaterPartsOfStartedFlight(boolean isFiledOneByOne) throws IOException {
     List<Plan> parts = createParts(isFiledOneByOne ? 26 : 27, -60, 2, false);
     if (isFiledOneByOne) {
-      parts.forEach(clients::submitPlan);
+      parts.reversed().forEach(clients::submitPlan);
     } else {
       assertThat(runSubmit(parts).exitCode()).isZero();
     }
@@ -207,6 +402,22 @@ class SplitFlightClusterTest {
                 .runAs("authority", "operator", "plans", flight.operator(), "--withdraw")
                 .output())
         .startsWith("withdrawn");
+  }
+
+  private static PlanId fileInFirstCell(Reservation area, Window window, boolean isEmergency) {
+    Reservation reservation = new Reservation(CellSet.of(area.cells().getCell(0)), 1, window);
+    return clients
+        .submitPlan(
+            new Plan(
+                "acme",
+                "order",
+                2,
+                Noise.UNSTATED,
+                isEmergency,
+                List.of(reservation),
+                List.of(),
+                List.of()))
+        .id();
   }
 
   private static PlanId delayFlight(PlanId id) {

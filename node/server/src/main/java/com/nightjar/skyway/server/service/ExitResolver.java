@@ -1,0 +1,107 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.FreezeExit;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Query;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets an exit pass all parts of the split closure over its position. The parts have one window,
+ * which it records in {@link PlanAnnotations#exitFreezeWindows} unless another freeze on the way
+ * has it too.
+ */
+final class ExitResolver {
+  /** What the freezes of one closure share. {@code lastReference} is null unless it is split. */
+  private record Closure(
+      String operator, @Nullable String lastReference, Constraint.Terms terms, long layerMask) {}
+
+  private final Plan plan;
+  private final FreezeExit exit;
+  private final Airspace airspace;
+  private final Set<Closure> closuresOverPosition = new LinkedHashSet<>();
+
+  /** The closures of the freezes that cover the route, but not the position. */
+  private final Set<Closure> closuresOnRoute = new HashSet<>();
+
+  ExitResolver(Plan plan, FreezeExit exit, Airspace airspace) {
+    this.plan = plan;
+    this.exit = exit;
+    this.airspace = airspace;
+  }
+
+  /** Yields the plan, which is valid, with this node's windows instead of any that it states. */
+  CompletableFuture<Plan> resolveExit(ReplicaCalls replica, RequestContext context) {
+    Window window = airspace.alignWindow(exit.getWindow());
+    long nowNanos = replica.getTimeNanos();
+    if (!window.overlapsWindow(new Window(nowNanos, nowNanos + FreezeExit.DURATION.toNanos()))) {
+      return CompletableFuture.completedFuture(annotatePlan());
+    }
+    CellSet cells =
+        CellSet.of(
+            LongStream.concat(
+                    LongStream.of(exit.cell()),
+                    plan.reservations().stream()
+                        .flatMapToLong(reservation -> reservation.cells().stream()))
+                .toArray());
+    Query.ActivePlans query =
+        new Query.ActivePlans(cells, exit.getWindow(), /* requiresConstraint= */ true);
+    return replica
+        .runQuery(context.withConsistency(Consistency.LATEST), query)
+        .thenCompose(result ->
+            replica.scanActivePlans(context, query, result, Positions.ORIGIN, this::addFreezes))
+        .thenApplyAsync(_ -> annotatePlan(), context.executor());
+  }
+
+  private boolean addFreezes(PlanRecord record) {
+    Plan other = record.decided().plan().decodePlan();
+    for (Constraint constraint : other.constraints()) {
+      if (constraint instanceof Constraint.Freeze freeze) {
+        Closure closure =
+            new Closure(
+                other.operator(),
+                PlanSplitter.findLastReference(other.reference()),
+                freeze.terms(),
+                freeze.layerMask());
+        if (exit.startsUnder(freeze, airspace)) {
+          closuresOverPosition.add(closure);
+        } else if (Closures.coversFlight(freeze, plan, airspace)) {
+          closuresOnRoute.add(closure);
+        }
+      }
+    }
+    return true;
+  }
+
+  private Plan annotatePlan() {
+    Map<Window, List<Closure>> closuresByWindow =
+        closuresOnRoute.stream()
+            .collect(Collectors.groupingBy(closure -> closure.terms().window()));
+    List<Window> windows =
+        closuresOverPosition.stream()
+            .filter(closure ->
+                closure.lastReference() != null
+                    && List.of(closure).equals(closuresByWindow.get(closure.terms().window())))
+            .map(closure -> closure.terms().window())
+            .limit(PlanValidator.MAX_CONSTRAINT_COUNT)
+            .toList();
+    return plan.withAnnotations(plan.options().annotations().withExitFreezeWindows(windows));
+  }
+}

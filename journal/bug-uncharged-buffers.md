@@ -14,7 +14,9 @@ bodies, partial messages, answers and feed chunks to their operator, who gets ha
 A read over its quota gets 429. The answer to a write cannot be refused, so it is written, and its stream or connection is closed unless the client takes it within
 3 s (0.25 s for a small HTTP answer). gRPC connections without a token are evicted first, and closed if they keep streams open, and a request must arrive within 2 minutes. A gRPC page with content ends at 16 MiB.
 
-Test: `BufferLimitsTest`; each case failed before the fix.
+A first attempt evicted a gRPC connection through its handler, which waits for the client, so the tester's script still showed the bug. Eviction now closes the socket.
+
+Tests: `BufferLimitsTest` and `ConnectionLimitTest.evictsConnectionWhoseHandlerWouldWaitForItsClient`; each case failed before the fix.
 
 Cost: up to two reservations under a lock for each request of a busy HTTP/2 connection, and a timer for each gRPC call (unmeasured). Two operators together can
 still fill a quota. Buffers inside the TLS and HTTP libraries are bounded only for each connection.

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.server.service.Sockets;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.netty.channel.Channel;
@@ -83,12 +84,8 @@ public final class GrpcConnections {
       limitStreams();
     }
 
-    /** Closes the socket without the handlers' final messages, which the client may never read. */
     void closeSocket() {
-      ChannelHandlerContext first = channel.pipeline().firstContext();
-      if (first != null) {
-        var _ = first.close();
-      }
+      Sockets.closeSocket(channel);
     }
 
     /** A refused call's stream stays open until its client ends it and reads the refusal. */

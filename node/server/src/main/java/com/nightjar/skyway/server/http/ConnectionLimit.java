@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.server.service.Sockets;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -37,7 +38,7 @@ final class ConnectionLimit {
   synchronized boolean tryAddChannel(Channel channel) {
     // An eviction completes on another thread, so it starts below the limit.
     if (openCount >= maxCount - maxCount / 4 && !evictableChannels.isEmpty()) {
-      var _ = evictableChannels.removeFirst().close();
+      Sockets.closeSocket(evictableChannels.removeFirst());
     }
     if (openCount == maxCount) {
       return false;

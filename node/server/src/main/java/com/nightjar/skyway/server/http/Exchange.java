@@ -6,9 +6,9 @@ import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.BufferBudget;
 import com.nightjar.skyway.server.service.Failures;
 import com.nightjar.skyway.server.service.RequestContext;
+import com.nightjar.skyway.server.service.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.util.Objects;
@@ -90,12 +90,8 @@ abstract class Exchange {
     return budget.isTokenless();
   }
 
-  /** Closes the socket without the handlers' final messages, which the client may never read. */
   final void closeConnection() {
-    ChannelHandlerContext first = channel.pipeline().firstContext();
-    if (first != null) {
-      var _ = first.close();
-    }
+    Sockets.closeSocket(channel);
   }
 
   final boolean isResponding() {

@@ -3,6 +3,9 @@ package com.nightjar.skyway.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,6 +34,24 @@ final class ConnectionLimitTest {
     assertThat(limit.tryAddChannel(new EmbeddedChannel())).isFalse();
     channel.close().syncUninterruptibly();
     assertThat(limit.tryAddChannel(new EmbeddedChannel())).isTrue();
+  }
+
+  @Test
+  void evictsConnectionWhoseHandlerWouldWaitForItsClient() {
+    Channel channel = addChannel();
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void close(ChannelHandlerContext context, ChannelPromise promise) {}
+            });
+
+    for (int count = 0; count < 6; count++) {
+      addChannel();
+    }
+
+    assertThat(channel.isOpen()).isFalse();
   }
 
   private Channel addChannel() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CellRuleCheck {
   /** The candidates of one bucket. {@code ownLoad} is 0 if they come from the plan's cap. */
-  private record CandidateArea(Area area, List<TileConstraint> constraints, long ownLoad) {}
+  private record CandidateArea(Area area, long ownLoad) {}
 
   /** The candidate cells of one lane. */
   private record Candidates(long slot, long tile, int layer, long mask, long ownLoad)
@@ -122,14 +122,11 @@ final class CellRuleCheck {
   }
 
   private void addReservedCandidates(Area area, List<CandidateArea> output) {
-    List<TileConstraint> constraints =
-        listConstraints(
-            area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
     long ownLoad = evaluation.footprint.getLoad(rule);
     if (hasKnownCandidates) {
-      output.add(new CandidateArea(area, constraints, ownLoad));
+      output.add(new CandidateArea(area, ownLoad));
     } else {
-      addCandidates(area, constraints, ownLoad, output);
+      addCandidates(area, listConstraints(area, ownLoad), ownLoad, output);
       recordPeakUnits();
     }
   }
@@ -143,7 +140,7 @@ final class CellRuleCheck {
         constraints,
         evaluation.isCounted ? 0 : ownLoad,
         evaluation.view.getEndPosition())) {
-      output.add(new CandidateArea(guard.buildCandidateArea(area), constraints, ownLoad));
+      output.add(new CandidateArea(guard.buildCandidateArea(area), ownLoad));
     }
   }
 
@@ -179,15 +176,29 @@ final class CellRuleCheck {
       List<CandidateArea> areas, PlanView.Presence minPresence) {
     List<CandidateArea> narrowedAreas = new ArrayList<>(areas.size());
     for (CandidateArea entry : areas) {
+      long startCost = evaluation.getRemainingCost();
+      List<TileConstraint> constraints = listConstraints(entry.area(), entry.ownLoad());
+      periodCost += startCost - evaluation.getRemainingCost();
       Area area =
           guard.narrowCandidates(
-              entry.area(), entry.constraints(), entry.ownLoad(), evaluation.view, minPresence);
-      narrowedAreas.add(new CandidateArea(area, entry.constraints(), entry.ownLoad()));
+              entry.area(), constraints, entry.ownLoad(), evaluation.view, minPresence);
+      narrowedAreas.add(new CandidateArea(area, entry.ownLoad()));
       if (entry.ownLoad() > 0) {
         recordPeakUnits();
       }
     }
     return narrowedAreas;
+  }
+
+  /** Returns what limits an area. No caller keeps the list: a period's can exceed the heap. */
+  private List<TileConstraint> listConstraints(Area area, long ownLoad) {
+    if (ownLoad > 0) {
+      return listConstraints(
+          area.getTile(), area.getUnionMask(), area.getStartSlot(), area.getEndSlot());
+    }
+    List<TileConstraint> caps = new ArrayList<>();
+    ownCaps.addCaps(area.getTile(), caps);
+    return caps;
   }
 
   /** Returns the other plans' constraints of the rule that overlap the slots, and the own caps. */

@@ -64,6 +64,12 @@ final class ScriptedShard extends TestShard {
     return new ScriptedShard(createConfig(4, maxLinkedCorridors, List.of(), 0));
   }
 
+  static ScriptedShard createWithLayerCount(int layerCount) {
+    Airspace airspace =
+        new Airspace(new AirspaceConfig(9, layerCount, 30, 60, 4, 24, List.of(), List.of()));
+    return new ScriptedShard(new EngineConfig(airspace, ShardMap.createHashed(1, airspace), 0, 2));
+  }
+
   static long getPosition(long micros) {
     return Positions.createPosition(BASE_SECONDS * 1_000_000 + micros, 0);
   }

@@ -11,7 +11,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -25,8 +27,11 @@ public final class DataDirectory implements Closeable {
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";
 
-  /** Set in a directory that began in format 1, whose older files contain no identity. */
+  /** Set by format 2 in a directory that began in format 1. */
   private static final String UPGRADED_KEY = "upgraded_from_format_1";
+
+  /** Lists the {@link Format1Files} that such a directory had when it became format 3. */
+  private static final String FINGERPRINTS_KEY = "format_1_fingerprints";
 
   private static final String STATE_DIRECTORY_NAME = "state";
   private static final String SET_ASIDE_PREFIX = "corrupt-";
@@ -40,7 +45,7 @@ public final class DataDirectory implements Closeable {
   private final Path root;
   private final NodeIdentity identity;
   private final FileChannel lockChannel;
-  private boolean isUpgraded;
+  private Set<String> format1Fingerprints = Set.of();
 
   private DataDirectory(Path root, NodeIdentity identity, FileChannel lockChannel) {
     this.identity = identity;
@@ -180,7 +185,7 @@ public final class DataDirectory implements Closeable {
 
   private StateIdentity createStateIdentity(int partition, String component) {
     return new StateIdentity(
-        identity.clusterId(), identity.shard(), partition, component, isUpgraded);
+        identity.clusterId(), identity.shard(), partition, component, format1Fingerprints);
   }
 
   private Path getStateDirectory() {
@@ -209,7 +214,7 @@ public final class DataDirectory implements Closeable {
   private void writeIdentity() throws IOException {
     Properties properties = new Properties();
     properties.setProperty("format_version", Integer.toString(FORMAT_VERSION));
-    properties.setProperty(UPGRADED_KEY, Boolean.toString(isUpgraded));
+    properties.setProperty(FINGERPRINTS_KEY, String.join(",", format1Fingerprints));
     properties.setProperty("cluster_id", identity.clusterId().toString());
     properties.setProperty("node_name", identity.nodeName());
     properties.setProperty("shard_map", identity.formatShardMap());
@@ -260,7 +265,10 @@ public final class DataDirectory implements Closeable {
     properties.setProperty(
         "shard_map", convertDigitsToAscii(properties.getProperty("shard_map", "")));
     checkProperty(root, properties, "shard_map", identity.formatShardMap(), "shard map");
-    isUpgraded = version.equals("1") || Boolean.parseBoolean(properties.getProperty(UPGRADED_KEY));
+    format1Fingerprints =
+        version.equals("1") || Boolean.parseBoolean(properties.getProperty(UPGRADED_KEY))
+            ? Format1Files.listFingerprints(getLogDirectory(), getStoreDirectory())
+            : Set.copyOf(List.of(properties.getProperty(FINGERPRINTS_KEY, "").split(",", -1)));
     if (Integer.parseInt(version) < FORMAT_VERSION) {
       // An older program must refuse the directory, or it would set the newer files aside as
       // corrupt.

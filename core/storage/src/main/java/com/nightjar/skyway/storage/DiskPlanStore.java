@@ -41,6 +41,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   /** An estimate of the heap that a plan in a batch takes besides its encoding. */
   private static final long PLAN_OVERHEAD_BYTES = 64;
 
+  /** An archived plan that is kept keeps the pages of its block. */
+  private static final long KEPT_PLAN_BYTES = 8 << 10;
+
   private static final int CANDIDATES_PER_LOOKUP = 1024;
 
   /** A scan reads one of this many blocks in any case, so that its visitor can end it. */
@@ -141,6 +144,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (!index.hasAllTerms()) {
       addMissingTerms();
     }
+    index.addMissingLabelTerms();
   }
 
   /**
@@ -399,6 +403,18 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   @Override
   public long getFreedThrough() {
     return reclaimer.getFreedThrough();
+  }
+
+  /** Returns about how many bytes of the block file's length are holes. Any thread may call it. */
+  public long estimateFreedBytes() {
+    long blockIndex =
+        Math.min(blocks.findBlockIndex(getFreedThrough()), blocks.getBlockCount() - 1);
+    return blockIndex <= 0
+        ? 0
+        : Math.max(
+            0,
+            blocks.readDescriptor(blockIndex).offset()
+                - KEPT_PLAN_BYTES * base.range().keptPositions().size());
   }
 
   /** Fails the node, whose next start sets the stores aside. */

@@ -28,6 +28,8 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
   private static final long CLOSURE = 8;
   private static final long INACTIVE_TARGET = 9;
   private static final long CHANGE = 10;
+  private static final long LABEL_GROUP = 11;
+  private static final int LABEL_GROUP_BITS = 12;
 
   private static final long DAY_SECONDS = 86_400;
   private static final int SIGNATURE_BIT_COUNT = 8;
@@ -100,6 +102,14 @@ public record IndexTerm(long key, long signature, boolean isLabel) {
         | selectBits(getOperatorKey(header.operator()))
         | (status == Status.ADMITTED ? 0 : ofStatus(status, null).signature)
         | (header.replaces().isEmpty() ? 0 : REPLACEMENT_SIGNATURE);
+  }
+
+  /**
+   * Returns the key under which a label's plans are in position order. Labels share 4,096 keys, so
+   * that a busy checkpoint writes no key for each plan.
+   */
+  static long getLabelGroupKey(long idPrefix) {
+    return combineHash(LABEL_GROUP, idPrefix >>> (Long.SIZE - LABEL_GROUP_BITS));
   }
 
   static long getOperatorKey(String operator) {

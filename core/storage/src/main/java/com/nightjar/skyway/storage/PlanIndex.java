@@ -46,6 +46,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileWriter;
+import org.slf4j.LoggerFactory;
 
 /**
  * The RocksDB database of a {@link DiskPlanStore}. Any thread may read, and one writes.
@@ -76,6 +77,14 @@ final class PlanIndex implements AutoCloseable {
   static final byte REPLACEMENT_TAG = 'r';
   static final byte TERM_TAG = 't';
   private static final byte[] TERMS_COMPLETE_KEY = {'v'};
+
+  /** The value of {@link #TERMS_COMPLETE_KEY}. Format 2 has 0, and no groups of labels. */
+  private static final byte TERMS_VERSION = 1;
+
+  /** Ids are not in position order, so a label with this many is looked up by its group. */
+  private static final int MAX_LABEL_ID_COUNT = 4096;
+
+  private static final int IDS_PER_MIGRATION_TABLE = 500_000;
   private static final int ID_BYTES = 3 * Long.BYTES;
   private static final long CACHE_BYTES = 64 << 20;
 
@@ -220,13 +229,14 @@ final class PlanIndex implements AutoCloseable {
     return value == null ? null : decodeReplacement(value);
   }
 
-  /** Returns the positions of the ids with {@code referenceHash}, in no particular order. */
+  /** Returns up to {@link #MAX_LABEL_ID_COUNT} positions of ids with {@code referenceHash}. */
   private List<Long> listPositions(long referenceHash) {
     List<Long> positions = new ArrayList<>();
     scanRange(
         ID_TAG,
         referenceHash,
         referenceHash | ~PlanId.REFERENCE_MASK,
+        MAX_LABEL_ID_COUNT,
         (_, value) -> positions.add(ByteBuffer.wrap(value).getLong()));
     return positions;
   }
@@ -276,11 +286,13 @@ final class PlanIndex implements AutoCloseable {
     try (ReadOptions readOptions = new ReadOptions();
         RocksIterator iterator = database.newIterator(readOptions)) {
       for (IndexTerm term : terms) {
-        if (term.isLabel()) {
-          listPositions(term.key()).forEach(addPosition::accept);
+        List<Long> labelPositions = term.isLabel() ? listPositions(term.key()) : null;
+        if (labelPositions != null && labelPositions.size() < MAX_LABEL_ID_COUNT) {
+          labelPositions.forEach(addPosition::accept);
         } else {
-          iterator.seek(createTermKey(term.key(), after & Postings.BUCKET_MASK));
-          visitPostings(iterator, term.key(), getBound, addPosition);
+          long key = term.isLabel() ? IndexTerm.getLabelGroupKey(term.key()) : term.key();
+          iterator.seek(createTermKey(key, after & Postings.BUCKET_MASK));
+          visitPostings(iterator, key, getBound, addPosition);
         }
       }
     } catch (RocksDBException exception) {
@@ -297,6 +309,35 @@ final class PlanIndex implements AutoCloseable {
   /** Durably adds the terms of plans that are already stored. A repetition changes nothing. */
   void addTerms(Postings postings, boolean isComplete) throws IOException {
     ingestTable(table -> writeTerms(postings, isComplete, table));
+  }
+
+  /** Adds the groups of labels to a store of format 2. After a crash it starts again. */
+  void addMissingLabelTerms() throws IOException {
+    byte[] version = findValue(TERMS_COMPLETE_KEY);
+    if (version == null || version[0] == TERMS_VERSION) {
+      return;
+    }
+    try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
+        RocksIterator iterator = database.newIterator(readOptions)) {
+      iterator.seek(new byte[] {ID_TAG});
+      ByteBuffer key = findKey(iterator, ID_TAG);
+      long idCount = 0;
+      do {
+        LoggerFactory.getLogger(PlanIndex.class)
+            .info("Indexing the references in {}: {} plans so far", directory, idCount);
+        Postings postings = new Postings(_ -> 0, _ -> null);
+        for (long endCount = idCount + IDS_PER_MIGRATION_TABLE;
+            key != null && idCount < endCount;
+            idCount++) {
+          postings.addLabel(ByteBuffer.wrap(iterator.value()).getLong(), key.getLong());
+          iterator.next();
+          key = findKey(iterator, ID_TAG);
+        }
+        addTerms(postings, key == null);
+      } while (key != null);
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
   }
 
   /** Atomically and durably adds the keys of {@code batch} and replaces the checkpoint. */
@@ -403,7 +444,7 @@ final class PlanIndex implements AutoCloseable {
       table.put(createTermKey(list.key(), list.firstPosition()), list.differences());
     }
     if (isComplete) {
-      table.put(TERMS_COMPLETE_KEY, new byte[1]);
+      table.put(TERMS_COMPLETE_KEY, new byte[] {TERMS_VERSION});
     }
   }
 
@@ -428,9 +469,16 @@ final class PlanIndex implements AutoCloseable {
 
   /** Returns the position of the iterator's replacement key, or the maximum after the last. */
   private static long getReplacedPosition(RocksIterator iterator) throws RocksDBException {
+    ByteBuffer key = findKey(iterator, REPLACEMENT_TAG);
+    return key == null ? Long.MAX_VALUE : key.getLong();
+  }
+
+  /** Returns the iterator's key after its tag, or null unless that is {@code tag}. */
+  private static @Nullable ByteBuffer findKey(RocksIterator iterator, byte tag)
+      throws RocksDBException {
     iterator.status();
     ByteBuffer key = iterator.isValid() ? ByteBuffer.wrap(iterator.key()) : null;
-    return key != null && key.get() == REPLACEMENT_TAG ? key.getLong() : Long.MAX_VALUE;
+    return key != null && key.get() == tag ? key : null;
   }
 
   private static byte[] createIdKey(PlanId id) {

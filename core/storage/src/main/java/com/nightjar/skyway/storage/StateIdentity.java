@@ -3,6 +3,7 @@ package com.nightjar.skyway.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param partition the partition of a store, or the first one of a log
  * @param component tells apart the logs and the stores of one shard
- * @param acceptsFormat1 whether files of format 1, which contain no identity, are expected
+ * @param format1Fingerprints the expected files of format 1, which contain no identity
  */
 public record StateIdentity(
-    UUID clusterId, int shard, int partition, String component, boolean acceptsFormat1) {
+    UUID clusterId, int shard, int partition, String component, Set<String> format1Fingerprints) {
   /** Returns the identity of a store that belongs to no cluster, as in a benchmark. */
   public static StateIdentity createStandalone(int partition) {
-    return new StateIdentity(new UUID(0, 0), 0, partition, "a standalone store", false);
+    return new StateIdentity(new UUID(0, 0), 0, partition, "a standalone store", Set.of());
   }
 
   /** Returns the stored form. */
@@ -28,7 +29,9 @@ public record StateIdentity(
 
   /** Refuses {@code path} unless its {@code storedText}, null in format 1, is this identity. */
   void requireMatch(Path path, @Nullable String storedText) throws IOException {
-    if (storedText == null ? !acceptsFormat1 : !storedText.equals(formatText())) {
+    if (storedText == null
+        ? !format1Fingerprints.contains(Format1Files.readFingerprint(path))
+        : !storedText.equals(formatText())) {
       throw new IOException(
           "%s holds %s, expected %s; put this node's own files back"
               .formatted(

@@ -138,6 +138,8 @@ class DataDirectoryTest {
   @Test
   void upgradesFormat1IdentityWithLocalizedDigits() throws IOException {
     Path file = root.resolve("identity.properties");
+    Files.write(
+        Files.createDirectories(root.resolve("state/log")).resolve("1.log"), new byte[] {7});
     Files.writeString(
         file,
         Files.readString(file)
@@ -146,7 +148,7 @@ class DataDirectoryTest {
     DataDirectory.open(root, IDENTITY).close();
     assertThat(Files.readString(file)).contains("format_version=3", "shard_map=1/2/");
     try (DataDirectory directory = DataDirectory.open(root, IDENTITY)) {
-      assertThat(directory.getLogIdentity().acceptsFormat1()).isTrue();
+      assertThat(directory.getLogIdentity().format1Fingerprints()).contains("07");
     }
   }
 

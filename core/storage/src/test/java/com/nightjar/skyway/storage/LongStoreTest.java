@@ -17,6 +17,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
 
 /** The memory that a read of a {@link DiskPlanStore} takes does not depend on the store's size. */
 class LongStoreTest {
@@ -31,6 +34,42 @@ class LongStoreTest {
     long shortHistoryBytes = measureLoad(5000);
 
     assertThat(measureLoad(50_000)).isLessThan(shortHistoryBytes * 3 / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lookupOfReusedReferenceStaysFlatWhenHistoryGrowsTenfold(boolean isUpgraded)
+      throws Exception {
+    long shortHistoryBytes = measureLookup(10_000, isUpgraded);
+
+    assertThat(measureLookup(100_000, isUpgraded)).isLessThan(shortHistoryBytes * 3 / 2);
+  }
+
+  /** Returns what the lookup of the first of {@code flightCount} plans allocates. */
+  private long measureLookup(int flightCount, boolean isUpgraded) throws Exception {
+    List<PlanId> expectedIds = new ArrayList<>();
+    try (DiskPlanStore store = openStore(flightCount)) {
+      for (int index = 0; index < flightCount; index++) {
+        expectedIds.add(appendFlight(store, "delivery", 100 + index));
+      }
+    }
+    if (isUpgraded) {
+      // Format 2 has no terms of labels, and 0 under the key v.
+      try (RocksDB database =
+          RocksDB.open(root.resolve("store-" + flightCount, "index").toString())) {
+        database.deleteRange(new byte[] {'t'}, new byte[] {'u'});
+        database.put(new byte[] {'v'}, new byte[1]);
+      }
+    }
+    try (DiskPlanStore store = openStore(flightCount)) {
+      List<IndexTerm> terms = List.of(IndexTerm.ofLabel("acme", "delivery"));
+      List<PlanId> ids = new ArrayList<>();
+      store.scanCandidates(terms, 0, Long.MAX_VALUE, plan -> ids.add(plan.getId()));
+      assertThat(ids).isEqualTo(expectedIds);
+      long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+      store.scanCandidates(terms, 0, Long.MAX_VALUE, _ -> false);
+      return THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+    }
   }
 
   /** Returns what the scan thread allocates for two live plans with cancelled ones between them. */

@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
+import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +64,9 @@ class StorePruningTest {
     try (DiskPlanStore store = openStore("store");
         DiskPlanStore copy = openStore("copy")) {
       assertContent(store, summaries, replacements);
+      assertThat(
+              (Files.size(root.resolve("store/plans.blocks")) - store.estimateFreedBytes()) / 1024)
+          .isCloseTo(measureKibibytes("store/plans.blocks"), Percentage.withPercentage(50));
       copy.setBase(store.getBase());
       TestPlans.appendPlans(copy, TestPlans.listPlans(store, Positions.ORIGIN, Long.MAX_VALUE));
       pruneStore(copy, store.getBase());

@@ -3,7 +3,9 @@ package com.nightjar.skyway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Acknowledgement;
@@ -11,6 +13,7 @@ import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.Query;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** What nodes report and refuse when disks fill or the majority is lost. */
@@ -83,6 +86,16 @@ final class HealthScheduleTest {
     script.loop.runFor(5_000_000);
 
     assertRefused(homeNode, crossing);
+  }
+
+  @Test
+  void admitsAbandonmentOfLayoutChangeWhenDisksAreExhausted() {
+    setDiskLevel(1, MemoryLevel.EXHAUSTED);
+    setDiskLevel(2, MemoryLevel.EXHAUSTED);
+    LayoutEdit abandonment =
+        new LayoutEdit(new UUID(0, 1).toString(), new UUID(0, 2).toString(), true);
+
+    assertAdmitted(new ConfigurationChange(0, abandonment).toPlan("administrator", "layout"));
   }
 
   @Test

@@ -20,7 +20,7 @@ public record LayoutProgress(
     Usage usage,
     @Nullable Replica successor) {
 
-  /** What the serving generation occupies, and what is left for a successor. */
+  /** What the serving generation occupies, and what is left beside all generations. */
   public record Usage(long indexBytes, long freeMemoryBytes, long storeBytes, long freeDiskBytes) {}
 
   /** The stages of a successor's replica, in order. */

@@ -1,9 +1,14 @@
 package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.EngineReader;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.message.PartitionRequest;
@@ -109,6 +114,7 @@ final class SubmissionGate {
             ? null
             : space.findHighestLevel(shardMap.listShards(submit.zones()));
     if (highest == null
+        || freesSpace(submit.plan())
         || (highest.level() == MemoryLevel.FULL && mayUseReserve(submit.plan().decodePlan()))) {
       return;
     }
@@ -120,6 +126,13 @@ final class SubmissionGate {
             + " reports that its shard's "
             + resourceName
             + " is full; the plan is not saved");
+  }
+
+  /** An archive frees its plans, and the end of a layout change frees one generation. */
+  private static boolean freesSpace(EncodedPlan plan) {
+    return plan.id().isChange()
+        && PlanCodec.decodeOptions(plan.content()).change() instanceof ConfigurationChange change
+        && (change.edit() instanceof LayoutEdit || change.edit() instanceof RetentionEdit);
   }
 
   static boolean mayUseReserve(Plan plan) {

@@ -144,6 +144,20 @@ final class GenerationRuntime {
     };
   }
 
+  /** Returns the disk space of the stores, without what archives have freed. */
+  long measureStoreBytes() {
+    return listStoreDirectories().stream()
+            .mapToLong(path -> DiskSpace.sumFileSizes(path.toFile()))
+            .sum()
+        - replica.storesByPartition().values().stream()
+            .mapToLong(DiskPlanStore::estimateFreedBytes)
+            .sum();
+  }
+
+  long getIndexBytes() {
+    return getRegistry().getEngineStatistics().indexBytes();
+  }
+
   List<Path> listStoreDirectories() {
     return replica.storesByPartition().keySet().stream()
         .map(dataDirectory::getStoreDirectory)

@@ -174,10 +174,11 @@ final class LayoutSteps implements LayoutService {
       DiskSpace space = generations.measureDiskSpace();
       return new LayoutProgress.Usage(
           status.engine().indexBytes(),
-          status.memory().indexLimitBytes() - status.engine().indexBytes(),
-          current.listStoreDirectories().stream()
-              .mapToLong(path -> DiskSpace.sumFileSizes(path.toFile()))
-              .sum(),
+          status.memory().indexLimitBytes()
+              - generations.listReplicas().stream()
+                  .mapToLong(GenerationRuntime::getIndexBytes)
+                  .sum(),
+          current.measureStoreBytes(),
           space.freeBytes() - space.reserveBytes());
     } catch (IOException error) {
       throw new RequestException(ErrorCode.UNAVAILABLE, "cannot measure the disk: " + error);

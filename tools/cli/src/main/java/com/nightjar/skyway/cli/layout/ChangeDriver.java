@@ -97,13 +97,27 @@ final class ChangeDriver {
             isComplete(progress) || (isPrepared(progress) && progress.handoverAdmitted()))) {
       return waitForDeletion();
     }
-    return waitForNewNodes()
+    return abortIfShortOfSpace()
+        .or(this::waitForNewNodes)
         .or(this::prepareNodes)
         .or(this::startGroups)
         .or(this::waitForCopies)
         .or(this::waitForLayoutFiles)
         .or(this::drainLeavingNodes)
         .or(this::submitHandover);
+  }
+
+  /** A copy that has used up a node's space would make its shard refuse plans until an abort. */
+  private Optional<Wait> abortIfShortOfSpace() {
+    String shortage = SpaceCheck.findShortage(progressByNode.values()).orElse(null);
+    try {
+      if (shortage == null || !calls.decideChange(layouts, /* isAbandonment= */ true)) {
+        return Optional.empty();
+      }
+    } catch (RequestException error) {
+      return waitAfterError("aborting, because " + shortage, error);
+    }
+    throw RequestException.createLimitExceeded("%s, so the change is aborted", shortage);
   }
 
   /** A wrong address must not go unnoticed. Once the groups have started, a new node may fail. */

@@ -9,12 +9,19 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RuleVersion;
+import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DurableFiles;
+import com.nightjar.skyway.storage.LogListener;
+import com.nightjar.skyway.storage.NodeIdentity;
+import com.nightjar.skyway.storage.WriteAheadLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -24,11 +31,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the files that earlier versions wrote. A fixture of a released version is never changed: a
@@ -84,6 +93,51 @@ class FormatFixtureTest {
                 "--output=" + directory.resolve("restored"),
                 "--output-data-root=" + directory.resolve("restored-data")))
         .contains(digest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "store"})
+  void upgradedDirectoryRefusesFormat1FilesThatItDidNotHave(String component) throws Exception {
+    try (FileSystem fixture =
+        FileSystems.newFileSystem(Path.of(getClass().getResource("/format-1.zip").toURI()))) {
+      copyEntries(fixture.getPath("/"), directory);
+    }
+    Path root = directory.resolve("upgraded");
+    NodeIdentity identity =
+        new NodeIdentity(
+            UUID.randomUUID(),
+            "r0-0",
+            0,
+            ShardMap.createHashed(1, new Airspace(AirspaceConfig.DEFAULT)));
+    DataDirectory.open(root, identity).close();
+    Path identityFile = root.resolve("identity.properties");
+    Files.writeString(
+        identityFile,
+        Files.readString(identityFile).replaceAll("format_version=.*", "format_version=1"));
+    DataDirectory.open(root, identity).close();
+
+    Files.createDirectories(root.resolve("state"));
+    Files.move(directory.resolve("data/r0-0/state", component), root.resolve("state", component));
+
+    try (DataDirectory upgraded = DataDirectory.open(root, identity)) {
+      assertThatThrownBy(
+              () -> {
+                upgraded.openStore(0, _ -> {}).close();
+                WriteAheadLog.open(
+                        upgraded.getLogDirectory(),
+                        upgraded.getLogIdentity(),
+                        (_, _) -> {},
+                        new LogListener() {
+                          @Override
+                          public void onSynced(long sequence) {}
+
+                          @Override
+                          public void onFailure(IOException exception) {}
+                        })
+                    .close();
+              })
+          .hasMessageContaining("format 1 data of another data directory");
+    }
   }
 
   /** Writes a fixture with some plans in the store, and later ones only in the log. */

@@ -136,16 +136,24 @@ public final class PlanValidator {
   private static void validateWithdrawalOptions(Plan plan) {
     Plan.Options options = plan.options();
     requireRange("retry_count", options.retryCount(), 0, Integer.MAX_VALUE);
-    requireLimit(
-        "preemption_targets", options.annotations().preemptionTargets().size(), MAX_REPLACES_COUNT);
-    requireLimit("flight_parts", options.annotations().flightParts().size(), MAX_REPLACES_COUNT);
-    requireLimit("unless_started_except", options.unsparedTargets().size(), MAX_REPLACES_COUNT);
+    validateIds("preemption_targets", options.annotations().preemptionTargets());
+    validateIds("flight_parts", options.annotations().flightParts());
+    validateIds("unless_started_except", options.unsparedTargets());
     for (PlanId target : options.unsparedTargets()) {
       if (!options.sparesStarted() || !plan.replaces().contains(target)) {
         throw RequestException.createInvalid(
             "unless_started_except has %s, expected an id in replaces of a plan with unless_started",
             target);
       }
+    }
+  }
+
+  /** No node looks these ids up, and the text of {@link PlanId#REDACTED} could not be read back. */
+  private static void validateIds(String fieldName, List<PlanId> ids) {
+    requireLimit(fieldName, ids.size(), MAX_REPLACES_COUNT);
+    if (ids.contains(PlanId.REDACTED)) {
+      throw RequestException.createInvalid(
+          "%s has an id of only zeros, expected the id of a plan", fieldName);
     }
   }
 

@@ -118,6 +118,20 @@ class AirborneFlightTest {
   }
 
   @Test
+  void refusesIdsThatCouldNotBeReadBack() {
+    List<PlanId> ids = List.of(PlanId.parseId("0".repeat(48)));
+
+    for (PlanAnnotations annotations :
+        List.of(
+            PlanAnnotations.NONE.withFlightParts(ids),
+            PlanAnnotations.NONE.withPreemptionTargets(ids))) {
+      assertThatThrownBy(
+              () -> PlanValidator.validatePlan(FLIGHT.withAnnotations(annotations), AIRSPACE))
+          .hasMessageContaining("only zeros");
+    }
+  }
+
+  @Test
   void recordCoversSlotsFromAdmissionToReplacement() {
     Replacement replacement =
         new Replacement(ID, Positions.createPosition(1, 0), getNanos(7) / 1000);

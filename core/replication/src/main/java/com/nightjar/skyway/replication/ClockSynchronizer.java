@@ -80,14 +80,21 @@ final class ClockSynchronizer {
     Predicate<PeerLink> isVoter = link -> link.delay.hasSample() && link.getReport().isVoting();
     int voterCount = collectOffsets(isVoter, PeerLink::getServiceOffsetMicros);
     long startMicros;
+    member.hasClockQuorum = true;
     if (voterCount > 0) {
       clock.service.setOffset(sortAndGetMedian(voterCount));
       startMicros =
           now + sortAndGetMedian(collectOffsets(isVoter, PeerLink::getSteeredOffsetMicros));
     } else {
-      clock.service.setOffset(sortAndGetMedian(collectWallOffsets(link -> link.delay.hasSample())));
+      int count = collectWallOffsets(link -> link.delay.hasSample());
+      clock.service.setOffset(sortAndGetMedian(count));
+
       long loggedPosition =
           streams.stream().mapToLong(StreamReplica::findMaxPosition).max().orElseThrow();
+      // The time of a new successor is checked before its handover.
+      member.hasClockQuorum =
+          (member.isSuccessor && loggedPosition == 0)
+              || (count >= member.majority && isOffsetConfirmed(count));
       // Only a new or restored cluster, which has no entry yet, trusts the wall clocks.
       startMicros =
           loggedPosition == 0 && !member.isSuccessor
@@ -150,10 +157,7 @@ final class ClockSynchronizer {
     }
     long offset = clock.service.getOffsetMicros();
     long target = sortAndGetMedian(count);
-    int faultLimit = member.getFaultLimit();
-    isServiceTimeConfirmed =
-        offsets[faultLimit] <= offset + CONFIRMATION_TOLERANCE_MICROS
-            && offsets[count - 1 - faultLimit] >= offset - CONFIRMATION_TOLERANCE_MICROS;
+    isServiceTimeConfirmed = isOffsetConfirmed(count);
     long spreadMicros = offsets[member.majority - 1] - offsets[count - member.majority];
     if (Math.max(spreadMicros, Math.abs(target - offset))
         > ServiceClock.MAX_SMALL_CORRECTION_MICROS) {
@@ -166,6 +170,16 @@ final class ClockSynchronizer {
       }
     }
     clock.service.steerClock(now, target);
+  }
+
+  /**
+   * Returns whether f + 1 of the {@code count} sorted offsets bound the service time on each side.
+   */
+  private boolean isOffsetConfirmed(int count) {
+    long offset = clock.service.getOffsetMicros();
+    int faultLimit = member.getFaultLimit();
+    return offsets[faultLimit] <= offset + CONFIRMATION_TOLERANCE_MICROS
+        && offsets[count - 1 - faultLimit] >= offset - CONFIRMATION_TOLERANCE_MICROS;
   }
 
   private long getTargetOffsetMicros() {

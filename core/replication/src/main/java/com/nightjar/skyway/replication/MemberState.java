@@ -50,6 +50,9 @@ final class MemberState {
   /** Recovery has enough answers. The member votes as soon as its plan store is complete. */
   boolean hasRecoveryQuorum;
 
+  /** The starting service time comes from a voter, or from clocks that are no wrong minority. */
+  boolean hasClockQuorum;
+
   /** A recovery has ended with this disk, so it holds all that the member has voted for. */
   boolean isWitness;
 

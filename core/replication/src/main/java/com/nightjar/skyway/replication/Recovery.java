@@ -84,7 +84,7 @@ final class Recovery {
       return;
     }
     if (!member.hasRecoveryQuorum) {
-      member.hasRecoveryQuorum = completeQuorum();
+      member.hasRecoveryQuorum = member.hasClockQuorum && completeQuorum();
     }
     if (member.hasRecoveryQuorum && events.isStoreComplete()) {
       member.isWitness = true;
@@ -142,6 +142,9 @@ final class Recovery {
     }
     if (!member.hasRecoveryQuorum) {
       RecoveryQuorum quorum = new RecoveryQuorum(member, listReachableAnswers());
+      if (quorum.hasMajority() && !member.hasClockQuorum) {
+        return message.describeAnswers(quorum) + RecoveryMessage.DIFFERENT_CLOCKS;
+      }
       return message.describeAnswers(quorum)
           + (member.isForced && quorum.hasMajority() && !quorum.isComplete(hasPromise())
               ? findForcedObstacle(quorum).orElse(RecoveryMessage.CATCHING_UP)

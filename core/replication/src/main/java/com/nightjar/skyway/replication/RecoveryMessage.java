@@ -6,6 +6,8 @@ import java.util.StringJoiner;
 /** Tells the operator why a recovery waits, and which command ends the wait. */
 final class RecoveryMessage {
   static final String CATCHING_UP = "catching up with their logs";
+  static final String DIFFERENT_CLOCKS =
+      "too few of their clocks agree: correct the clocks, or start the missing nodes";
   static final String NO_SURVIVOR =
       "none of them holds data, so --force-recovery waits: start the missing nodes";
   static final String SUPERSEDED =

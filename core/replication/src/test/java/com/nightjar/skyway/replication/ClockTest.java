@@ -59,8 +59,36 @@ class ClockTest {
   }
 
   @Test
+  void attestedMajorityWaitsUntilItsClocksAgree() {
+    group.members.forEach(SimulatedMember::crashProcess);
+    group.getMember(1).clockErrorMicros = -YEAR_MICROS;
+    majority.forEach(SimulatedMember::startProcess);
+    group.runFor(SECOND_MICROS);
+    RecoverySteps.attestMembers(majority, OperatorStatement.CurrentDisk::new);
+    RecoverySteps.requireWaiting(group, majority, "correct the clocks");
+    setErrorAndRun(majority, 0, 1);
+    group.verifyConvergence();
+  }
+
+  @Test
+  void wrongMinorityDoesNotSetPositionsOfNewGroup() {
+    SimulatedGroup newGroup = new SimulatedGroup(5, 1);
+    List<SimulatedMember> founders = newGroup.members.subList(0, 3);
+    founders.subList(1, 3).forEach(member -> member.clockErrorMicros = YEAR_MICROS);
+    founders.forEach(SimulatedMember::startProcess);
+    newGroup.runFor(SECOND_MICROS);
+    RecoverySteps.attestMembers(founders, OperatorStatement.NewGroup::new);
+    newGroup.runFor(4 * SECOND_MICROS);
+    newGroup.startAllMembers();
+    newGroup.verifyConvergence();
+    assertThat(founders.getFirst().replicator.getClockMicros())
+        .isCloseTo(newGroup.getWallMicros(), within(SECOND_MICROS));
+  }
+
+  @Test
   void ignoresDriftOfOneClockWhileAnotherMemberIsDown() {
     group.getMember(2).crashProcess();
+    group.runFor(3 * SECOND_MICROS);
     for (int step = 0; step < 60; step++) {
       group.getMember(1).clockErrorMicros -= 50_000;
       group.runFor(SECOND_MICROS / 2);

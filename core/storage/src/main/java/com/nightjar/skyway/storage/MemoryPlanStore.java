@@ -61,6 +61,7 @@ public final class MemoryPlanStore implements PlanStore {
     MemoryPlanStore copy = new MemoryPlanStore(shardMap, shard);
     copy.setBase(durableBase);
     copy.divergence = divergence;
+    copy.replacementPosition = replacementPosition;
     scanAppendedPlans(
         Positions.ORIGIN,
         durableAppendPosition,

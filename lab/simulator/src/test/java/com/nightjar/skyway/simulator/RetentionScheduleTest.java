@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -100,22 +101,29 @@ final class RetentionScheduleTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nodeThatMissedArchivedPlansServesOnlyWithNewStores(boolean keepsLog) {
+    SimulatedNode absent = script.getNode(0, 2);
+    if (keepsLog) {
+      // A log that has dropped no plan would advance an empty store by its watermarks.
+      absent.crashNode();
+    }
     PlanId closure = submitPlan(createClosure(0, 0)).id();
     script.loop.runFor(6 * SECOND_MICROS);
-    SimulatedNode absent = script.getNode(0, 2);
     absent.crashNode();
     script.loop.runFor(SECOND_MICROS);
     submitPlan(script.createCancellation(closure));
     skipDays(2);
     archivePlans();
 
+    SplittableRandom random = new SplittableRandom(1);
+    SimulatedDisk returnedDisk = absent.getDisk().copyDurableState(random);
     absent.startNode();
     script.loop.runFor(5 * SECOND_MICROS);
 
     assertThat(Objects.requireNonNull(absent.getProcess()).getStatus().detail())
         .contains("empty store");
     if (keepsLog) {
-      absent.crashNode();
+      // A real node exits at once, before it drops entries from its log.
+      absent.replaceDisk(returnedDisk.copyWithStoreOf(absent.getDisk(), random));
       absent.getDisk().setStoresAside(absent.createEmptyDisk());
     }
     eraseDisk(keepsLog ? script.getNode(0, 0) : absent);

@@ -97,7 +97,11 @@ final class TemporaryCluster {
     runningNodes.put(
         node,
         NodeRuntime.start(
-            settings, _ -> {}, /* isRejoining= */ false, /* mayHaveOutdatedLayout= */ false));
+            settings,
+            _ -> {},
+            _ -> {},
+            /* isRejoining= */ false,
+            /* mayHaveOutdatedLayout= */ false));
   }
 
   /** Stops the node without a handover, as in a crash. */

@@ -172,13 +172,14 @@ final class NodeCommand implements Callable<Integer> {
         NodeRuntime.start(
             settings,
             isRecovering -> WarmUp.warmUpNode(settings, warmUpLimit, isRecovering),
+            NodeCommand::addShutdownHook,
             isRejoining,
             /* mayHaveOutdatedLayout= */ true);
 
     if (!isRejoining) {
       ThreadPriorities.startScanning();
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
+
     node.setRemovalAction(() -> System.exit(0));
     if (stopsOnEndOfInput) {
       Thread.ofPlatform().name("input").daemon().start(NodeCommand::exitAtEndOfInput);
@@ -220,6 +221,10 @@ final class NodeCommand implements Callable<Integer> {
               .error("the node has not stopped within {} s; halting", timeout.toSeconds());
           Runtime.getRuntime().halt(1);
         });
+  }
+
+  private static void addShutdownHook(NodeRuntime node) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDownNode(node), "shutdown"));
   }
 
   private static void shutDownNode(NodeRuntime node) {

@@ -364,7 +364,8 @@ public final class StatusRegistry {
         waitingRequestCount,
         currentReport.replication(),
         getEngineStatistics(),
-        new MemoryStatus(config.indexLimitBytes(), memory.level(), memory.node().name()),
+        new MemoryStatus(
+            config.indexLimitBytes(), memory.level(), memory.node().name(), ownDiskLevel),
         counters,
         detail.isEmpty() ? findHealthProblem(currentReport.replication()) : detail,
         Arrays.stream(layout.listPartitions()).mapToLong(freedPositions::get).min().orElseThrow());

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.replica.GenerationRouter;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -92,8 +91,8 @@ final class Generations {
         replicas.stream().flatMap(replica -> replica.listStoreDirectories().stream()).toList());
   }
 
-  void startReplicas(ClusterLayouts layouts) {
-    if (layouts.hasChanged() && replicas.getFirst().getLayout().generation() == 0) {
+  void startReplicas(boolean hasFirstGroupRun) {
+    if (hasFirstGroupRun && replicas.getFirst().getLayout().generation() == 0) {
       replicas.getFirst().markGroupUsed();
     }
     isStarted = true;

@@ -32,7 +32,10 @@ final class LayoutGossip {
   private static final Duration MAX_REPORT_AGE = Duration.ofSeconds(10);
 
   /** {@code reports} concern the successor in {@code layouts}, and are keyed by node name. */
-  private record Summary(ClusterLayouts.Summary layouts, Map<String, AgedStage> reports) {}
+  private record Summary(
+      ClusterLayouts.Summary layouts,
+      Map<String, AgedStage> reports,
+      List<Integer> startedShards) {}
 
   private record AgedStage(Stage stage, long ageNanos) {}
 
@@ -40,11 +43,17 @@ final class LayoutGossip {
 
   private final PeerListener listener;
   private final String nodeName;
+  private final StartedShards startedShards;
   private final Supplier<ClusterLayouts> ownLayouts;
   private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
   private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
 
-  LayoutGossip(PeerListener listener, String nodeName, Supplier<ClusterLayouts> ownLayouts) {
+  LayoutGossip(
+      PeerListener listener,
+      String nodeName,
+      Supplier<ClusterLayouts> ownLayouts,
+      StartedShards startedShards) {
+    this.startedShards = startedShards;
     this.listener = listener;
     this.nodeName = nodeName;
     this.ownLayouts = ownLayouts;
@@ -100,7 +109,7 @@ final class LayoutGossip {
 
   private Summary createSummary() {
     ClusterLayouts.Summary layouts = ownLayouts.get().createSummary();
-    return new Summary(layouts, listReports(layouts.successorId()));
+    return new Summary(layouts, listReports(layouts.successorId()), startedShards.listShards());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {
@@ -114,6 +123,9 @@ final class LayoutGossip {
       Summary summary = queryPeer(peer, LayoutDocument.SUMMARY, Summary.class);
       ClusterLayouts.Summary own = ownLayouts.get().createSummary();
 
+      if (own.clusterId().equals(summary.layouts().clusterId())) {
+        startedShards.addShards(summary.startedShards());
+      }
       if (own.isBehind(summary.layouts())) {
         receiver.accept(queryPeer(peer, LayoutDocument.FULL, ClusterLayouts.class));
       } else if (summary.layouts().isBehind(own)) {

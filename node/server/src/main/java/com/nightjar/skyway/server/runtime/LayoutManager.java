@@ -7,6 +7,7 @@ import com.nightjar.skyway.api.LayoutProgress.Stage;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
@@ -17,6 +18,7 @@ import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -66,6 +68,7 @@ final class LayoutManager {
   private final FailureLatch failure;
   private final NodeApi api;
   private final CompletableFuture<ClusterLayouts> removal = new CompletableFuture<>();
+  private final StartedShards startedShards;
   private final LayoutGossip gossip;
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
@@ -92,11 +95,12 @@ final class LayoutManager {
     DataDirectory.requireOwner(
         directory.root(), settings.cluster().getClusterId(), settings.nodeName());
     layouts = directory.readLayouts(settings.cluster());
-    gossip = new LayoutGossip(listener, settings.nodeName(), this::getLayouts);
+    startedShards = new StartedShards(directory.root());
+    gossip = new LayoutGossip(listener, settings.nodeName(), this::getLayouts, startedShards);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
     if (!directory.isInitialized()) {
-      discoverLayouts();
+      layouts = discoverLayouts();
     }
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
     if (layouts.hasChanged()) {
@@ -145,6 +149,9 @@ final class LayoutManager {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for the peers' layouts");
     }
+    if (findFirstShard().filter(shard -> !startedShards.listShards().contains(shard)).isPresent()) {
+      receiveLayouts(discoverLayouts());
+    }
     // An offer's task may still be replacing the replicas.
     submitTask(() -> {}).join();
     layouts.requireNodeLayouts(settings.nodeName());
@@ -152,7 +159,8 @@ final class LayoutManager {
 
   /** Starts the replicas and the periodic check. */
   void startReplicas() {
-    submitTask(() -> generations.startReplicas(layouts)).join();
+    boolean hasShardRun = findFirstShard().filter(startedShards.listShards()::contains).isPresent();
+    submitTask(() -> generations.startReplicas(hasShardRun || layouts.hasChanged())).join();
     var _ =
         thread.scheduleWithFixedDelay(
             () -> runGuarded(this::checkLayouts),
@@ -265,14 +273,14 @@ final class LayoutManager {
   }
 
   /** With an empty disk and an outdated cluster directory, only peers know the layouts. */
-  private void discoverLayouts() {
+  private ClusterLayouts discoverLayouts() {
     Queue<ClusterLayouts> answers = new ConcurrentLinkedQueue<>();
     gossip
         .pollPeers(DISCOVERY_PEER_COUNT, answers::add)
         .thenApply(_ -> true)
         .completeOnTimeout(false, DISCOVERY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
-    layouts = answers.stream().reduce(layouts, ClusterLayouts::mergeLayouts);
+    return answers.stream().reduce(layouts, ClusterLayouts::mergeLayouts);
   }
 
   private void checkLayouts() throws IOException, InterruptedException {
@@ -286,14 +294,40 @@ final class LayoutManager {
           .listAbsentMembers()
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
+    boolean isShardUnknown = recordStartedShards();
     // A healthy node without a change in progress asks nobody else.
     if (isPollRequested.getAndSet(false)
+        || isShardUnknown
         || successor != null
         || generations.getService().getGenerationStatus().hasKnownEnd()
         || !generations.getService().getStatus().replication().hasMajority()) {
       var _ = gossip.pollPeers(POLLED_PEER_COUNT, this::receiveLayouts);
     }
     api.setOpen(!isLeaving());
+  }
+
+  /** Returns this node's shard, if generation 0 is current and has other shards. */
+  private Optional<Integer> findFirstShard() {
+    Layout layout = layouts.current();
+    Topology topology = layout.topology();
+    return layout.generation() == 0
+            && topology.getShardCount() > 1
+            && layout.hasNode(settings.nodeName())
+        ? Optional.of(topology.getShard(topology.findNodeIndex(settings.nodeName())))
+        : Optional.empty();
+  }
+
+  /** Returns whether the node has yet to learn of the start of a shard. */
+  private boolean recordStartedShards() throws IOException {
+    Optional<Integer> shard = findFirstShard();
+    if (shard.isEmpty()) {
+      return false;
+    }
+    if (generations.getService().getStatus().isServing()) {
+      startedShards.addShards(List.of(shard.get()));
+    }
+    startedShards.storeShards();
+    return startedShards.listShards().size() < layouts.current().topology().getShardCount();
   }
 
   /** Includes successors that only their new nodes know, which learn of the abort by gossip. */

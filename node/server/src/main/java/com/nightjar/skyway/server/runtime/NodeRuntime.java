@@ -40,6 +40,7 @@ public final class NodeRuntime {
   private NodeRuntime(
       NodeSettings settings,
       Consumer<BooleanSupplier> preparation,
+      Consumer<NodeRuntime> startListener,
       boolean isRejoining,
       boolean mayHaveOutdatedLayout)
       throws IOException {
@@ -61,6 +62,7 @@ public final class NodeRuntime {
     if (isRejoining) {
       startListening();
       layoutManager.startReplicas();
+      startListener.accept(this);
       waitForRejoin();
       isRecovering.set(false);
     }
@@ -76,6 +78,7 @@ public final class NodeRuntime {
         () -> ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger));
     if (!isRejoining) {
       layoutManager.startReplicas();
+      startListener.accept(this);
     }
   }
 
@@ -84,6 +87,8 @@ public final class NodeRuntime {
    *
    * @param preparation runs beside the loading, once the data directory is locked and before the
    *     API's ports are bound. Its argument is true while a rejoining node loads or catches up
+   * @param startListener runs when the replicas start, which for a rejoining node precedes the end
+   *     of the preparation
    * @param isRejoining whether a majority of the group runs without this node. It then recovers
    *     beside the preparation, and its clients find its ports closed meanwhile, which sends them
    *     to another region sooner than a 503 from cold code. See journal/failure-latency.md.
@@ -92,6 +97,7 @@ public final class NodeRuntime {
   public static NodeRuntime start(
       NodeSettings settings,
       Consumer<BooleanSupplier> preparation,
+      Consumer<NodeRuntime> startListener,
       boolean isRejoining,
       boolean mayHaveOutdatedLayout)
       throws IOException {
@@ -109,7 +115,8 @@ public final class NodeRuntime {
               + " that only the other disks hold are lost with their verdicts, and the airspace"
               + " that they held may be given to other plans. Remove the option before the next start");
     }
-    return new NodeRuntime(settings, preparation, isRejoining, mayHaveOutdatedLayout);
+    return new NodeRuntime(
+        settings, preparation, startListener, isRejoining, mayHaveOutdatedLayout);
   }
 
   public NodeStatus getStatus() {

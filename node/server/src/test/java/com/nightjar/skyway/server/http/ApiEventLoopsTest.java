@@ -79,7 +79,8 @@ final class ApiEventLoopsTest {
     pollEndAction.set(() -> {
       var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     });
-    loops.execute(() -> {});
+    // Like a connection's idle timeout, this task sets how long the selector blocks.
+    var _ = loops.schedule(() -> {}, 1, TimeUnit.HOURS);
     assertThat(loops.terminationFuture().await(30, TimeUnit.SECONDS)).isTrue();
   }
 

@@ -2,9 +2,11 @@ package com.nightjar.skyway.cli.user;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.MemoryLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -52,7 +54,13 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
       @Nullable Long lagMs,
       @Nullable Long watermarkDelayMs,
       List<String> unreachableFrom,
-      @Nullable JsonNode status) {}
+      @Nullable JsonNode status) {
+    private MemoryLevel readDiskLevel() {
+      return status == null || !status.has("disk_level")
+          ? MemoryLevel.NORMAL
+          : AnswerJson.MAPPER.convertValue(status.get("disk_level"), MemoryLevel.class);
+    }
+  }
 
   /** Asks every node for its status. */
   static ClusterReport collectReport(SkywayClient client) {
@@ -103,14 +111,24 @@ record ClusterReport(int servingCount, boolean hasMajority, List<NodeReport> nod
   }
 
   /**
-   * Returns the nodes of the shard group of {@code stopped} that would keep a majority without it.
+   * Returns the nodes of the shard group of {@code stopped} that would keep a majority without it,
+   * and have space for the plans that the shard accepts now.
    */
   List<NodeReport> listSurvivors(NodeReport stopped) {
     List<NodeReport> others =
         listGroup(stopped).stream()
             .filter(node -> node.serving() && !node.equals(stopped))
             .toList();
+    MemoryLevel groupLevel =
+        listGroup(stopped).stream()
+            .filter(NodeReport::serving)
+            .map(NodeReport::readDiskLevel)
+            .sorted()
+            .skip(getMajority(stopped) - 1L)
+            .findFirst()
+            .orElse(MemoryLevel.NORMAL);
     return others.stream()
+        .filter(node -> node.readDiskLevel().compareTo(groupLevel) <= 0)
         .filter(node ->
             others.stream().filter(peer -> !peer.unreachableFrom().contains(node.name())).count()
                 >= getMajority(stopped))

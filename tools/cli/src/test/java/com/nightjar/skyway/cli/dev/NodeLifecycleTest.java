@@ -178,6 +178,20 @@ final class NodeLifecycleTest {
   }
 
   @Test
+  void shutsDownGracefullyWhileItVotesDuringWarmUp() throws Exception {
+    Topology.Node node = cluster.getTopology().nodes().getLast();
+    nodes.getProcess(node.name()).killProcess();
+    waitForLastNode(/* isVotingExpected= */ false);
+    Files.delete(nodes.getLogFile(node.name()));
+    nodes.startNode(node.name(), "--warm-up-seconds=600");
+    waitForLastNode(/* isVotingExpected= */ true);
+    nodes.getProcess(node.name()).requestStop();
+    nodes.getProcess(node.name()).waitForExit();
+    nodes.startNode(node.name());
+    assertThat(nodes.getLogFile(node.name())).content().contains("shutting down");
+  }
+
+  @Test
   void refusesDataDirectoryOfRunningNode() {
     assertThat(
             runCommand(
@@ -190,6 +204,19 @@ final class NodeLifecycleTest {
                     nodes.getDataDirectory("seattle-0"))
                 .errors())
         .contains("is in use by another process");
+  }
+
+  private static void waitForLastNode(boolean isVotingExpected) throws InterruptedException {
+    Topology.Node observer = cluster.getTopology().nodes().getFirst();
+    try (SkywayClient client = connectClient(0)) {
+      while (client
+              .readNodeStatus(observer)
+              .at("/replication/streams/2/is_owner_timely")
+              .asBoolean()
+          != isVotingExpected) {
+        Thread.sleep(50);
+      }
+    }
   }
 
   private static boolean isListening(String host, int port) throws IOException {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.storage.Directories;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +19,38 @@ final class LostLogTest {
   private static final String NODE_NAME = "r0-0";
 
   @TempDir Path directory;
+
+  @Test
+  void erasedShardWaitsBecauseAnotherRemembersIt() throws Exception {
+    Path topology = TestCluster.writeTopology(directory.resolve("topology.json"), 1, 2);
+    Path airspace = Files.writeString(directory.resolve("airspace.json"), "{}");
+    TestCluster.runCommand(
+        0,
+        "init",
+        "--insecure",
+        "--topology",
+        topology,
+        "--airspace",
+        airspace,
+        "--output",
+        directory.resolve("cluster"));
+    try (TestCluster cluster = new TestCluster(directory, "")) {
+      Path file = cluster.nodes.getDataDirectory(NODE_NAME).resolve("started-shards");
+      while (Files.notExists(file) || !BitSet.valueOf(Files.readAllBytes(file)).get(1)) {
+        Thread.sleep(100);
+      }
+      cluster.nodes.getProcess("r0-1").killProcess();
+      Directories.deleteTree(cluster.nodes.getDataDirectory("r0-1"));
+      cluster.nodes.startNode("r0-1");
+      TestCluster.waitForRecoveryState(
+          cluster.clientConfig,
+          cluster.cluster.getTopology().nodes().getLast(),
+          recovery -> {
+            assertThat(recovery.voting()).isFalse();
+            return recovery.detail().contains("restore a backup");
+          });
+    }
+  }
 
   /** A directory of format 2 has no {@code log-used}, so only its stores show the loss. */
   @ParameterizedTest

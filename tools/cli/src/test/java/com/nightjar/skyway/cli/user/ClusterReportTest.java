@@ -46,6 +46,16 @@ class ClusterReportTest {
   }
 
   @Test
+  void onlyNodeWithFullDiskCanStop() {
+    ClusterReport report = createReport(new int[][] {{0, 30, 50}, {30, 0, 40}, {50, 40, 0}});
+    ((ObjectNode) report.nodes().getLast().status()).put("disk_level", "full");
+
+    assertThat(report.nodes())
+        .map(node -> report.listSurvivors(node).size())
+        .containsExactly(1, 1, 2);
+  }
+
+  @Test
   void namesTheSlowRegion() {
     ClusterReport report = createReport(new int[][] {{0, 330, 50}, {330, 0, 340}, {50, 340, 0}});
     assertThat(report.listPeerProblems())

@@ -14,3 +14,6 @@ its end must move. A window that is over is not sent. The form shows the closure
 Tests: `ConsoleClosureTest.givesARetriedClosureItsWholeDuration`, `startsAClosureAtTheServicesTime` and `refusesAWindowThatIsOver`. They lose answers
 and shift clocks inside the page. `ConsoleTest.followsTheTypedTimeAndTheClock` now shifts the cluster's time instead of the browser's. Cost: one
 status read for each tab every 5 s.
+
+`close-area`, `declare`, `occupancy`, `flights` and `inquiry` had the same fault, and now read the cluster's time first, with one more request.
+`ClientClockTest` closes an area from a process whose clock is 20 minutes fast.

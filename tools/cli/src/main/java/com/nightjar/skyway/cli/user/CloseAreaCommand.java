@@ -83,7 +83,6 @@ public final class CloseAreaCommand implements Callable<Integer> {
       throw new CommandLine.ParameterException(
           spec.commandLine(), "--end is required: the time when the area opens again");
     }
-    Window window = times.createWindow();
     connection.requireScope(Scope.CONSTRAINTS, "freezing an area");
     connection.requireScope(Scope.AUTHORITY, "listing the flights in an area");
     String owner =
@@ -91,6 +90,8 @@ public final class CloseAreaCommand implements Callable<Integer> {
             ? operator
             : Objects.requireNonNullElse(connection.findTokenSubject(), "authority");
     try (SkywayClient client = connection.openClient()) {
+      times.synchronizeClock(client);
+      Window window = times.createWindow();
       CellSet cells = area.coverArea(client.getAirspace(), times, output);
       AreaClosure closure =
           new AreaClosure(

@@ -35,8 +35,9 @@ public final class DeclareCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     times.setDefaultDuration(Contingencies.MAX_DURATION);
-    Constraint.Terms terms = new Constraint.Terms(times.createWindow(), null, reason);
     try (SkywayClient client = connection.openClient()) {
+      times.synchronizeClock(client);
+      Constraint.Terms terms = new Constraint.Terms(times.createWindow(), null, reason);
       // A flight that the authority withdrew is named by its id.
       PlanAnswer answer =
           selector.isByReference()

@@ -30,6 +30,7 @@ public final class FlightsCommand implements Callable<Integer> {
       throw new UsageException("expected --operator or a token");
     }
     try (SkywayClient client = connection.openClient()) {
+      times.synchronizeClock(client);
       client
           .listActiveFlights(owner, times.createWindow())
           .forEach(flight -> output.printAnswer(flight, PlanText.describeListed(flight)));

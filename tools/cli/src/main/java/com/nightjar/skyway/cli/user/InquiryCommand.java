@@ -47,6 +47,7 @@ public final class InquiryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (SkywayClient client = connection.openClient()) {
+      times.synchronizeClock(client);
       List<ListedPlan> plans = listPlans(client);
       Map<PlanId, String> replacementTexts =
           output.isJson() ? Map.of() : describeReplacements(client, plans);

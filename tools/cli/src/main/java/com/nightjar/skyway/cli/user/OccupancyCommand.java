@@ -32,8 +32,9 @@ public final class OccupancyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Window window = times.createWindow();
     try (SkywayClient client = connection.openClient()) {
+      times.synchronizeClock(client);
+      Window window = times.createWindow();
       CellSet cells = area.coverArea(client.getAirspace(), times, output);
       String scope = "%d cell(s) %s".formatted(cells.size(), times.formatWindow());
       if (isListingPlans) {

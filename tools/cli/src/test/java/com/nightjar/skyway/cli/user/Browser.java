@@ -147,7 +147,7 @@ final class Browser implements AutoCloseable {
     driver.quit();
   }
 
-  private static Optional<File> findProgram(String name) {
+  static Optional<File> findProgram(String name) {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator))
         .map(directory -> new File(directory, name))
         .filter(File::canExecute)

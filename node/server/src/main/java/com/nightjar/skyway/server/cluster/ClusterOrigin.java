@@ -2,9 +2,7 @@ package com.nightjar.skyway.server.cluster;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.nightjar.skyway.api.JsonInput;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.storage.PlanStore;
 import java.io.IOException;
 import java.util.List;
@@ -28,27 +26,6 @@ public record ClusterOrigin(
 
   /** The positions between a backup's end and its restore, which only the predecessor issued. */
   public record LostRange(long after, long before) {}
-
-  /** Gives {@code lostRanges} one list class, so that the check of each request is monomorphic. */
-  public ClusterOrigin {
-    lostRanges = lostRanges.stream().toList();
-  }
-
-  /** Refuses a session token or a feed position that covers plans which a restore may have lost. */
-  public void requireRetained(String fieldName, long clientPosition) {
-    for (LostRange range : lostRanges) {
-      if (range.after() < clientPosition && clientPosition < range.before()) {
-        throw new RequestException(
-            ErrorCode.HISTORY_LOST,
-            ("%s is %s, but the cluster was restored from a backup that ends at position %s, and later"
-                    + " plans are lost; discard the value, read your plans again and resend the missing ones")
-                .formatted(
-                    fieldName,
-                    Positions.formatPosition(clientPosition),
-                    Positions.formatPosition(range.after())));
-      }
-    }
-  }
 
   /** Refuses a {@code store} of {@code partition} that reaches the origin with other plans. */
   public void checkStore(int partition, PlanStore store) throws IOException {

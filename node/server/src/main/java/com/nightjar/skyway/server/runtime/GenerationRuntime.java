@@ -78,7 +78,7 @@ final class GenerationRuntime {
         new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("bulk", true), EpollIoHandler.newFactory())
             .next();
-    service = new QueuedReplicaService(replica.environment(), workers, origin);
+    service = new QueuedReplicaService(replica.environment(), workers);
     WriteAheadLog log = getLog();
     stallDetectors.add(
         new StallDetector(

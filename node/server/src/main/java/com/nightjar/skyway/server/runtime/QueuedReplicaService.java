@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.GenerationStatus;
@@ -17,7 +16,6 @@ import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replication.OperatorStatement;
-import com.nightjar.skyway.server.cluster.ClusterOrigin;
 
 /** Passes requests from the API threads to the workers. A refusal runs on the caller's. */
 final class QueuedReplicaService implements ReplicaService {
@@ -25,13 +23,12 @@ final class QueuedReplicaService implements ReplicaService {
 
   private final WorkerThreads workers;
   private final SystemEnvironment environment;
-  private final ClusterOrigin origin;
+
   private volatile boolean isShuttingDown;
 
-  QueuedReplicaService(SystemEnvironment environment, WorkerThreads workers, ClusterOrigin origin) {
+  QueuedReplicaService(SystemEnvironment environment, WorkerThreads workers) {
     this.environment = environment;
     this.workers = workers;
-    this.origin = origin;
   }
 
   /** Refuses all later requests, and fails the health check. */
@@ -41,24 +38,13 @@ final class QueuedReplicaService implements ReplicaService {
 
   @Override
   public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
-    if (checkRetained(submission.session(), Positions.ORIGIN, handler)) {
-      queueRequest(new WorkerMessage.SubmitPlan(submission, handler), Long.MAX_VALUE);
-    }
+    queueRequest(new WorkerMessage.SubmitPlan(submission, handler), Long.MAX_VALUE);
   }
 
   @Override
   public <T> void runQuery(
       Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
-    // A listing or feed starts with an empty page at the client's position. Later steps have
-    // positions of the node's own.
-    long after =
-        query instanceof Query.Listing listing && listing.limit() == 0
-            ? listing.after()
-            : Positions.ORIGIN;
-    long session = bound.mode() == ReadBound.Mode.EXACT ? Positions.ORIGIN : bound.position();
-    if (checkRetained(session, after, handler)) {
-      queueRequest(new WorkerMessage.RunQuery<>(query, bound, handler), bound.position());
-    }
+    queueRequest(new WorkerMessage.RunQuery<>(query, bound, handler), bound.position());
   }
 
   @Override
@@ -116,18 +102,6 @@ final class QueuedReplicaService implements ReplicaService {
         status.engine(),
         status.memory(),
         status.counters());
-  }
-
-  /** Returns false after refusing a request whose client has seen more than a restore kept. */
-  private boolean checkRetained(long session, long after, ResponseHandler<?> handler) {
-    try {
-      origin.requireRetained("Skyway-Session", session);
-      origin.requireRetained("after", after);
-      return true;
-    } catch (RequestException error) {
-      handler.onError(error);
-      return false;
-    }
   }
 
   /** The request may have to wait until the node has applied {@code position}. */

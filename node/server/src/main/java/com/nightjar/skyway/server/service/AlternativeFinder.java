@@ -4,7 +4,6 @@ import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanValidator;
@@ -15,6 +14,7 @@ import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -106,10 +106,14 @@ final class AlternativeFinder {
     return plans
         .authorizeTargets(context, flight)
         .thenCompose(targets -> {
-          int batchSize = createDryRun(flight, targets).isLarge(airspace.get()) ? 1 : BATCH_SIZE;
+          // Every candidate has the flight's cells and targets, and so its zones.
+          Query.DryRun original =
+              plans.createDryRun(flight, PlanCodec.encodePlan(flight, airspace.get()), targets);
+          List<Integer> zones = original.zones();
+          int batchSize = original.isLarge(airspace.get()) ? 1 : BATCH_SIZE;
           return Futures.visitAll(
               candidates.gather(Gatherers.windowFixed(batchSize)).iterator(),
-              batch -> checkBatch(context, batch, targets, admitted));
+              batch -> checkBatch(context, batch, zones, admitted));
         })
         .thenApply(_ -> admitted.isEmpty() ? null : admitted.getFirst());
   }
@@ -120,12 +124,19 @@ final class AlternativeFinder {
   private CompletableFuture<Boolean> checkBatch(
       RequestContext context,
       List<Alternative> batch,
-      List<EncodedPlan> targets,
+      List<Integer> zones,
       List<Alternative> admitted) {
     List<Query.DryRun> dryRuns =
-        batch.stream().map(candidate -> createDryRun(candidate.plan(), targets)).toList();
+        batch.stream()
+            .map(candidate ->
+                new Query.DryRun(PlanCodec.encodePlan(candidate.plan(), airspace.get()), zones))
+            .toList();
     return replica
         .runBatch(context, dryRuns, context.getBound())
+        .thenApply(results -> {
+          context.requireCurrent(results.stream().anyMatch(ReadResult::isStale));
+          return results;
+        })
         .thenCompose(results ->
             Futures.visitAll(
                 IntStream.range(0, batch.size())
@@ -140,15 +151,11 @@ final class AlternativeFinder {
                             ReadBound.ofSession(results.get(index).through()))
                         .thenApply(saved -> {
                           if (saved.getFirst().value().replacedBy() == null) {
-                            context.requireCurrent(results.get(index).isStale());
+
                             admitted.add(batch.get(index));
                           }
                           return admitted.isEmpty();
                         })));
-  }
-
-  private Query.DryRun createDryRun(Plan plan, List<EncodedPlan> targets) {
-    return plans.createDryRun(plan, PlanCodec.encodePlan(plan, airspace.get()), targets);
   }
 
   /**

@@ -123,6 +123,15 @@ final class CurrentAnswersTest {
         .assertError(503, "majority");
   }
 
+  @Test
+  void reportsNoLackOfAlternativesWithoutMajority() throws Exception {
+    server.getReplica().loseMajority();
+
+    client
+        .sendPost("/v1/plans/alternatives", TestServer.createFlight("acme", "a", 5))
+        .assertError(503, "majority");
+  }
+
   private static Plan createAmendment(PlanId target) {
     return FLIGHT.withEffects(FLIGHT.reservations(), List.of(), List.of(target));
   }

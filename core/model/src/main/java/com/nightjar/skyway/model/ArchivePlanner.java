@@ -16,19 +16,35 @@ public final class ArchivePlanner {
   private final long cutoffSeconds;
   private final Map<PlanId, Long> keptPositionById = new LinkedHashMap<>();
 
+  private final int maxEditCount;
+
+  private int addedCount;
+  private int releasedCount;
   private long through;
   private long planCount;
   private StateSummary summary;
 
   /** Continues {@code previous}, through which the history has {@code previousSummary}. */
   public ArchivePlanner(ArchivedRange previous, StateSummary previousSummary, long cutoffSeconds) {
+    this(previous, previousSummary, cutoffSeconds, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Ends the prefix once it keeps {@code maxEditCount} more plans, and releases at most as many.
+   */
+  public ArchivePlanner(
+      ArchivedRange previous, StateSummary previousSummary, long cutoffSeconds, int maxEditCount) {
+    this.maxEditCount = maxEditCount;
     this.previous = previous;
     this.cutoffSeconds = cutoffSeconds;
     through = previous.through();
     summary = previousSummary;
   }
 
-  /** Adds the next plan in position order. Returns false, and adds nothing, if it is too recent. */
+  /**
+   * Adds the next plan in position order. Returns false, and adds nothing, if it is too recent or
+   * the edit is full.
+   */
   public boolean addPlan(DecidedPlan decided) {
     if (previous.isRemoved(decided.position())) {
       return true;
@@ -37,7 +53,8 @@ public final class ArchivePlanner {
     long cutoffMicros = TimeUnit.SECONDS.toMicros(cutoffSeconds);
     if (decided.position() > through) {
       Window flight = plan.findFlightWindow();
-      if (decided.getFiledMicros() >= cutoffMicros
+      if (addedCount == maxEditCount
+          || decided.getFiledMicros() >= cutoffMicros
           || (flight != null && flight.getEndSeconds() > cutoffSeconds)) {
         return false;
       }
@@ -47,10 +64,15 @@ public final class ArchivePlanner {
     }
     Window window = plan.findEnclosingWindow();
     boolean isLasting = window != null && window.getEndSeconds() > cutoffSeconds;
+    boolean wasKept = decided.position() <= previous.through();
     if (isLasting
+        || (wasKept && releasedCount == maxEditCount)
         || decided.getId().isChange()
         || plan.replaces().stream().anyMatch(keptPositionById::containsKey)) {
       keptPositionById.put(decided.getId(), decided.position());
+      addedCount += wasKept ? 0 : 1;
+    } else if (wasKept) {
+      releasedCount++;
     }
     return true;
   }

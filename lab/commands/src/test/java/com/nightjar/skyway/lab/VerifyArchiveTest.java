@@ -70,6 +70,8 @@ final class VerifyArchiveTest {
       history.addPlan(ageDays, flight);
       history.addPlan(ageDays - 1, flight.withReference("second"));
     }
+    // The restore loses the positions of the last days.
+    history.setAgeDays(5);
     BackupFile.writeFile(directory.resolve("backup"), history);
     Path topology = directory.resolve("topology.json");
     TopologyJson.writeFile(

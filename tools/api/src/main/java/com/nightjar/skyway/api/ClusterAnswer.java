@@ -2,6 +2,7 @@ package com.nightjar.skyway.api;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +28,20 @@ public record ClusterAnswer(
 
   /** The positions strictly between two others. */
   public record PositionRange(String after, String before) {}
+
+  /**
+   * Returns a position that a listing may start after. No plan lies between it and {@code
+   * position}.
+   */
+  public long skipLostRanges(long position) {
+    for (PositionRange range : lostRanges) {
+      long before = Positions.parsePosition("before", range.before());
+      if (Positions.parsePosition("after", range.after()) < position && position < before) {
+        return skipLostRanges(before);
+      }
+    }
+    return position;
+  }
 
   /** Returns the key under which a client stores its session with this cluster. */
   public UUID resolveSessionKey() {

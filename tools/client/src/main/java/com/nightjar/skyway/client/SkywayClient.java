@@ -311,7 +311,7 @@ public final class SkywayClient implements AutoCloseable {
   public ListingAnswer listUnreplacedPlans(String operator, @Nullable String after) {
     return readJson(
         caller.createReadTarget(
-            "/v1/plans?active=true&include=plan",
+            "/v1/plans?active=true&include=plan&retained=true",
             Consistency.LATEST,
             "operator",
             operator,

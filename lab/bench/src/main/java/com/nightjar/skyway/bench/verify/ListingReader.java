@@ -67,7 +67,9 @@ final class ListingReader {
     List<DecidedPlan> plans = new ArrayList<>();
     try (SkywayClient client = connectClient(rangeIndex)) {
       // A first page of one plan keeps an empty range cheap.
-      ListingAnswer page = client.listHistory(Positions.formatPosition(after), 1);
+      ListingAnswer page =
+          client.listHistory(
+              Positions.formatPosition(client.getCluster().skipLostRanges(after)), 1);
       while (!page.plans().isEmpty()) {
         for (var listed : page.plans()) {
           DecidedPlan plan = listed.toDecidedPlan(cluster.airspace());

@@ -11,6 +11,7 @@ import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.TopologyJson;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.PartitionsOption;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
@@ -61,8 +62,7 @@ final class ChangeRequest {
       Layout current, SkywayClient client, ConnectionOptions connection, PrintWriter output)
       throws IOException {
     if (topologyFile == null && corridorsFile == null && !requestsNewMap()) {
-      throw RequestException.createInvalid(
-          "expected --topology, --add-corridors, --rebalance or --partitions");
+      throw new UsageException("expected --topology, --add-corridors, --rebalance or --partitions");
     }
     Topology topology = readTopology(current);
     ClusterDirectory.requireUsableNodes(topology);

@@ -29,7 +29,10 @@ final class TrafficSampler {
         remainingCount--) {
       String after =
           Positions.formatPosition(
-              Math.max(archivedThrough, Positions.createPosition(startMicros, 0)));
+              client
+                  .getCluster()
+                  .skipLostRanges(
+                      Math.max(archivedThrough, Positions.createPosition(startMicros, 0))));
       List<ListedPlan> plans = client.listPlans(after, PAGE_SIZE, true).plans();
       if (plans.isEmpty()) {
         break;

@@ -8,18 +8,25 @@ import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.server.maintenance.History;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Iterator;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,6 +35,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class Archiver {
   private static final long PROGRESS_INTERVAL_COUNT = 500_000;
+
+  /** One change keeps, and releases, at most this many plans, so that it fits in a request. */
+  private static final int MAX_EDIT_COUNT = 10_000;
 
   private final SkywayClient client;
   private final PrintWriter output;
@@ -42,7 +52,7 @@ final class Archiver {
     this.operator = operator;
     this.output = output;
     cluster = new RunningCluster(client, null);
-    file = directory.resolve("plans-" + Positions.formatPosition(cluster.getAfter()) + ".archive");
+    file = findFile(directory, cluster.getAfter());
     // An engine evicts plans by the position clock, which may lag.
     long nowSeconds =
         Math.min(
@@ -51,6 +61,25 @@ final class Archiver {
     Airspace airspace = cluster.getAirspace();
     cutoffSeconds =
         airspace.getSlotStartSeconds(airspace.getStartSlot(nowSeconds - age.toSeconds()));
+  }
+
+  /**
+   * Returns the file for the plans above {@code after}. An earlier run may have committed a part of
+   * it.
+   */
+  private static Path findFile(Path directory, long after) throws IOException {
+    Path newFile = directory.resolve("plans-" + Positions.formatPosition(after) + ".archive");
+    if (Files.isDirectory(directory) && Files.notExists(newFile)) {
+      TreeSet<Path> files = new TreeSet<>();
+      try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, "plans-*.archive")) {
+        entries.forEach(files::add);
+      }
+      if (files.lower(newFile) instanceof Path previous
+          && new BackupFile(previous).getThrough() > after) {
+        return previous;
+      }
+    }
+    return newFile;
   }
 
   void reportDryRun() throws IOException {
@@ -70,13 +99,15 @@ final class Archiver {
       // An earlier run's file lacks the replacements since then. Readers ignore a hidden file.
       Path newFile = file.resolveSibling("." + file.getFileName());
       Files.deleteIfExists(newFile);
-      writePlans(newFile, verifyFile(file));
+      ArchivePlanner _ = verifyFile(file);
+      output.printf("Writing %s.%n", newFile);
+      BackupFile.writeFile(newFile, new RefreshedArchive(new BackupFile(file), cluster));
       ArchivePlanner _ = verifyFile(newFile);
       DurableFiles.renameFile(newFile, file);
     }
     ArchivePlanner planner = verifyFile(file);
     ArchivedRange range = planner.createRange();
-    commitEdit(planner.createEdit());
+    commitEdits(planner);
     reportRange("Archived", planner);
     return range.through();
   }
@@ -87,12 +118,61 @@ final class Archiver {
         path, new RunningCluster(cluster, planner.createRange().through(), planner.getSummary()));
   }
 
-  private void commitEdit(RetentionEdit edit) throws IOException {
+  /** Commits the edit of {@code whole}, in parts if it is too large. */
+  private void commitEdits(ArchivePlanner whole) throws IOException {
+    RetentionEdit edit = whole.createEdit();
+    if (Math.max(edit.keptPositions().size(), edit.releasedPositions().size()) <= MAX_EDIT_COUNT) {
+      commitEdit(cluster.getAfter(), edit);
+      return;
+    }
+    for (RunningCluster current = cluster;
+        current.getAfter() < edit.parseThrough();
+        current = new RunningCluster(client, null)) {
+      ArchivePlanner part =
+          new ArchivePlanner(
+              current.getBase().range(),
+              current.getBase().summary(),
+              cutoffSeconds,
+              MAX_EDIT_COUNT);
+      scanPlans(current, new BackupFile(file), part::addPlan);
+      commitEdit(current.getAfter(), part.createEdit());
+    }
+  }
+
+  /**
+   * Visits the cluster's kept plans, which after a restore may not be the file's, and then the
+   * file's later ones.
+   */
+  private static void scanPlans(RunningCluster current, BackupFile archive, History.Visitor visitor)
+      throws IOException {
+    Iterator<PlanRecord> kept =
+        current
+            .streamRecords()
+            .takeWhile(record -> record.getPosition() <= current.getAfter())
+            .iterator();
+    while (kept.hasNext()) {
+      visitor.visitPlan(kept.next().decided());
+    }
+    archive.scanPlans(plan -> {
+      if (plan.position() > current.getAfter()) {
+        visitor.visitPlan(plan);
+      }
+    });
+  }
+
+  private void commitEdit(long after, RetentionEdit edit) throws IOException {
     Configuration configuration = client.readConfiguration().toConfiguration();
     Plan change =
         new ConfigurationChange(configuration.getVersion(), edit).toPlan(operator, "archive");
-    if (configuration.getArchive().range().through() != cluster.getAfter()
-        || client.submitPlan(change).status() != PlanStatus.ADMITTED) {
+    PlanStatus status =
+        configuration.getArchive().range().through() == after
+            ? client.submitPlan(change).status()
+            : PlanStatus.EXCLUDED;
+    if (status == PlanStatus.PENDING) {
+      throw new RequestException(
+          ErrorCode.OUTCOME_UNKNOWN, "the change is pending; run the command again");
+    }
+    if (status != PlanStatus.ADMITTED) {
       throw new IOException(
           "another change of the configuration came first; run the command again");
     }
@@ -108,21 +188,24 @@ final class Archiver {
   private ArchivePlanner verifyFile(Path path) throws IOException {
     output.printf("Verifying %s.%n", path);
     BackupFile archive = new BackupFile(path);
-    if (!archive.getBase().equals(cluster.getBase())) {
+    if (archive.getAfter() >= cluster.getAfter()
+        && !archive.getBase().summary().equals(cluster.getBase().summary())) {
       throw new IOException(path + " does not continue this cluster's archive");
     }
     ArchivePlanner planner = createPlanner();
-    archive.scanPlans(plan -> {
-      if (!PlanCodec.encodeSavedPlan(plan.plan().decodePlan(), archive.getAirspace())
-          .equals(plan.plan())) {
-        throw new IOException("%s has other content for plan %s".formatted(path, plan.getId()));
-      }
-      if (!addPlan(planner, plan)) {
-        throw new IOException(
-            "%s has plan %s, which is too recent; repeat the run that wrote it, with its --older-than-days"
-                .formatted(path, plan.getId()));
-      }
-    });
+    scanPlans(
+        cluster,
+        archive,
+        plan -> {
+          if (!PlanCodec.matchesId(plan.plan().decodePlan(), plan.getId(), cluster.getAirspace())) {
+            throw new IOException("%s has other content for plan %s".formatted(path, plan.getId()));
+          }
+          if (!addPlan(planner, plan)) {
+            throw new IOException(
+                "%s has plan %s, which is too recent; repeat the run that wrote it, with its --older-than-days"
+                    .formatted(path, plan.getId()));
+          }
+        });
     return planner;
   }
 

@@ -6,15 +6,14 @@ import com.nightjar.skyway.analysis.order.PartialOrderBuilder;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,12 +70,12 @@ public final class OrderCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    PlanValidator.requireRange("--limit", limit, 1, MAX_PLAN_COUNT);
+    UsageException.requireRange("--limit", limit, 1, MAX_PLAN_COUNT);
     long afterPosition = Positions.parsePosition("--after", after);
     long throughPosition =
         through == null ? Long.MAX_VALUE : Positions.parsePosition("--through", through);
     if (throughPosition < afterPosition) {
-      throw RequestException.createInvalid(
+      throw new UsageException(
           "--through is %s, expected a position at or above --after %s",
           Positions.formatPosition(throughPosition), after);
     }

@@ -7,6 +7,7 @@ import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
@@ -16,6 +17,7 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
@@ -23,8 +25,10 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.StateSummary;
@@ -39,6 +43,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -253,6 +258,101 @@ class ArchiveTest {
       assertThat(
               runOnSource(1, "order", "--after=" + Positions.formatPosition(boundary.position())))
           .contains("only in the archive");
+    }
+  }
+
+  @Test
+  @Execution(ExecutionMode.SAME_THREAD)
+  void archivesPlansWhoseIdsHaveAnEarlierDefaultNoise() throws Exception {
+    Airspace earlier =
+        AirspaceJson.parseAirspace(AnswerJson.formatAnswer(Map.of("default_noise_db", 75)));
+    List<Reservation> reservations = createFlight("any", 3, createWindow(60)).reservations();
+    for (int noiseDb : List.of(70, 75)) {
+      history.addPlan(
+          66,
+          PlanCodec.encodePlan(
+              new Plan("acme", "noisy", 1, noiseDb, false, reservations, List.of(), List.of()),
+              earlier));
+    }
+    BackupFile.writeFile(directory.resolve("noisy"), history);
+
+    try (TestCluster _ = restoreCluster("source", "noisy", 1, 1)) {
+      assertThat(runArchive(0, 10)).contains("Archived 8 plans");
+    }
+  }
+
+  @Test
+  @Execution(ExecutionMode.SAME_THREAD)
+  void withdrawsConstraintOfOperatorAfterArchive() throws Exception {
+    try (TestCluster source = restoreCluster("source", "old", 1, 1)) {
+      runArchive(0, 50);
+
+      runOnSource(0, "operator", "plans", "acme", "--withdraw");
+
+      assertThat(source.client.readPlan(closure.getId()).active()).isFalse();
+    }
+  }
+
+  @Test
+  @Execution(ExecutionMode.SAME_THREAD)
+  void restoredClusterCommitsTheFilesOfItsPredecessor() throws Exception {
+    try (TestCluster _ = restoreCluster("source", "old", 1, 1)) {
+      runArchive(0, 50);
+      runArchive(0, 10);
+    }
+    Files.move(directory.resolve("source"), directory.resolve("lost"));
+
+    try (TestCluster _ = restoreCluster("source", "old", 1, 1)) {
+      assertThat(runArchive(0, 10)).contains("Archived 3 plans");
+      assertThat(runArchive(0, 10)).contains("Archived 3 plans");
+      assertThat(runArchive(0, 10)).contains("Archived 0 plans");
+      assertThat(runInquiry(0, 98, "--archive=" + archive, "--no-session")).contains("flown");
+    }
+  }
+
+  @Test
+  @Execution(ExecutionMode.SAME_THREAD)
+  void rebalancesAfterRestoreThatLostAWeek() throws Exception {
+    history.setAgeDays(8);
+    BackupFile.writeFile(directory.resolve("outdated"), history);
+
+    try (TestCluster _ = restoreCluster("source", "outdated", 1, 1)) {
+      assertThat(runOnSource(0, "layout", "change", "--rebalance", "--partitions=2"))
+          .contains("The change is complete");
+    }
+  }
+
+  @Test
+  @Execution(ExecutionMode.SAME_THREAD)
+  void keepsMorePlansThanOneChangeCanName() throws Exception {
+    for (int index = 0; index < 56_000; index++) {
+      // A plan that names a kept one is kept too, and costs the engine less than a constraint.
+      history.addPlan(66, createCancellation(closure.getId()).withReference("lifting " + index));
+    }
+    BackupFile.writeFile(directory.resolve("large"), history);
+
+    try (TestCluster source = restoreCluster("source", "large", 1, 1)) {
+      // An earlier run wrote the file, and failed after the first of its changes.
+      RunningCluster cluster = new RunningCluster(source.client, null);
+      BackupFile.writeFile(
+          archive.resolve("plans-0000000000000000.archive"),
+          new RunningCluster(
+              cluster,
+              cluster.streamRecords().toList().getLast().getPosition(),
+              history.scanPlans(_ -> {})));
+      ArchivedRange range =
+          new ArchivedRange(
+              flown.position(), createWindow(50).getStartSeconds(), List.of(closure.position()));
+      submitEdit(
+          source.client,
+          0,
+          range,
+          StateSummary.EMPTY.addPlan(closure, List.of()).addPlan(flown, List.of()));
+
+      assertThat(runArchive(0, 10)).contains("Archived 56004 plans", "56001 archived plans stay");
+
+      assertThat(runArchive(0, 10)).contains("Archived 0 plans", "56001 archived plans stay");
+      assertThat(runInquiry(0, 98, "--archive=" + archive)).contains("flown");
     }
   }
 

@@ -33,8 +33,14 @@ public final class OldHistory implements History {
   }
 
   public DecidedPlan addPlan(int ageDays, Plan plan) {
-    EncodedPlan encoded = PlanCodec.encodePlan(plan, AIRSPACE);
-    long position = Positions.createPosition(createWindow(ageDays).startNanos() / 1000, 0);
+    return addPlan(ageDays, PlanCodec.encodePlan(plan, AIRSPACE));
+  }
+
+  DecidedPlan addPlan(int ageDays, EncodedPlan encoded) {
+    long position =
+        Math.max(
+            Positions.createPosition(createWindow(ageDays).startNanos() / 1000, 0),
+            plans.isEmpty() ? 0 : plans.getLast().position() + 1);
     plans.add(
         new DecidedPlan(
             encoded,

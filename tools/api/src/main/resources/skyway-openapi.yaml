@@ -1086,6 +1086,15 @@ components:
         slot_seconds: {type: integer}
         default_capacity: {type: integer}
         default_noise_db: {type: integer}
+        earlier_noise_defaults:
+          description: Each earlier default_noise_db and its last position. Present only with the parameter version.
+          type: array
+          items:
+            type: object
+            required: [noise_db, through]
+            properties:
+              noise_db: {type: integer}
+              through: {type: string}
         max_linked_corridors: {type: integer}
         capacities:
           type: array

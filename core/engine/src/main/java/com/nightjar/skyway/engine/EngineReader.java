@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
@@ -44,6 +45,9 @@ public interface EngineReader {
   /** Finds a decided plan, even if it is not applied. It reads the history only for an old plan. */
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan);
 
+  /** See {@link PlanIdentity#selectNewId}. */
+  PlanId selectNewId(EncodedPlan plan);
+
   /** Returns whether {@link #findDecidedPlan} may read a part of the history that is not cached. */
   boolean isColdPlan(EncodedPlan plan);
 
@@ -53,7 +57,10 @@ public interface EngineReader {
   /** Returns whether the plan has an attempt that is neither decided nor dropped. */
   boolean hasUndecidedAttempt(PlanId id);
 
-  /** Returns whether it has one under {@link PlanCodec#findAliasId}. */
+  /**
+   * Returns whether it has one under {@link PlanCodec#findAliasId}, or another plan has one under
+   * its id.
+   */
   boolean hasUndecidedAlias(EncodedPlan plan);
 
   /**

@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
@@ -282,15 +283,12 @@ final class ShardEngine implements Engine {
 
   @Override
   public @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
-    // The alias comes first, because version 1 may have saved a different plan under each id.
-    PlanId aliasId = PlanCodec.findAliasId(plan, resources.airspace);
-    DecidedPlan alias =
-        aliasId == null ? null : reader.findDecidedPlan(new EncodedPlan(aliasId, plan.content()));
-    return alias != null
-            && PlanCodec.decodeNoiseDb(alias.plan().content())
-                == PlanCodec.decodeNoiseDb(plan.content())
-        ? alias
-        : reader.findDecidedPlan(plan);
+    return reader.findDecidedPlan(plan);
+  }
+
+  @Override
+  public PlanId selectNewId(EncodedPlan plan) {
+    return reader.selectNewId(plan);
   }
 
   @Override
@@ -307,7 +305,12 @@ final class ShardEngine implements Engine {
   @Override
   public boolean hasUndecidedAlias(EncodedPlan plan) {
     PlanId aliasId = PlanCodec.findAliasId(plan, resources.airspace);
-    return aliasId != null && hasUndecidedAttempt(aliasId);
+    return aliasId != null
+        && (hasUndecidedAttempt(aliasId)
+            || directory.listUndecidedAttempts(plan.id()).stream()
+                .anyMatch(attempt ->
+                    !PlanIdentity.isSamePlan(
+                        plan, attempt.getPlan(), attempt.position, resources.airspace)));
   }
 
   @Override

@@ -17,6 +17,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
@@ -70,11 +71,16 @@ final class SnapshotReader {
   }
 
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan) {
-    boolean mayBeEvicted = !retention.isRowRetained(PlanCodec.decodePreamble(plan.content()));
-    DecidedPlan decided = findDecidedPlan(plan.id(), mayBeEvicted);
-    PlanId statedId =
-        decided == null ? PlanCodec.findStatedDefaultId(plan, resources.airspace) : null;
-    return statedId == null ? decided : findDecidedPlan(statedId, mayBeEvicted);
+    return PlanIdentity.findSavedPlan(plan, resources.airspace, id -> findVariant(plan, id));
+  }
+
+  PlanId selectNewId(EncodedPlan plan) {
+    return PlanIdentity.selectNewId(plan, resources.airspace, id -> findVariant(plan, id));
+  }
+
+  /** Finds a plan that differs from {@code plan} at most in its noise level. */
+  private @Nullable DecidedPlan findVariant(EncodedPlan plan, PlanId id) {
+    return findDecidedPlan(id, !retention.isRowRetained(PlanCodec.decodePreamble(plan.content())));
   }
 
   private @Nullable DecidedPlan findDecidedPlan(PlanId id, boolean mayBeEvicted) {

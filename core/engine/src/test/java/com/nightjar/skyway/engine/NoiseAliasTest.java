@@ -42,6 +42,23 @@ final class NoiseAliasTest {
   }
 
   @Test
+  void silentPlanOfVersion1IsNotThePlanThatStatesTheDefault() {
+    EncodedPlan silent =
+        PlanCodec.encodeSavedPlan(
+            createFlight(Noise.UNSTATED).withOptions(VERSION_1), shard.config.airspace());
+    Attempt attempt =
+        shard.engine.addAttempt(
+            ScriptedShard.getPosition(1), silent, new int[] {silent.id().getHomeZone()}, false);
+    assertThat(shard.engine.hasUndecidedAlias(encodeFlight(70))).isTrue();
+
+    shard.commitAttempt(attempt);
+    shard.closeThrough(1);
+
+    assertThat(findResentPlan(70)).isNull();
+    assertThat(findResentPlan(Noise.UNSTATED).getId()).isEqualTo(silent.id());
+  }
+
+  @Test
   void findsPlanThatStatedEarlierDefault() {
     Airspace earlier =
         new Airspace(new AirspaceConfig(9, 4, 30, 60, 4, 75, 24, List.of(), List.of()));

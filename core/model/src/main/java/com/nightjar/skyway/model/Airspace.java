@@ -49,6 +49,11 @@ public final class Airspace {
     PlanValidator.requireRange(
         "max_linked_corridors", config.maxLinkedCorridors(), 1, Integer.MAX_VALUE);
     PlanValidator.requireRange("default_noise_db", config.defaultNoiseDb(), 0, Noise.MAX_DECIBELS);
+    for (AirspaceConfig.NoiseDefault earlier : config.earlierNoiseDefaults()) {
+      PlanValidator.requireRange(
+          "earlier_noise_defaults.noise_db", earlier.noiseDb(), 0, Noise.MAX_DECIBELS);
+      long _ = earlier.parseThrough();
+    }
     if (!(config.layerHeightMeters() > 0)) {
       throw RequestException.createInvalid(
           "layer_height_m is %s, expected a positive number", config.layerHeightMeters());

@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +116,7 @@ public final class PlanCodec {
   /**
    * Returns the other id under which {@code plan} may be saved, or null. Version 1 hashed a stated
    * default noise level, and a level above the default may have been the default before a change.
-   * The plan with that id is the same one only if {@link #decodeNoiseDb} is equal.
+   * {@link PlanIdentity} tells whether the plan with that id is the same one.
    */
   public static @Nullable PlanId findAliasId(EncodedPlan plan, Airspace airspace) {
     int noiseDb = decodeNoiseDb(plan.content());
@@ -135,35 +133,26 @@ public final class PlanCodec {
     return plan.id().equals(withNoise) ? withoutNoise : withNoise;
   }
 
-  /**
-   * Returns the id that version 1 gave {@code plan} with the default noise level stated, or null if
-   * the plan states a level.
-   */
-  public static @Nullable PlanId findStatedDefaultId(EncodedPlan plan, Airspace airspace) {
-    return decodeNoiseDb(plan.content()) == Noise.UNSTATED
-        ? hashContent(plan, airspace.getConfig().defaultNoiseDb())
-        : null;
-  }
-
-  /** Returns the ids under which {@code plan} may be saved. See also {@link #hasEqualNoise}. */
-  public static List<PlanId> listPossibleIds(EncodedPlan plan, Airspace airspace) {
-    return Stream.of(
-            Stream.ofNullable(findAliasId(plan, airspace)),
-            Stream.of(plan.id()),
-            Stream.ofNullable(findStatedDefaultId(plan, airspace)))
-        .flatMap(Function.identity())
-        .toList();
-  }
-
-  /** Returns whether two plans state the same noise level, where none means the default. */
-  public static boolean hasEqualNoise(EncodedPlan first, EncodedPlan second, Airspace airspace) {
-    return Stream.of(first, second)
-            .mapToInt(plan -> decodeNoiseDb(plan.content()))
-            .map(noiseDb ->
-                noiseDb == Noise.UNSTATED ? airspace.getConfig().defaultNoiseDb() : noiseDb)
-            .distinct()
-            .count()
-        == 1;
+  /** Returns the id that hashes {@code plan}, which states no level, with {@code noiseDb}. */
+  static PlanId computeStatedId(EncodedPlan plan, int noiseDb, Airspace airspace) {
+    // Under an unchanged default, such an id needs a plan of version 1, which has no UtcOffsets.
+    if (airspace.getConfig().earlierNoiseDefaults().isEmpty()
+        || hashContent(plan, Noise.UNSTATED).equals(plan.id())) {
+      return hashContent(plan, noiseDb);
+    }
+    Plan unstated = plan.decodePlan();
+    Plan stated =
+        new Plan(
+            unstated.operator(),
+            unstated.reference(),
+            unstated.units(),
+            noiseDb,
+            unstated.isEmergency(),
+            unstated.reservations(),
+            unstated.constraints(),
+            unstated.replaces(),
+            unstated.options());
+    return encodeContent(stated, airspace, /* omitsNoiseFromId= */ false).id();
   }
 
   /** Returns whether a saved plan with this content can have {@code id}. */

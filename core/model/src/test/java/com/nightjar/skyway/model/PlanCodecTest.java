@@ -72,8 +72,8 @@ class PlanCodecTest {
     assertThat(annotated.id()).isEqualTo(plain.id());
     assertThat(PlanCodec.findAliasId(annotated, AIRSPACE))
         .isEqualTo(PlanCodec.findAliasId(plain, AIRSPACE));
-    assertThat(PlanCodec.findStatedDefaultId(annotated, AIRSPACE))
-        .isEqualTo(PlanCodec.findStatedDefaultId(plain, AIRSPACE));
+    assertThat(PlanIdentity.listIds(annotated, AIRSPACE))
+        .isEqualTo(PlanIdentity.listIds(plain, AIRSPACE));
   }
 
   @Test

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param session the request's session token, or {@link Positions#ORIGIN}
  * @param waitMillis how long to wait for the verdict before an acknowledgement alone is the answer
  * @param mayReplaceAnyPlan whether the plan may replace the plans of other operators
+ * @param until the highest position that the plan may get. With {@link Positions#ORIGIN} nothing is
+ *     saved: the answer is the stored verdict, the refusal that an attempt would get, or else an
+ *     acknowledgement without a verdict
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
 public record Submission(
@@ -36,7 +39,8 @@ public record Submission(
     int corridorCount,
     long session,
     long waitMillis,
-    boolean mayReplaceAnyPlan) {
+    boolean mayReplaceAnyPlan,
+    long until) {
 
   /** Derives the window and zones on the caller's thread, whose cache still holds the plan. */
   public static Submission create(
@@ -57,7 +61,26 @@ public record Submission(
         airspace.getCorridorCount(),
         session,
         waitMillis,
-        mayReplaceAnyPlan);
+        mayReplaceAnyPlan,
+        Long.MAX_VALUE);
+  }
+
+  public Submission withUntil(long newUntil) {
+    return newUntil == until
+        ? this
+        : new Submission(
+            encodedPlan,
+            operator,
+            replaces,
+            options,
+            flightWindow,
+            deadline,
+            zones,
+            corridorCount,
+            session,
+            waitMillis,
+            mayReplaceAnyPlan,
+            newUntil);
   }
 
   /**
@@ -74,6 +97,7 @@ public record Submission(
     } catch (RequestException _) {
       return null;
     }
-    return create(plan, encodedPlan, airspace, session, waitMillis, mayReplaceAnyPlan);
+    return create(plan, encodedPlan, airspace, session, waitMillis, mayReplaceAnyPlan)
+        .withUntil(until);
   }
 }

@@ -21,7 +21,8 @@ public final class AirspaceJson {
       @Nullable Integer defaultNoiseDb,
       @Nullable Integer maxLinkedCorridors,
       @Nullable List<AirspaceConfig.Capacity> capacities,
-      @Nullable List<AirspaceConfig.CorridorNetwork> corridorNetworks) {}
+      @Nullable List<AirspaceConfig.CorridorNetwork> corridorNetworks,
+      @Nullable List<AirspaceConfig.NoiseDefault> earlierNoiseDefaults) {}
 
   private AirspaceJson() {}
 
@@ -54,7 +55,8 @@ public final class AirspaceJson {
             requireNonNullElse(document.defaultNoiseDb(), defaults.defaultNoiseDb()),
             requireNonNullElse(document.maxLinkedCorridors(), defaults.maxLinkedCorridors()),
             requireNonNullElse(document.capacities(), defaults.capacities()),
-            requireNonNullElse(document.corridorNetworks(), defaults.corridorNetworks())));
+            requireNonNullElse(document.corridorNetworks(), defaults.corridorNetworks()),
+            requireNonNullElse(document.earlierNoiseDefaults(), List.of())));
   }
 
   static void writeAirspace(JsonGenerator generator, Airspace airspace) throws IOException {
@@ -82,6 +84,10 @@ public final class AirspaceJson {
     JsonRecords.writeValue(generator, config.capacities());
     generator.writeFieldName("corridor_networks");
     JsonRecords.writeValue(generator, config.corridorNetworks());
+    if (!config.earlierNoiseDefaults().isEmpty()) {
+      generator.writeFieldName("earlier_noise_defaults");
+      JsonRecords.writeValue(generator, config.earlierNoiseDefaults());
+    }
     generator.writeEndObject();
   }
 }

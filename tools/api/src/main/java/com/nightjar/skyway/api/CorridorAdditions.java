@@ -70,7 +70,8 @@ public final class CorridorAdditions {
             config.capacities(),
             corridorsByNetwork.entrySet().stream()
                 .map(entry -> new CorridorNetwork(entry.getKey(), List.copyOf(entry.getValue())))
-                .toList()));
+                .toList(),
+            config.earlierNoiseDefaults()));
   }
 
   private static Map<String, List<Corridor>> groupCorridors(Airspace airspace) {

@@ -118,7 +118,7 @@ final class PlanRouter {
       ResponseHandler<Acknowledgement> handler) {
     EncodedPlan plan = submission.encodedPlan();
     long after = submission.session();
-    long until = Long.MAX_VALUE;
+    long until = submission.until();
     List<EncodedPlan> targetPlans = new ArrayList<>(targets.size());
     for (DecidedPlan target : targets) {
       long configurationThrough = registry.getConfigurationThrough();

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
@@ -180,7 +181,7 @@ final class SubmissionChecker {
                   if (getNowMicros() > result.deadline().unixMicros()) {
                     requireSavedPlan(
                         submission,
-                        PlanCodec.listPossibleIds(submission.encodedPlan(), airspace),
+                        PlanIdentity.listIds(submission.encodedPlan(), airspace),
                         result.deadline(),
                         onValid,
                         handler);
@@ -216,9 +217,10 @@ final class SubmissionChecker {
         submission.session(),
         ResponseHandlers.createHandler(
             state ->
-                (PlanCodec.hasEqualNoise(
-                            Objects.requireNonNull(state.decided()).plan(),
+                (PlanIdentity.isSamePlan(
                             submission.encodedPlan(),
+                            Objects.requireNonNull(state.decided()).plan(),
+                            Objects.requireNonNull(state.decided()).position(),
                             airspace)
                         ? onSaved
                         : readNextId)

@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica.message;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -51,6 +52,13 @@ public sealed interface PartitionRequest<T> {
       return position <= after
           ? this
           : new Submit(plan, zones, position, until, expiryMicros, waitMillis);
+    }
+
+    public Submit withPlanId(PlanId id) {
+      return id.equals(plan.id())
+          ? this
+          : new Submit(
+              new EncodedPlan(id, plan.content()), zones, after, until, expiryMicros, waitMillis);
     }
 
     @Override

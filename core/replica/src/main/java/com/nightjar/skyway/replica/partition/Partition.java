@@ -276,7 +276,11 @@ public final class Partition {
     } else if (gate.hasEnded()) {
       handler.onError(NodeStatus.createEndedError());
     } else {
-      submissions.submitPlan(submit.raiseBound(gate.getRange().startPosition()), handler);
+      submissions.submitPlan(
+          submit
+              .withPlanId(engine.selectNewId(submit.plan()))
+              .raiseBound(gate.getRange().startPosition()),
+          handler);
     }
   }
 

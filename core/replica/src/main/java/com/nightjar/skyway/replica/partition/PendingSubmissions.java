@@ -75,14 +75,23 @@ final class PendingSubmissions {
         // The gate finds a deferred attempt of this plan, so those of others must not delay a
         // refusal.
         plan = gate.admitPlan(submit, engine.getAppendPosition(), nowMicros);
-        plansById.put(id, plan);
-        retrier.proposePlan(plan, nowMicros);
+        if (submit.until() == Positions.ORIGIN) {
+          gate.releasePlan();
+          plan = null;
+        } else {
+          plansById.put(id, plan);
+          retrier.proposePlan(plan, nowMicros);
+        }
       } else if (plan.requests.size() >= MAX_REQUESTS_PER_PLAN) {
         throw new RequestException(ErrorCode.OVERLOADED, "too many requests wait for plan " + id);
       }
     } catch (RequestException error) {
       counters.incrementCounter(Counter.REFUSED_PLANS);
       handler.onError(error);
+      return;
+    }
+    if (plan == null) {
+      handler.onResult(new Acknowledgement(id, Positions.ORIGIN, Positions.ORIGIN, null));
       return;
     }
     plan.requests.add(new PendingPlan.Request(handler, nowMicros + submit.waitMillis() * 1000));

@@ -90,7 +90,11 @@ public record ClusterBuilder(
           ClusterDirectory.create(
               stagedCluster.getPath(),
               topology,
-              airspace,
+              new Airspace(
+                  airspace
+                      .getConfig()
+                      .inheritNoiseDefaults(
+                          history.getAirspace().getConfig(), history.getThrough())),
               sampleHistory(history, replicatedKeySets::add)
                   .createShardMap(topology, partitionsPerShard),
               predecessor.isSecure());

@@ -203,7 +203,10 @@ public final class ConfigurationService {
               rules,
               endSlot,
               ByteBuffer.wrap(
-                  AirspaceJson.formatAirspace(rules.createConfig(slot, AirspaceRules.LATEST))));
+                  AirspaceJson.formatAirspace(
+                      rules
+                          .createConfig(slot, AirspaceRules.LATEST)
+                          .withEarlierNoiseDefaults(List.of()))));
       currentFile = file;
     }
     return file.json().array();

@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -109,7 +110,8 @@ final class DelayCandidates {
             DecidedPlan saved = results.get(offset).value().decided();
             CandidateId candidate = ids.get(offset);
             if (saved != null
-                && PlanCodec.hasEqualNoise(saved.plan(), candidate.plan(), airspace)) {
+                && PlanIdentity.isSamePlan(
+                    candidate.plan(), saved.plan(), saved.position(), airspace)) {
               lookup.planByIndex().putIfAbsent(candidate.index(), saved);
             }
           }
@@ -120,7 +122,7 @@ final class DelayCandidates {
   /** Returns the ids under which a candidate may be saved. */
   private List<CandidateId> listIds(int index) {
     EncodedPlan plan = PlanCodec.encodePlan(createCandidate(index).plan(), airspace);
-    return PlanCodec.listPossibleIds(plan, airspace).stream()
+    return PlanIdentity.listIds(plan, airspace).stream()
         .map(id -> new CandidateId(index, id, plan))
         .toList();
   }

@@ -14,6 +14,8 @@ import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanIdentity;
+import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -33,8 +35,11 @@ import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -89,12 +94,22 @@ public final class PlanService {
   /** Returns the answer as {@code formatter} converts it, on the context's executor. */
   public <R> CompletableFuture<R> submitPlan(
       RequestContext context, Plan plan, long waitMillis, Function<SubmitAnswer, R> formatter) {
+    return submitPlan(context, plan, waitMillis, Long.MAX_VALUE, formatter);
+  }
+
+  /** See {@link Submission#until}. */
+  <R> CompletableFuture<R> submitPlan(
+      RequestContext context,
+      Plan plan,
+      long waitMillis,
+      long until,
+      Function<SubmitAnswer, R> formatter) {
 
     return plan.options().exit() instanceof FreezeExit exit
         ? resolveExit(context, context.caller(), plan, exit)
             .thenCompose(resolved ->
-                flushAfter(submitResolvedPlan(context, resolved, waitMillis, formatter)))
-        : submitResolvedPlan(context, plan, waitMillis, formatter);
+                flushAfter(submitResolvedPlan(context, resolved, waitMillis, until, formatter)))
+        : submitResolvedPlan(context, plan, waitMillis, until, formatter);
   }
 
   private CompletableFuture<Plan> resolveExit(
@@ -109,17 +124,22 @@ public final class PlanService {
   }
 
   private <R> CompletableFuture<R> submitResolvedPlan(
-      RequestContext context, Plan plan, long waitMillis, Function<SubmitAnswer, R> formatter) {
+      RequestContext context,
+      Plan plan,
+      long waitMillis,
+      long until,
+      Function<SubmitAnswer, R> formatter) {
     EncodedPlan encoded = encodePermittedPlan(context.caller(), plan);
     Airspace current = airspace.get();
     Submission submission =
         Submission.create(
-            plan,
-            encoded,
-            current,
-            context.session(),
-            context.getRemainingMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)),
-            context.caller().isAuthority());
+                plan,
+                encoded,
+                current,
+                context.session(),
+                context.getRemainingMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)),
+                context.caller().isAuthority())
+            .withUntil(until);
     Caller caller = context.caller();
     admission.chargeCaller(
         caller,
@@ -156,22 +176,21 @@ public final class PlanService {
 
   private CompletableFuture<CheckAnswer> checkResolvedPlan(RequestContext context, Plan plan) {
     EncodedPlan encodedPlan = encodePermittedPlan(context.caller().withDryRunScopes(), plan);
-    PlanId id = encodedPlan.id();
+
     return authorizeTargets(context, plan)
         .thenCompose(targets -> replica.runQuery(context, createDryRun(plan, encodedPlan, targets)))
         .thenCompose(result ->
             disclosure
                 .redactVerdict(context, result.value(), result.through())
                 .thenCombine(
-                    replica.runQuery(
-                        context, new Query.PlanById(id), ReadBound.ofExact(result.through())),
+                    resolveId(context, encodedPlan, result.through()),
                     (verdict, saved) -> {
                       PlanStatus status = PlanStatus.of(verdict.status());
-                      PlanId replacedBy = saved.value().replacedBy();
+                      PlanId replacedBy = saved.replacedBy();
                       context.requireCurrent(
                           result.isStale() && status == PlanStatus.ADMITTED && replacedBy == null);
                       return new CheckAnswer(
-                          id,
+                          saved.id(),
                           false,
                           status,
                           status.getActiveField(replacedBy),
@@ -184,9 +203,34 @@ public final class PlanService {
                     AmendmentChain.findCurrent(
                             replica,
                             context,
-                            AmendmentChain.findStart(id, answer.replacedBy(), answer.conflict()),
+                            AmendmentChain.findStart(
+                                answer.id(), answer.replacedBy(), answer.conflict()),
                             result.through())
                         .thenApply(answer::withCurrent)));
+  }
+
+  private record ResolvedId(PlanId id, @Nullable PlanId replacedBy) {}
+
+  /** Yields the id that {@code plan} has at {@code position}, or would get there. */
+  private CompletableFuture<ResolvedId> resolveId(
+      RequestContext context, EncodedPlan plan, long position) {
+    Airspace current = airspace.get();
+    Map<PlanId, PlanState> states = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            PlanIdentity.listIds(plan, current).stream()
+                .map(id ->
+                    replica
+                        .runQuery(context, new Query.PlanById(id), ReadBound.ofExact(position))
+                        .thenAccept(result -> states.put(id, result.value())))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> {
+          Function<PlanId, @Nullable DecidedPlan> findById =
+              id -> Objects.requireNonNull(states.get(id)).decided();
+          return PlanIdentity.findSavedPlan(plan, current, findById) instanceof DecidedPlan saved
+              ? new ResolvedId(
+                  saved.getId(), Objects.requireNonNull(states.get(saved.getId())).replacedBy())
+              : new ResolvedId(PlanIdentity.selectNewId(plan, current, findById), null);
+        });
   }
 
   StatusAnswer.Latency getVerdictLatency() {

@@ -4,10 +4,8 @@ import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
-import com.nightjar.skyway.api.Review;
 import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.ReviewRequest;
-import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
@@ -22,20 +20,14 @@ import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.security.Scope;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The queue of quarantined plans that have no review yet. */
 public final class QuarantineService {
-  /** The reviewer in an insecure cluster. */
-  private static final String DEFAULT_REVIEWER = "authority";
-
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final ListingService listings;
@@ -92,8 +84,7 @@ public final class QuarantineService {
   }
 
   /**
-   * Dismisses or revises a quarantined plan. The review is recorded before its revision is filed,
-   * so that only one revision ever is. After a failure the same request completes the work.
+   * Dismisses or revises a quarantined plan. After a failure the same request completes the work.
    */
   public CompletableFuture<ReviewAnswer> reviewPlan(
       RequestContext context, PlanId id, ReviewRequest request) {
@@ -102,79 +93,22 @@ public final class QuarantineService {
     if (revision != null) {
       PlanValidator.validatePlan(revision, airspace.get());
     }
-    Plan record =
-        Reviews.createRecord(
-            Objects.requireNonNullElse(context.caller().operator(), DEFAULT_REVIEWER),
-            id,
-            revision == null ? null : PlanCodec.encodePlan(revision, airspace.get()).id());
     return replica
         .runQuery(context.withConsistency(Consistency.LATEST), new Query.PlanById(id))
         .thenCompose(result -> {
           DecidedPlan entry = requireQuarantined(context.caller(), id, result);
-          RequestContext ownerContext =
-              revision == null
-                  ? context
-                  : delegateToOwner(context, entry, revision, result.through());
-          return Reviews.findReview(replica, context, entry, result.through())
-              .thenCompose(existing ->
-                  existing != null
-                      ? CompletableFuture.completedFuture(requireOwnReview(existing, record, id))
-                      : checkRevision(ownerContext, revision).thenApply(_ -> null))
-              .thenCompose(_ -> recordReview(context, entry, record))
-              .thenCompose(answer ->
+          return new ReviewFiling(
+                  airspace.get(),
+                  replica,
+                  plans,
+                  context,
+                  id,
                   revision == null
-                      ? CompletableFuture.completedFuture(answer)
-                      : plans.submitPlan(
-                          ownerContext,
-                          revision,
-                          PlanService.DEFAULT_WAIT_MILLIS,
-                          verdict ->
-                              new ReviewAnswer(
-                                  answer.review(),
-                                  verdict,
-                                  Collections.max(List.of(answer.session(), verdict.session())))));
+                      ? null
+                      : new ReviewFiling.Revision(
+                          revision, delegateToOwner(context, entry, revision, result.through())))
+              .submitReview(result.through());
         });
-  }
-
-  private CompletableFuture<ReviewAnswer> recordReview(
-      RequestContext context, DecidedPlan entry, Plan record) {
-    return plans
-        .submitPlan(context, record, PlanService.DEFAULT_WAIT_MILLIS, SubmitAnswer::session)
-        .thenCompose(session ->
-            Reviews.findReview(replica, context, entry, Positions.parsePosition("session", session))
-                .thenApply(review ->
-                    new ReviewAnswer(
-                        requireOwnReview(Objects.requireNonNull(review), record, entry.getId()),
-                        null,
-                        session)));
-  }
-
-  /** Keeps the entry in the queue if its revision would not be admitted. */
-  private CompletableFuture<Void> checkRevision(
-      RequestContext ownerContext, @Nullable Plan revision) {
-    return revision == null
-        ? CompletableFuture.allOf()
-        : plans
-            .checkPlan(ownerContext, revision)
-            .thenAccept(check -> {
-              if (!Boolean.TRUE.equals(check.active())) {
-                throw RequestException.createInvalid(
-                    "the revised plan would be %s, expected admitted; /v1/plans/check says why",
-                    check.replacedBy() != null ? "inactive" : check.status().getApiName());
-              }
-            });
-  }
-
-  private Review requireOwnReview(Review review, Plan record, PlanId id) {
-    if (!review.id().equals(PlanCodec.encodePlan(record, airspace.get()).id())) {
-      throw RequestException.createInvalid(
-          "plan %s was already %s by \"%s\" at %s",
-          id,
-          review.revision() == null ? "dismissed" : "revised",
-          review.reviewer(),
-          review.reviewedAt());
-    }
-    return review;
   }
 
   private static DecidedPlan requireQuarantined(

@@ -2,40 +2,70 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.Review;
-import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.ReadBound;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A review is recorded as a cancellation of the quarantined plan. That plan is not active, so the
- * cancellation is excluded and changes no airspace. The one with the lowest position counts.
+ * cancellation is excluded and changes no airspace.
+ *
+ * <p>The records are judged in position order. A dismissal counts at once. A revision's record
+ * counts once the revised plan is admitted, and until then is a <em>lease</em>: the plan may get a
+ * position up to the lease's end, and other records are void. The lease ends early if the plan is
+ * not admitted. So reviews book at most one plan, and a failed one leaves the entry open.
  */
 final class Reviews {
+  private static final long LEASE_LENGTH = Positions.createPosition(5_000_000, 0);
   private static final String DISMISSAL_REFERENCE = "dismissed";
   private static final String REVISION_PREFIX = "revised as ";
   private static final Pattern REVISION_REFERENCE =
-      Pattern.compile(REVISION_PREFIX + "([0-9a-f]{48})");
+      Pattern.compile(REVISION_PREFIX + "([0-9a-f]{48})( after [0-9a-f]{16})?");
+
+  /**
+   * What the records of one quarantined plan say at a position.
+   *
+   * @param review the review that counts or has the lease, or null if the entry is open
+   * @param leaseEnd the last position of the lease, or null without one
+   * @param lastRecordPosition the origin if there is no record
+   */
+  record State(@Nullable Review review, @Nullable Long leaseEnd, long lastRecordPosition) {
+    static final State UNREVIEWED = new State(null, null, Positions.ORIGIN);
+  }
+
+  private record SavedRecord(Review review, long position) {
+    long getLeaseEnd() {
+      return position + LEASE_LENGTH;
+    }
+  }
 
   private Reviews() {}
 
-  static Plan createRecord(String reviewer, PlanId quarantinedId, @Nullable PlanId revision) {
+  /** A void record stays void, so each record's id depends on its predecessor. */
+  static Plan createRecord(
+      String reviewer, PlanId quarantinedId, @Nullable PlanId revision, State state) {
     return new Plan(
         reviewer,
-        revision == null ? DISMISSAL_REFERENCE : REVISION_PREFIX + revision,
+        (revision == null ? DISMISSAL_REFERENCE : REVISION_PREFIX + revision)
+            + (state.lastRecordPosition() == Positions.ORIGIN
+                ? ""
+                : " after " + Positions.formatPosition(state.lastRecordPosition())),
         1,
         Noise.UNSTATED,
         false,
@@ -52,10 +82,25 @@ final class Reviews {
         .thenApply(reviews -> reviews.get(plan.getId()));
   }
 
-  /** Returns the reviews at or below {@code position}, by quarantined plan. */
+  /** Returns the reviews that count at {@code position}, by quarantined plan. */
   static CompletableFuture<Map<PlanId, Review>> findReviews(
       ReplicaCalls replica, RequestContext context, List<PlanId> quarantinedIds, long position) {
-    Map<PlanId, Review> reviews = new HashMap<>();
+    return readStates(replica, context, quarantinedIds, position)
+        .thenApply(states -> {
+          Map<PlanId, Review> reviews = new HashMap<>();
+          states.forEach((id, state) -> {
+            if (state.review() instanceof Review review && state.leaseEnd() == null) {
+              reviews.put(id, review);
+            }
+          });
+          return reviews;
+        });
+  }
+
+  /** Returns the state of each of {@code quarantinedIds} that has a record at {@code position}. */
+  static CompletableFuture<Map<PlanId, State>> readStates(
+      ReplicaCalls replica, RequestContext context, List<PlanId> quarantinedIds, long position) {
+    Map<PlanId, List<SavedRecord>> recordsById = new HashMap<>();
     return replica
         .scanKeys(
             context,
@@ -63,21 +108,87 @@ final class Reviews {
             PlanFilter.ByInactiveTarget::new,
             ReadBound.ofExact(position),
             record -> {
-              Conflict conflict = Objects.requireNonNull(record.decided().verdict().conflict());
-              reviews.putIfAbsent(
-                  Objects.requireNonNull(conflict.target()), parseRecord(record.decided()));
+              PlanCodec.Header header = PlanCodec.decodeHeader(record.decided().plan().content());
+              // An excluded amendment, or a cancellation of several plans, has had no effect at
+              // all.
+              if (header.latestEndSeconds() == 0 && header.replaces().size() == 1) {
+                recordsById
+                    .computeIfAbsent(header.replaces().getFirst(), _ -> new ArrayList<>())
+                    .add(parseRecord(record.decided(), header));
+              }
               return true;
             })
-        .thenApply(_ -> reviews);
+        .thenCompose(_ ->
+            replica.readDecidedPlans(
+                context,
+                recordsById.values().stream()
+                    .flatMap(List::stream)
+                    .flatMap(record -> Stream.ofNullable(record.review().revision()))
+                    .distinct()
+                    .toList(),
+                ReadBound.ofSession(position)))
+        .thenApply(revisions -> {
+          Map<PlanId, State> states = new HashMap<>();
+          recordsById.forEach((id, records) ->
+              states.put(
+                  id, judgeRecords(records, revisions, position, replica.getArchivedRange())));
+          return states;
+        });
   }
 
-  private static Review parseRecord(DecidedPlan record) {
-    PlanCodec.Header header = PlanCodec.decodeHeader(record.plan().content());
+  private static State judgeRecords(
+      List<SavedRecord> records,
+      Map<PlanId, DecidedPlan> revisions,
+      long position,
+      ArchivedRange archived) {
+    SavedRecord holder = records.getFirst();
+    for (SavedRecord record : records) {
+      if (getStatus(holder, revisions, record.position()) == RecordStatus.VOID) {
+        holder = record;
+      }
+    }
+    // An archive removes a revision that has ended, even if it keeps the entry.
+    boolean mayBeArchived =
+        holder.position() <= archived.through()
+            && holder.review().revision() instanceof PlanId id
+            && !revisions.containsKey(id);
+    long lastPosition = records.getLast().position();
+    return switch (mayBeArchived ? RecordStatus.COUNTED : getStatus(holder, revisions, position)) {
+      case COUNTED -> new State(holder.review(), null, lastPosition);
+      case LEASED -> new State(holder.review(), holder.getLeaseEnd(), lastPosition);
+      case VOID -> new State(null, null, lastPosition);
+    };
+  }
+
+  private enum RecordStatus {
+    COUNTED,
+    LEASED,
+    VOID
+  }
+
+  private static RecordStatus getStatus(
+      SavedRecord record, Map<PlanId, DecidedPlan> revisions, long position) {
+    PlanId revisionId = record.review().revision();
+    if (revisionId == null) {
+      return RecordStatus.COUNTED;
+    }
+    if (revisions.get(revisionId) instanceof DecidedPlan revision
+        && revision.position() <= position) {
+      return revision.verdict().status() == Status.ADMITTED
+          ? RecordStatus.COUNTED
+          : RecordStatus.VOID;
+    }
+    return position <= record.getLeaseEnd() ? RecordStatus.LEASED : RecordStatus.VOID;
+  }
+
+  private static SavedRecord parseRecord(DecidedPlan record, PlanCodec.Header header) {
     Matcher revision = REVISION_REFERENCE.matcher(header.reference());
-    return new Review(
-        record.getId(),
-        header.operator(),
-        ListedPlan.convertMicros(record.getFiledMicros()),
-        revision.matches() ? PlanId.parseId(revision.group(1)) : null);
+    return new SavedRecord(
+        new Review(
+            record.getId(),
+            header.operator(),
+            ListedPlan.convertMicros(record.getFiledMicros()),
+            revision.matches() ? PlanId.parseId(revision.group(1)) : null),
+        record.position());
   }
 }

@@ -12,6 +12,8 @@ import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanIdentity;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import java.time.Instant;
@@ -44,6 +46,7 @@ final class SavedFlights {
   private final SkywayClient client;
   private final Map<Label, Map<PlanId, Flight>> splitFlightsByLabel = new ConcurrentHashMap<>();
   private volatile boolean isListingUnavailable;
+  private volatile @Nullable Airspace firstAirspace;
 
   SavedFlights(SkywayClient client) {
     this.client = client;
@@ -51,13 +54,26 @@ final class SavedFlights {
 
   /** Reads the saved plan with the content of {@code plan}, or returns null. */
   @Nullable PlanAnswer findSavedPlan(Plan plan) {
-    EncodedPlan encoded = PlanCodec.encodePlan(plan, client.getAirspace());
-    PlanAnswer saved = findPlan(encoded.id());
-    PlanId aliasId = saved == null ? PlanCodec.findAliasId(encoded, client.getAirspace()) : null;
-    PlanAnswer alias = aliasId == null ? null : findPlan(aliasId);
-    return alias != null && alias.plan() instanceof Plan other && other.noiseDb() == plan.noiseDb()
-        ? alias
-        : saved;
+    // Only a version of the airspace has the earlier default noise levels.
+    Airspace airspace = firstAirspace != null ? firstAirspace : client.readAirspace(0);
+    firstAirspace = airspace;
+    EncodedPlan encoded = PlanCodec.encodePlan(plan, airspace);
+    for (PlanId id : PlanIdentity.listIds(encoded, airspace)) {
+      PlanAnswer saved = findPlan(id);
+      if (saved == null) {
+        continue;
+      }
+      if (saved.plan() instanceof Plan content && saved.position() instanceof String position
+          ? PlanIdentity.isSamePlan(
+              encoded,
+              new EncodedPlan(id, PlanCodec.encodeSavedPlan(content, airspace).content()),
+              Positions.parsePosition("position", position),
+              airspace)
+          : id.equals(encoded.id())) {
+        return saved;
+      }
+    }
+    return null;
   }
 
   /** Returns the flight of each of the active {@code plans}, in their order. */

@@ -1,0 +1,82 @@
+package com.nightjar.skyway.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the saved plan that a submitted one repeats. An id omits a stated default noise level, and
+ * the default can change. So one plan may be saved under several ids, and one id may suit several
+ * plans.
+ */
+public final class PlanIdentity {
+  private PlanIdentity() {}
+
+  /** Returns the ids under which {@code plan} may be saved. The first that has it counts. */
+  public static List<PlanId> listIds(EncodedPlan plan, Airspace airspace) {
+    int noiseDb = PlanCodec.decodeNoiseDb(plan.content());
+    AirspaceConfig config = airspace.getConfig();
+    if (noiseDb == Noise.UNSTATED) {
+      List<PlanId> ids = new ArrayList<>(List.of(plan.id()));
+      for (AirspaceConfig.NoiseDefault earlier : config.earlierNoiseDefaults()) {
+        ids.add(PlanCodec.computeStatedId(plan, earlier.noiseDb(), airspace));
+      }
+      ids.add(PlanCodec.computeStatedId(plan, config.defaultNoiseDb(), airspace));
+      return ids;
+    }
+    PlanId aliasId = PlanCodec.findAliasId(plan, airspace);
+    if (aliasId == null) {
+      return List.of(plan.id());
+    }
+    // The id that hashes the level comes first, because only this plan can have it.
+    return noiseDb == config.defaultNoiseDb()
+        ? List.of(aliasId, plan.id())
+        : List.of(plan.id(), aliasId);
+  }
+
+  /** Returns whether {@code plan} repeats {@code saved}, which has one of its {@link #listIds}. */
+  public static boolean isSamePlan(
+      EncodedPlan plan, EncodedPlan saved, long savedPosition, Airspace airspace) {
+    int noiseDb = PlanCodec.decodeNoiseDb(plan.content());
+    int savedNoiseDb = PlanCodec.decodeNoiseDb(saved.content());
+    if (noiseDb == Noise.UNSTATED) {
+      return saved.id().equals(plan.id()) || wasDefaultSince(savedNoiseDb, savedPosition, airspace);
+    }
+    return noiseDb == savedNoiseDb
+        || (savedNoiseDb == Noise.UNSTATED
+            && !PlanCodec.hasRuleVersion(saved.content(), RuleVersion.V1)
+            && wasDefaultSince(noiseDb, savedPosition, airspace));
+  }
+
+  public static @Nullable DecidedPlan findSavedPlan(
+      EncodedPlan plan, Airspace airspace, Function<PlanId, @Nullable DecidedPlan> findById) {
+    for (PlanId id : listIds(plan, airspace)) {
+      DecidedPlan saved = findById.apply(id);
+      if (saved != null && isSamePlan(plan, saved.plan(), saved.position(), airspace)) {
+        return saved;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the id for a {@code plan} that is not saved. It hashes the level if its own is taken.
+   */
+  public static PlanId selectNewId(
+      EncodedPlan plan, Airspace airspace, Function<PlanId, @Nullable DecidedPlan> findById) {
+    return PlanCodec.decodeNoiseDb(plan.content()) == airspace.getConfig().defaultNoiseDb()
+            && findById.apply(plan.id()) instanceof DecidedPlan other
+            && !isSamePlan(plan, other.plan(), other.position(), airspace)
+        ? Objects.requireNonNull(PlanCodec.findAliasId(plan, airspace))
+        : plan.id();
+  }
+
+  private static boolean wasDefaultSince(int noiseDb, long position, Airspace airspace) {
+    return noiseDb == airspace.getConfig().defaultNoiseDb()
+        || airspace.getConfig().earlierNoiseDefaults().stream()
+            .anyMatch(
+                earlier -> earlier.noiseDb() == noiseDb && position <= earlier.parseThrough());
+  }
+}

@@ -1,0 +1,22 @@
+# The default noise level changes a plan's identity
+
+Reports: backup 11, backup 13, known 9
+Status: fixed
+
+An independent tester (a model) of backups lowered `default_noise_db` from 70 to 65. A flight of 65 dB then got the verdict of the same flight at 70
+dB, and a resent flight that stated the old default was booked again. After the upgrade from 0.1.0, a flight of 70 dB was taken for its silent twin (a
+known issue), and the dry run of a withdrawn flight said `active` under an id that no plan has.
+
+An id omits a stated default, so after a change one id suits several plans, and one plan has several possible ids. The lookup did not compare the
+content under the plan's own id, nothing recorded the earlier defaults, and the dry run read the replacement under the computed id.
+
+`PlanIdentity` now decides for the engine, dry runs and delayed flights. A stated and an absent level are the same plan only if that level has been
+the default since the saved plan's position, and never if the saved plan is silent by rule version 1. A new plan whose id is taken is saved under the
+id that hashes its level. A successor's airspace records each earlier default in `earlier_noise_defaults`, which backups carry. No stored id or
+verdict changes.
+
+Tests: `DefaultNoiseChangeTest` and `NoiseAliasTest`. The costs, unmeasured, are one more lookup for a plan that states the default and for a dry run,
+and one hash for each earlier default.
+
+A default that 0.2.0 lowered left no record. On such a cluster, a plan that was saved without a level, and is resent with the old default stated, is
+still a new plan.

@@ -14,10 +14,13 @@ takeover or another shard's outage was committed, whatever it needed.
 |---|---|
 | `InFlightBudget`: each partition of each region may have an equal share of the free index in flight | a burst, before any other node knows of it |
 | The memory level includes the undecided attempts | delayed watermarks, and a peer with a larger heap |
-| The 32 MiB of deferred attempts include their footprints | another shard's outage |
+| At 32 MiB of deferred footprints, the operators that hold them can add no dependent flight | another shard's outage |
 
 `MemoryScheduleTest` has one schedule for each, which failed before the fix: `keepsIndexNearLimitInBurstOfLargePlans`, `countsLargePlansOfLargerNodeBeforeTheyAreIndexed` and
 `countsFootprintsOfDeferredPlans`.
+
+The first form of the third limit applied to everybody. A tester of the fix showed that ten large caps of one operator then got the authority's closures refused.
+`countsFootprintsOfDeferredPlans` now covers other operators.
 
 Concurrent large plans can now get 429 while the index has room, because the estimate assumes that they share no bucket. The shares assume equal heaps, and do not cover
 bursts that other shards send into a full one; there the second limit acts, after a round trip. Each plan is decoded once more on each node, and twice more on the one that

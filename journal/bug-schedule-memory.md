@@ -9,7 +9,8 @@ Each constraint kept its own decoded copy of its time zone's rules, of up to 13 
 held the same copies.
 
 `UtcOffsets` now interns the rules when it decodes them. The index counts each schedule, and so does its operator's quota. It also reports the
-memory that it keeps for later constraints after a cancellation, which it had left out.
+memory that it keeps for later constraints after a cancellation, which it had left out. A tester of the fix then got 429 at half the limit, because flights could not reuse
+that memory. Constraints on cells now share the flights' arena (`flightsReuseMemoryOfCancelledConstraints`).
 
 `ManyConstraintsTest.decodedSchedulesShareRulesOfTheirTimeZone` and `indexCountsSchedulesUntilTheyAreCancelled` failed before the fix.
 

@@ -1,6 +1,8 @@
 package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.engine.index.TileFootprint;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.Verdict;
@@ -48,6 +50,11 @@ public final class DryRun {
   private @Nullable Verdict checkRules(int ruleMask) {
     Evaluation evaluation = new Evaluation(createView.get(), footprint);
     evaluator.evaluateRules(evaluation, ruleMask);
+    if (evaluation.getSuspension() != null) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the dry run timed out, because very many constraints or plans overlap its plan");
+    }
     return evaluation.findVote();
   }
 }

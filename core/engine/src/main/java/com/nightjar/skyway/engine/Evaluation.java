@@ -46,7 +46,8 @@ final class Evaluation {
   /** The work after which an evaluation yields to other plans, in units of about 100 ns. */
   static final int SLICE_COST = 4000;
 
-  private static final long UNLIMITED_COST = Long.MAX_VALUE / 2;
+  /** The most work, of about two seconds, that an evaluation without slices may do. */
+  private static final long MAX_UNSLICED_COST = 20_000_000;
 
   /** The cost of a scan of a bucket. */
   static final int SCAN_COST = 20;
@@ -94,7 +95,7 @@ final class Evaluation {
 
   /** Creates the evaluation of a plan that is not in the index. */
   Evaluation(PlanView view, TileFootprint footprint) {
-    this(view, footprint, null, Progress.START, UNLIMITED_COST);
+    this(view, footprint, null, Progress.START, MAX_UNSLICED_COST);
   }
 
   /** Creates one slice of such an evaluation. */

@@ -16,7 +16,7 @@ import com.nightjar.skyway.model.PlanValidator;
 public final class FootprintSize implements PlanCodec.ReservationVisitor {
   private static final long BUCKET_BYTES = 256;
   private static final long TILE_CONSTRAINT_BYTES = 512;
-  private static final long CORRIDOR_BYTES = 56;
+  private static final long CORRIDOR_BYTES = 80;
 
   /** The limits on the number of waiting plans allow for this much of each. */
   private static final long USUAL_BYTES = 8 * BUCKET_BYTES;

@@ -40,8 +40,7 @@ final class FreezeExemptions {
     List<TileConstraint> binding = new ArrayList<>(freezes);
     binding.removeIf(isExempt);
     if (exitFilter != null && exitFilter.coversSlot(resource.slot())) {
-      binding = exitFilter.listRemainingFreezes(resource, binding);
-      binding.removeIf(isExempt);
+      binding.removeIf(freeze -> exitFilter.passesFreeze(freeze, resource.slot()));
     }
     return binding;
   }

@@ -24,7 +24,7 @@ final class ResourceIndex {
   ResourceIndex(Airspace airspace, WordArena arena, PlanTable plans) {
     this.airspace = airspace;
     tiles = new Tiles(airspace.getCellResolution());
-    tileTable = new TileTable(airspace.getConfig(), tiles);
+    tileTable = new TileTable(airspace.getConfig(), tiles, arena);
     reservations =
         new ReservationIndex(
             arena,

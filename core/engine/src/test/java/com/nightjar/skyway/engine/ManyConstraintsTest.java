@@ -6,12 +6,14 @@ import static com.nightjar.skyway.engine.ScriptedShard.createConstraints;
 import static com.nightjar.skyway.engine.ScriptedShard.createFlight;
 import static com.nightjar.skyway.engine.ScriptedShard.getPosition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -107,6 +109,25 @@ class ManyConstraintsTest {
   }
 
   @Test
+  void flightsReuseMemoryOfCancelledConstraints() {
+    CellSet cells = CellSet.of(ScriptedShard.createScatteredCells(100, 1));
+    List<PlanId> ids =
+        submitConstraints(index -> new Constraint.Freeze(createWindow(0, 1 + index), cells));
+    shard.submitPlan(++micros, createConstraints("end").withEffects(List.of(), List.of(), ids));
+    micros = ScriptedShard.MINUTE_MICROS;
+    shard.closeThrough(micros);
+    long indexBytes = shard.engine.getStatistics().indexBytes();
+
+    long[] route = ScriptedShard.createScatteredCells(10_000, 2);
+    for (int index = 0; index < 16; index++) {
+      shard.submitPlan(
+          ++micros, createFlight("a", createWindow(16 * index, 16 * index + 1), 1, route));
+    }
+
+    assertThat(shard.engine.getStatistics().indexBytes() - indexBytes).isLessThan(getUsedBytes());
+  }
+
+  @Test
   void amendmentUnderManyCapsIsSuspendedWithinPeriod() {
     CellSet cells = CellSet.of(TILE_CELLS);
     Attempt flight =
@@ -120,6 +141,20 @@ class ManyConstraintsTest {
     assertThat(measureLargestStep(amendment)).isLessThan(MAX_STEP_BYTES);
 
     assertThat(shard.findStatus(amendment)).isEqualTo(Status.ADMITTED);
+  }
+
+  @Test
+  void dryRunThatWouldStallItsThreadIsRefused() {
+    Plan flight = createFlight("a", createWindow(0, 10_000), 1, CELL);
+    submitConstraints(
+        index -> new Constraint.NoiseCap(createWindow(0, 10_000 + index), CellSet.of(CELL), 61));
+    Plan amendment = ScriptedShard.addTarget(flight, shard.submitPlan(++micros, flight));
+
+    assertThatThrownBy(() ->
+            shard.engine.checkPlan(
+                PlanCodec.encodePlan(amendment, shard.config.airspace()), getPosition(micros)))
+        .extracting("code")
+        .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test

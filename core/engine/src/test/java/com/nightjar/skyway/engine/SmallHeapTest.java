@@ -27,7 +27,7 @@ class SmallHeapTest {
   private static final long FIRST_LAYER_OF_EACH_BAND = 0x1111_1111_1111_1111L;
 
   @ParameterizedTest
-  @ValueSource(strings = {"bands"})
+  @ValueSource(strings = {"bands", "exit"})
   void decidesFlightUnderFreezesThatFillIndex(String scenario) throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -96,6 +97,29 @@ final class LayoutScheduleTest {
     finishChange(script, change);
 
     assertThat(added.getStatus().isHealthy()).isTrue();
+  }
+
+  @Test
+  void pausesCopyAndCountsBothGenerationsWhileNodeIsShortOfSpace() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    SimulatedNode node = script.getNode(0, 0);
+    LayoutChange change = prepareChange(script, 3, 1);
+    SimulatedProcess copy = change.getSuccessor().getNodes().getFirst().getProcess();
+
+    copy.getRegistry().publishOtherGeneration(0, /* pausesCopy= */ true);
+    script.submitPlan(node, createUniqueFlight(script, 0));
+    node.getProcess().getRegistry().publishOtherGeneration(1 << 30, /* pausesCopy= */ false);
+    script.loop.runFor(20 * SECOND_MICROS);
+
+    assertThat(copy.getStatus().engine().livePlanCount()).isZero();
+    assertThat(script.awaitError(script.sendPlan(node, createUniqueFlight(script, 1))))
+        .isEqualTo(ErrorCode.OVERLOADED);
+    copy.getRegistry().publishOtherGeneration(0, /* pausesCopy= */ false);
+    node.getProcess().getRegistry().publishOtherGeneration(0, /* pausesCopy= */ false);
+    script.loop.runFor(5 * SECOND_MICROS);
+    assertThat(copy.getStatus().engine().livePlanCount()).isPositive();
+    finishChange(script, change);
+    script.checkPromises();
   }
 
   @Test

@@ -205,6 +205,29 @@ final class MemoryScheduleTest {
 
     assertThat(script.awaitError(script.sendPlan(node, createRecurringBooking(0, contested))))
         .isEqualTo(ErrorCode.OVERLOADED);
+    Plan dependent = createRecurringBooking(0, contested);
+    for (Plan other :
+        List.of(
+            new Plan("other", "flight", 2, Noise.SILENT, false, contested, List.of(), List.of()),
+            new Plan(
+                "other",
+                "booking",
+                2,
+                Noise.SILENT,
+                false,
+                dependent.reservations(),
+                List.of(),
+                List.of()))) {
+      assertThat(
+              script
+                  .awaitResult(
+                      script
+                          .simulator
+                          .getHistory()
+                          .submitPlan(node, other, Positions.ORIGIN, 0, _ -> {}))
+                  .verdict())
+          .isNull();
+    }
     Plan independent =
         script.createPlan(1, List.of(new Reservation(CellSet.of(cell), 0b10, WINDOW)), List.of());
     assertThat(script.awaitStatus(script.sendPlan(node, independent))).isEqualTo(Status.ADMITTED);

@@ -20,7 +20,12 @@ final class ClauseBucket {
   /** The corridor, with the sign bit if the clause starts in the previous bucket. */
   private static final int CORRIDOR = 3;
 
-  private static final int NODE_SIZE = 4;
+  private static final int PREVIOUS_NODE = 4;
+
+  /** The node of the clause's previous corridor. A removal then searches only one chain. */
+  private static final int SIBLING_NODE = 5;
+
+  private static final int NODE_SIZE = 6;
 
   private final long firstSlot;
   private final long limitSlot;
@@ -47,8 +52,11 @@ final class ClauseBucket {
 
   void addClause(int[] corridors, long startSlot, long endSlot, int address) {
     int offsets = getOffset(startSlot) << Character.SIZE | getOffset(endSlot - 1);
+    int siblingNode = NO_NODE;
     for (int corridor : corridors) {
       int node = allocateNode();
+      nodes[node + SIBLING_NODE] = siblingNode;
+      siblingNode = node;
       nodes[node + ADDRESS] = address;
       nodes[node + OFFSETS] = offsets;
       nodes[node + CORRIDOR] = corridor | (startSlot < firstSlot ? Integer.MIN_VALUE : 0);
@@ -57,18 +65,20 @@ final class ClauseBucket {
   }
 
   void removeClause(int[] corridors, int address) {
-    for (int corridor : corridors) {
-      int previousNode = NO_NODE;
-      int node = firstNodes[getChain(corridor)];
-      while (nodes[node + ADDRESS] != address) {
-        previousNode = node;
-        node = nodes[node + NEXT_NODE];
-      }
+    int node = firstNodes[getChain(corridors[corridors.length - 1])];
+    while (nodes[node + ADDRESS] != address
+        || (nodes[node + CORRIDOR] & Integer.MAX_VALUE) != corridors[corridors.length - 1]) {
+      node = nodes[node + NEXT_NODE];
+    }
+    for (; node != NO_NODE; node = nodes[node + SIBLING_NODE]) {
+      int previousNode = nodes[node + PREVIOUS_NODE];
+      int nextNode = nodes[node + NEXT_NODE];
       if (previousNode == NO_NODE) {
-        firstNodes[getChain(corridor)] = nodes[node + NEXT_NODE];
+        firstNodes[getChain(nodes[node + CORRIDOR])] = nextNode;
       } else {
-        nodes[previousNode + NEXT_NODE] = nodes[node + NEXT_NODE];
+        nodes[previousNode + NEXT_NODE] = nextNode;
       }
+      nodes[nextNode + PREVIOUS_NODE] = previousNode;
       nodes[node + NEXT_NODE] = freeNode;
       freeNode = node;
       nodeCount--;
@@ -112,6 +122,8 @@ final class ClauseBucket {
   private void linkNode(int node) {
     int chain = getChain(nodes[node + CORRIDOR]);
     nodes[node + NEXT_NODE] = firstNodes[chain];
+    nodes[node + PREVIOUS_NODE] = NO_NODE;
+    nodes[firstNodes[chain] + PREVIOUS_NODE] = node;
     firstNodes[chain] = node;
   }
 

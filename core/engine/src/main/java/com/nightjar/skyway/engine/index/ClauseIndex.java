@@ -29,7 +29,7 @@ public final class ClauseIndex {
   private static final int FIELDS_PER_WORD = Long.SIZE / Character.SIZE;
 
   /** An estimate of the heap for one corridor of one clause, in buckets that are partly full. */
-  private static final long INTERVAL_BYTES = 48;
+  private static final long INTERVAL_BYTES = 72;
 
   private final WordArena arena = new WordArena();
   private final AddressTable firstAddresses = new AddressTable();

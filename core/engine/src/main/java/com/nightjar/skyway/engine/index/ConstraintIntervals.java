@@ -13,12 +13,15 @@ final class ConstraintIntervals {
   /** Each group takes lengths up to 8 times those of the previous group. */
   private static final int GROUP_LENGTH_BITS = 3;
 
-  private static final int GROUP_SHIFT = 48;
+  private static final int GROUP_SHIFT = 56;
+
+  /** A key ends in a hash of the address, so that a removal finds its row among equal starts. */
+  private static final int HASH_BITS = 12;
 
   /** A full page is split, so that an insertion moves few rows. */
   private static final int MAX_PAGE_ROW_COUNT = 64;
 
-  // The words of a row. The key is the group and the start slot.
+  // The words of a row. The key is the group, the start slot and the hash.
   private static final int KEY = 0;
   private static final int END_SLOT = 1;
   private static final int MASK = 2;
@@ -35,7 +38,8 @@ final class ConstraintIntervals {
         words = Arrays.copyOf(words, 2 * words.length);
       }
       moveRows(row, row + 1);
-      words[row * ROW_SIZE + KEY] = createKey(constraint);
+      words[row * ROW_SIZE + KEY] =
+          createRowKey(constraint.startSlot(), constraint.endSlot(), address);
       words[row * ROW_SIZE + END_SLOT] = constraint.endSlot();
       words[row * ROW_SIZE + MASK] = constraint.mask();
       words[row * ROW_SIZE + ADDRESS] = address;
@@ -76,7 +80,7 @@ final class ConstraintIntervals {
     if (pages.isEmpty()) {
       insertPage(0, new Page(), Long.MAX_VALUE);
     }
-    long key = createKey(constraint);
+    long key = createRowKey(constraint.startSlot(), constraint.endSlot(), address);
     int pageIndex = findFirstPage(key + 1);
     Page page = pages.get(pageIndex);
     page.addRow(page.findFirstRow(key + 1), constraint, address);
@@ -92,7 +96,7 @@ final class ConstraintIntervals {
   }
 
   void removeConstraint(long startSlot, long endSlot, int address) {
-    long key = createKey(getGroup(endSlot - startSlot), startSlot);
+    long key = createRowKey(startSlot, endSlot, address);
     int pageIndex = findFirstPage(key);
     Page page = pages.get(pageIndex);
     int row = page.findFirstRow(key);
@@ -137,13 +141,13 @@ final class ConstraintIntervals {
     return (Long.SIZE - 1 - Long.numberOfLeadingZeros(length)) / GROUP_LENGTH_BITS;
   }
 
-  private static long createKey(TileConstraint constraint) {
-    return createKey(
-        getGroup(constraint.endSlot() - constraint.startSlot()), constraint.startSlot());
+  private static long createRowKey(long startSlot, long endSlot, int address) {
+    return createKey(getGroup(endSlot - startSlot), startSlot)
+        + RowTable.hashKey(address, (1 << HASH_BITS) - 1);
   }
 
   private static long createKey(int group, long slot) {
-    return ((long) group << GROUP_SHIFT) + slot;
+    return ((long) group << GROUP_SHIFT) + (slot << HASH_BITS);
   }
 
   private void insertPage(int pageIndex, Page page, long key) {

@@ -18,7 +18,7 @@ final class ConstraintRecords {
   private static final int END_SLOT = 4;
   private static final int LIMIT = 5;
 
-  /** The handle in the lower half, and the rule in the upper. */
+  /** The handle in the lower half, and the constraint's index and rule in the upper. */
   private static final int HANDLE = 6;
 
   /** The address of the plan's next record. */
@@ -27,10 +27,14 @@ final class ConstraintRecords {
   private static final int RECORD_SIZE = 8;
   private static final long MAP_ENTRY_BYTES = 24;
 
-  private final WordArena arena = new WordArena();
+  private final WordArena arena;
   private final AddressTable firstAddresses = new AddressTable();
   private final Int2ObjectHashMap<SlotSchedule> scheduleByAddress = new Int2ObjectHashMap<>();
   private long scheduleByteCount;
+
+  ConstraintRecords(WordArena arena) {
+    this.arena = arena;
+  }
 
   /** Returns the address of a new record. */
   int addRecord(TileConstraint constraint) {
@@ -48,7 +52,9 @@ final class ConstraintRecords {
     words[offset + START_SLOT] = constraint.startSlot();
     words[offset + END_SLOT] = constraint.endSlot();
     words[offset + LIMIT] = constraint.limit();
-    words[offset + HANDLE] = joinHalves(constraint.rule().ordinal(), constraint.handle());
+    words[offset + HANDLE] =
+        joinHalves(
+            constraint.index() * RULES.length + constraint.rule().ordinal(), constraint.handle());
     words[offset + NEXT_ADDRESS] = firstAddresses.replaceAddress(constraint.handle(), address);
     return address;
   }
@@ -56,10 +62,11 @@ final class ConstraintRecords {
   TileConstraint readRecord(int address) {
     long[] words = arena.getChunk(address);
     int offset = WordArena.getOffset(address);
-    Rule rule = RULES[(int) (words[offset + HANDLE] >>> Integer.SIZE)];
+    int indexAndRule = (int) (words[offset + HANDLE] >>> Integer.SIZE);
     return new TileConstraint(
         (int) words[offset + HANDLE],
-        rule,
+        indexAndRule / RULES.length,
+        RULES[indexAndRule % RULES.length],
         words[offset + TILE],
         words[offset + MASK],
         words[offset + LAYER_MASK],
@@ -88,10 +95,6 @@ final class ConstraintRecords {
 
   long getScheduleByteCount() {
     return scheduleByteCount;
-  }
-
-  long getFreeByteCount() {
-    return arena.getFreeByteCount();
   }
 
   /** Returns what a record with {@code schedule} adds to the plan's other records. */

@@ -137,7 +137,7 @@ public final class FootprintBuilder {
     }
     List<TileConstraint> constraints = plan.constraints().isEmpty() ? List.of() : new ArrayList<>();
     for (int index = 0; index < plan.constraints().size(); index++) {
-      addConstraint(plan.constraints().get(index), handle, constraints);
+      addConstraint(plan.constraints().get(index), handle, index, constraints);
     }
 
     int noiseDb =
@@ -189,7 +189,8 @@ public final class FootprintBuilder {
     }
   }
 
-  private void addConstraint(Constraint constraint, int handle, List<TileConstraint> output) {
+  private void addConstraint(
+      Constraint constraint, int handle, int constraintIndex, List<TileConstraint> output) {
     Clause clause = null;
     Map<Long, Long> maskByTile;
     switch (constraint) {
@@ -214,6 +215,7 @@ public final class FootprintBuilder {
         output.add(
             new TileConstraint(
                 handle,
+                constraintIndex,
                 getRule(constraint),
                 entry.getKey(),
                 entry.getValue(),

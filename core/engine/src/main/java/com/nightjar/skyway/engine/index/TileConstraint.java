@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The part of one constraint that lies in one tile, over the slots [startSlot, endSlot).
  *
  * @param handle the plan's row in the {@link PlanTable}
+ * @param index the constraint's index in its plan
  * @param rule the rule that reads the constraint
  * @param limit the highest allowed units or noise energy; 0 for a freeze
  * @param clause for a corridor constraint, the whole clause; the tile then only names its network
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TileConstraint(
     int handle,
+    int index,
     Rule rule,
     long tile,
     long mask,
@@ -27,7 +29,7 @@ public record TileConstraint(
 
   public TileConstraint withHandle(int newHandle) {
     return new TileConstraint(
-        newHandle, rule, tile, mask, layerMask, startSlot, endSlot, limit, clause, schedule);
+        newHandle, index, rule, tile, mask, layerMask, startSlot, endSlot, limit, clause, schedule);
   }
 
   public boolean containsSlot(long slot) {

@@ -25,9 +25,9 @@ public final class TileTable {
 
   private static final int FILTER_SIZE = 1 << 13;
 
-  // Estimates of the heap that a tile and a constraint take, with their rows and map entries.
+  // Estimates of the heap that a tile and a constraint take outside the shared arena.
   private static final long TILE_BYTES = 384;
-  private static final long CONSTRAINT_BYTES = 144;
+  private static final long CONSTRAINT_BYTES = 80;
 
   private final RowTable rows = new RowTable(new WordArena(), ROW_SIZE);
   private long constraintCount;
@@ -43,11 +43,15 @@ public final class TileTable {
   private CapacityTable capacities;
   private final Long2ObjectHashMap<ConstraintIntervals> intervalsByTile =
       new Long2ObjectHashMap<>();
-  private final ConstraintRecords records = new ConstraintRecords();
+  private final ConstraintRecords records;
   private final IntArrayList addresses = new IntArrayList();
   private final ClauseIndex clauses = new ClauseIndex();
 
-  public TileTable(AirspaceConfig config, Tiles tiles) {
+  /**
+   * Keeps its records in the reservations' {@code arena}, so that each reuses what the other frees.
+   */
+  public TileTable(AirspaceConfig config, Tiles tiles, WordArena arena) {
+    records = new ConstraintRecords(arena);
     this.tiles = tiles;
 
     setCapacities(config);
@@ -158,9 +162,9 @@ public final class TileTable {
         + getFreeByteCount();
   }
 
-  /** Returns the part of {@link #getByteCount} that is kept for later constraints. */
+  /** Returns the part of {@link #getByteCount} that is kept for later corridor constraints. */
   public long getFreeByteCount() {
-    return records.getFreeByteCount() + clauses.getFreeByteCount();
+    return clauses.getFreeByteCount();
   }
 
   private void removeTile(long tile) {

@@ -9,7 +9,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,11 +62,31 @@ class ClauseIndexTest {
     }
   }
 
+  /** A search in the chain of each corridor takes minutes. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void removesManyClausesOnSameCorridors() {
+    ClauseIndex index = new ClauseIndex();
+    Clause clause = new Clause(IntStream.range(0, 1024).toArray(), true, 1024);
+    long tile = Tiles.getCorridorTile(0, 0);
+    for (int handle = 0; handle < 4000; handle++) {
+      index.addClause(
+          new TileConstraint(handle, 0, Rule.CORRIDOR, tile, -1L, -1L, 0, 10, 0, clause, null));
+    }
+
+    IntStream.range(0, 3999).forEach(index::removeClauses);
+
+    List<Integer> handles = new ArrayList<>();
+    index.visitAddresses(tile, 1L << 7, 0, 10, address -> handles.add(index.getHandle(address)));
+    assertThat(handles).containsExactly(3999);
+  }
+
   private static TileConstraint createClause(int handle, int slotBits, Random random) {
     int[] corridors = random.ints(4).map(_ -> drawCorridor(random)).distinct().toArray();
     long startSlot = random.nextInt(1 << slotBits);
     return new TileConstraint(
         handle,
+        0,
         Rule.CORRIDOR,
         Tiles.getCorridorTile(random.nextInt(2), 0),
         -1L,

@@ -21,7 +21,7 @@ class ConstraintIntervalsTest {
       long end = start + 1 + random.nextInt(1 << random.nextInt(8));
       constraints.add(
           new TileConstraint(
-              handle, Rule.NOISE, 0, 1 + random.nextInt(7), -1, start, end, 0, null, null));
+              handle, 0, Rule.NOISE, 0, 1 + random.nextInt(7), -1, start, end, 0, null, null));
       intervals.addConstraint(constraints.getLast(), handle);
       while (constraints.size() > 1 && random.nextInt(10) < (handle / 1000 == 1 ? 7 : 2)) {
         TileConstraint removed = constraints.remove(random.nextInt(constraints.size()));

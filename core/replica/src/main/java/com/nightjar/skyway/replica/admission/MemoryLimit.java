@@ -63,10 +63,13 @@ public final class MemoryLimit {
     return isExhausted ? MemoryLevel.EXHAUSTED : MemoryLevel.FULL;
   }
 
-  /** Returns whether the index has reached {@code threshold}, or the undecided plans may do so. */
-  private static boolean recordStatistics(IndexThreshold threshold, EngineStatistics statistics) {
+  /**
+   * Returns whether the index reaches {@code threshold}, with undecided plans and another
+   * generation.
+   */
+  private boolean recordStatistics(IndexThreshold threshold, EngineStatistics statistics) {
     return threshold.recordSize(statistics.indexBytes(), statistics.freeBytes())
-        || statistics.undecidedBytes()
+        || statistics.undecidedBytes() + registry.getOtherIndexBytes()
             > threshold.getHeadroomBytes(statistics.indexBytes(), statistics.freeBytes());
   }
 }

@@ -110,6 +110,7 @@ public final class PredecessorFollower {
         requestPage(nowMicros);
       }
     } else if (storedPosition == postedPosition
+        && !registry.isCopyPaused()
         && (range.startPosition() != GenerationStatus.UNKNOWN_POSITION
             || pacer.pollPermission(nowMicros))) {
       nextPage = null;

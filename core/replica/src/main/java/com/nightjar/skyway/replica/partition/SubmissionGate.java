@@ -83,7 +83,9 @@ final class SubmissionGate {
       throw new RequestException(
           ErrorCode.OVERLOADED, "the shard of this area is overloaded; the plan is not saved");
     }
-    if (health.getBacklog().isDeferralLimitReached()
+    if ((health.getBacklog().isDeferralLimitReached()
+            || (health.getBacklog().isFootprintLimitReached(submit.plan())
+                && !mayUseReserve(submit.plan().decodePlan())))
         && engine.startDryRun(submit.plan(), engine.getAppendPosition()).runSlice() == null) {
       throw new RequestException(
           ErrorCode.OVERLOADED,

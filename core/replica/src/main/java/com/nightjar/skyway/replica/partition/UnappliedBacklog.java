@@ -1,14 +1,18 @@
 package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.Attempt;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import java.util.TreeMap;
+import org.agrona.collections.Long2LongCounterMap;
 
 /** Estimates the memory of the entries above the append position, and of the deferred ones. */
 final class UnappliedBacklog {
   /** About 160,000 plans of the usual size. */
   private static final long MAX_BYTES = 128 << 20;
 
+  private static final long MIN_OPERATOR_FOOTPRINT_BYTES = 1 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 512;
   private static final long BUCKET_WIDTH = Positions.createPosition(100_000, 0);
 
@@ -29,6 +33,9 @@ final class UnappliedBacklog {
   private long byteCount;
   private long deferredByteCount;
   private long deferredFootprintBytes;
+
+  /** By {@link PlanCodec#hashOperator}, the parts of {@link #deferredFootprintBytes}. */
+  private final Long2LongCounterMap footprintBytesByOperator = new Long2LongCounterMap(0);
 
   void addEntry(long position, int payloadBytes) {
     long entryBytes = (long) ENTRY_OVERHEAD_BYTES + payloadBytes;
@@ -58,12 +65,12 @@ final class UnappliedBacklog {
 
   void addDeferredEntry(Attempt attempt) {
     deferredByteCount += getDeferredBytes(attempt);
-    deferredFootprintBytes += attempt.getExcessBytes();
+    addFootprintBytes(attempt, attempt.getExcessBytes());
   }
 
   void removeDeferredEntry(Attempt attempt) {
     deferredByteCount -= getDeferredBytes(attempt);
-    deferredFootprintBytes -= attempt.getExcessBytes();
+    addFootprintBytes(attempt, -attempt.getExcessBytes());
   }
 
   /** Returns whether this node must append no more entries. */
@@ -73,7 +80,22 @@ final class UnappliedBacklog {
 
   /** Returns whether the rest of the memory is reserved for plans that will not be deferred. */
   boolean isDeferralLimitReached() {
-    return deferredByteCount + deferredFootprintBytes > MAX_BYTES / 4;
+    return deferredByteCount > MAX_BYTES / 4;
+  }
+
+  /**
+   * Returns whether the deferred footprints are at their limit, and the plan's operator has many.
+   */
+  boolean isFootprintLimitReached(EncodedPlan plan) {
+    return deferredFootprintBytes > MAX_BYTES / 4
+        && footprintBytesByOperator.get(PlanCodec.hashOperator(plan.content()))
+            > MIN_OPERATOR_FOOTPRINT_BYTES;
+  }
+
+  private void addFootprintBytes(Attempt attempt, long difference) {
+    deferredFootprintBytes += difference;
+    footprintBytesByOperator.addAndGet(
+        PlanCodec.hashOperator(attempt.getPlan().content()), difference);
   }
 
   /** The store has a second copy of the payload. */

@@ -66,6 +66,8 @@ public final class StatusRegistry {
   private volatile long groupDelayMicros;
   private volatile MemoryLevels memoryLevels = new MemoryLevels(List.of());
 
+  private volatile long otherIndexBytes;
+  private volatile boolean isCopyPaused;
   private volatile MemoryLevel ownDiskLevel = MemoryLevel.NORMAL;
   private volatile MemoryLevels diskLevels = new MemoryLevels(List.of());
 
@@ -232,6 +234,23 @@ public final class StatusRegistry {
 
   public MemoryLevels getMemoryLevels() {
     return memoryLevels;
+  }
+
+  /**
+   * Sets the size of the index of the node's other generation, and whether the node is too short of
+   * space to go on copying a predecessor's history.
+   */
+  public void publishOtherGeneration(long indexBytes, boolean pausesCopy) {
+    otherIndexBytes = indexBytes;
+    isCopyPaused = pausesCopy;
+  }
+
+  public long getOtherIndexBytes() {
+    return otherIndexBytes;
+  }
+
+  public boolean isCopyPaused() {
+    return isCopyPaused;
   }
 
   /** Sets which new plans this node's own disk has space for. */

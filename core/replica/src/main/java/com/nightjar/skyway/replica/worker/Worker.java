@@ -54,6 +54,7 @@ public final class Worker {
   private static final long DELAY_EXCHANGE_INTERVAL_MICROS = 20_000;
 
   private final int index;
+  private final int nodeIndex;
   private final StatusRegistry registry;
   private final Counters counters = new Counters();
   private final Outbox outbox;
@@ -95,6 +96,7 @@ public final class Worker {
       IntFunction<PlanStore> getStore,
       EngineFactory engineFactory) {
     this.index = index;
+    nodeIndex = config.nodeIndex();
     this.registry = registry;
     outbox = new Outbox(config, environment, registry);
     directory = new ShardDirectory(config, index, registry, outbox);
@@ -262,6 +264,12 @@ public final class Worker {
   }
 
   private void deliverMessage(int senderNode, int partition, PartitionMessage message) {
+    // A dropped chunk is requested again. The node's own follower pauses by itself.
+    if (message instanceof PartitionMessage.SnapshotChunk
+        && senderNode != nodeIndex
+        && registry.isCopyPaused()) {
+      return;
+    }
     HistoryReader history = historyByPartition.get(partition);
     if (history == null) {
       getPartition(partition).receiveMessage(senderNode, message);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,6 +25,7 @@ import org.slf4j.event.Level;
  */
 final class NodeMonitor implements AutoCloseable {
   private static final Duration DISK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration GENERATION_INTERVAL = Duration.ofMillis(100);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(2);
 
   private final PrometheusMeterRegistry registry =
@@ -44,6 +46,7 @@ final class NodeMonitor implements AutoCloseable {
     metrics.registerTransport(listener);
     metrics.registerLog();
     metrics.updateStreams();
+    repeatCheck(statusThread, GENERATION_INTERVAL, this::shareSpaceBetweenGenerations);
     StatusLogger statusLogger = new StatusLogger(settings.logger());
     repeatCheck(
         statusThread,
@@ -115,6 +118,31 @@ final class NodeMonitor implements AutoCloseable {
   public void close() {
     statusThread.shutdown();
     fileThread.shutdown();
+  }
+
+  /**
+   * Counts both generations of a layout change against one index limit. The copy pauses at that
+   * limit and at the disk's reserve, unless the handover is decided and will free the predecessor.
+   */
+  private void shareSpaceBetweenGenerations() {
+    List<GenerationRuntime> replicas = generations.listReplicas();
+    GenerationRuntime oldest = replicas.getFirst();
+    if (replicas.size() == 1) {
+      oldest.getRegistry().publishOtherGeneration(0, /* pausesCopy= */ false);
+      return;
+    }
+    GenerationRuntime successor = replicas.getLast();
+    boolean isShort =
+        oldest.getIndexBytes() + successor.getIndexBytes()
+                > oldest.getService().getStatus().memory().indexLimitBytes()
+            || oldest.getRegistry().getOwnDiskLevel() != MemoryLevel.NORMAL;
+    boolean isHandoverKnown =
+        oldest.getService().getGenerationStatus().hasKnownEnd()
+            || successor.getRegistry().getGenerationRange().hasKnownStart();
+    oldest.getRegistry().publishOtherGeneration(successor.getIndexBytes(), /* pausesCopy= */ false);
+    successor
+        .getRegistry()
+        .publishOtherGeneration(oldest.getIndexBytes(), isShort && !isHandoverKnown);
   }
 
   private DiskSpace measureSpace() throws IOException {

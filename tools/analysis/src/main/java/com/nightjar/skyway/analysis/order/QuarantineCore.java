@@ -29,7 +29,10 @@ final class QuarantineCore {
   /** Returns the core in the first slot and network with a component over the limit. */
   static Conflict findCore(DecidedPlan plan, List<DecidedPlan> related, Airspace airspace) {
     Vertex own = new Vertex(plan, airspace);
-    List<Vertex> linkers = listActiveLinkers(related, airspace);
+    List<Vertex> linkers =
+        listActiveLinkers(related, airspace).stream()
+            .filter(linker -> !own.footprint.getPlan().replaces().contains(linker.decided.getId()))
+            .toList();
     TreeSet<Footprint.NetworkSlot> locations = new TreeSet<>();
     Stream.concat(Stream.of(own), linkers.stream())
         .flatMap(vertex -> vertex.footprint.getClauses().stream())

@@ -8,11 +8,13 @@ import static com.nightjar.skyway.model.TestPlans.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.analysis.TestRelatedPlans;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RandomPlans;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.TestHistory;
+import com.nightjar.skyway.model.TestPlans;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -98,6 +100,32 @@ class PlanOrderTest {
     assertThat(history.listPlans().getLast().verdict()).isEqualTo(Verdict.QUARANTINED);
     assertThat(order.hyperedge().core()).containsExactly(left, right);
     assertThat(order.after()).extracting(PlanOrder.Predecessor::id).contains(left, right);
+  }
+
+  @Test
+  void hyperedgeOfQuarantinedAmendmentOmitsItsTarget() {
+    PlanId other =
+        history
+            .addPlan(
+                createConstraintPlan(
+                    "other",
+                    createChoice(false, 1, "n0", "n1", "n2")
+                        .withWindow(TestPlans.createWindow(1, 2))))
+            .getId();
+    PlanId target =
+        history
+            .addPlan(createConstraintPlan("target", createChoice(false, 1, "n0", "n1", "n2")))
+            .getId();
+    Constraint clause =
+        createChoice(false, 1, "n2", "n3", "n4").withWindow(TestPlans.createWindow(0, 2));
+
+    DecidedPlan amendment =
+        history.addPlan(
+            createConstraintPlan("amendment")
+                .withEffects(List.of(), List.of(clause), List.of(target)));
+
+    assertThat(amendment.verdict()).isEqualTo(Verdict.QUARANTINED);
+    assertThat(getOrder(history, amendment).hyperedge().core()).containsExactly(other);
   }
 
   /** Replays the admitted plans of a random history, each as early as its predecessors allow. */

@@ -11,5 +11,5 @@ The second run committed the first run's file, whose records lacked later replac
 It now writes the same plans again from the cluster, verifies that file, and replaces the old one atomically. The file's time is no longer used.
 `ArchiveTest.repeatedRunAddsReplacementsSinceItsFileWasWritten` failed before the fix.
 
-A repeated run writes the file once more, and needs its space twice meanwhile. One case remains, read and not run: a flight that ended before the cutoff, and is withdrawn during
+A repeated run writes the file once more, and needs its space twice meanwhile. One case remains, and was shown by pausing the command: a flight that ended before the cutoff, and is withdrawn during
 the run itself, still lacks its `replaced_by` in the file. That cannot change what it held.

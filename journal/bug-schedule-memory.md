@@ -10,7 +10,8 @@ held the same copies.
 
 `UtcOffsets` now interns the rules when it decodes them. The index counts each schedule, and so does its operator's quota. It also reports the
 memory that it keeps for later constraints after a cancellation, which it had left out. A tester of the fix then got 429 at half the limit, because flights could not reuse
-that memory. Constraints on cells now share the flights' arena (`flightsReuseMemoryOfCancelledConstraints`).
+that memory. Constraints on cells now share the flights' arena (`flightsReuseMemoryOfCancelledConstraints`), which
+[mends only part of that](bug-index-capacity.md).
 
 `ManyConstraintsTest.decodedSchedulesShareRulesOfTheirTimeZone` and `indexCountsSchedulesUntilTheyAreCancelled` failed before the fix.
 

@@ -1,7 +1,7 @@
 # The default noise level changes a plan's identity
 
 Reports: backup 11, backup 13, known 9
-Status: fixed
+Status: partly fixed
 
 An independent tester (a model) of backups lowered `default_noise_db` from 70 to 65. A flight of 65 dB then got the verdict of the same flight at 70
 dB, and a resent flight that stated the old default was booked again. After the upgrade from 0.1.0, a flight of 70 dB was taken for its silent twin (a

@@ -1,7 +1,7 @@
 # A refused or failed review takes its entry from the queue
 
 Reports: clients 5, history 10, history 16
-Status: fixed
+Status: partly fixed
 
 Independent testers (models) of the clients, the guards and the history found three cases. A revision got 429 for its operator's quota, or 503 from a
 stopping node, or was excluded by a rival's flight. Each time the entry left the queue as "revised", and every other review was refused.

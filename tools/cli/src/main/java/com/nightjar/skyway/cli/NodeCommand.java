@@ -1,7 +1,6 @@
 package com.nightjar.skyway.cli;
 
 import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
@@ -141,7 +140,7 @@ final class NodeCommand implements Callable<Integer> {
           .warn("--zone-policy and SKYWAY_ZONE_POLICY have no effect; remove them");
     }
     if (flushIntervalMicros != null) {
-      PlanValidator.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
+      UsageException.requireRange("--flush-interval-us", flushIntervalMicros, 500, 20_000);
     }
     ClusterDirectory cluster =
         new NodeLayoutCopy(ClusterDirectory.open(clusterDirectory), nodeName).mergeIntoCluster();
@@ -208,7 +207,7 @@ final class NodeCommand implements Callable<Integer> {
       }
       return IS_SINGLE_CORE ? SINGLE_CORE_WARM_UP_LIMIT : FIRST_WARM_UP_LIMIT;
     }
-    PlanValidator.requireRange("--warm-up-seconds", warmUpSeconds, 0, 600);
+    UsageException.requireRange("--warm-up-seconds", warmUpSeconds, 0, 600);
     return Duration.ofSeconds(warmUpSeconds);
   }
 
@@ -249,7 +248,7 @@ final class NodeCommand implements Callable<Integer> {
     if (decidingThreadCount == null) {
       return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, DECIDING_THREAD_COUNT);
     }
-    PlanValidator.requireRange("--deciding-threads", decidingThreadCount, 1, 64);
+    UsageException.requireRange("--deciding-threads", decidingThreadCount, 1, 64);
     return decidingThreadCount;
   }
 }

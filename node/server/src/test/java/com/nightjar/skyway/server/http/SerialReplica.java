@@ -32,6 +32,7 @@ import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.history.FilterRules;
 import com.nightjar.skyway.replication.OperatorStatement;
@@ -46,6 +47,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -61,6 +63,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   private final AtomicReference<Runnable> concurrentAction = new AtomicReference<>();
   private final AtomicInteger delayedSubmissionNumber = new AtomicInteger();
   private volatile Submission delayedSubmission;
+  private volatile Consumer<Submission> interceptor = _ -> {};
   private StateSummary summary = StateSummary.EMPTY;
   private long through = 100;
   private volatile Configuration configuration = Configuration.INITIAL;
@@ -156,6 +159,25 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
     concurrentAction.set(action);
   }
 
+  /**
+   * Runs {@code newInterceptor} before each submission. Its {@link RequestException} is the answer.
+   */
+  void interceptSubmissions(Consumer<Submission> newInterceptor) {
+    interceptor = newInterceptor;
+  }
+
+  void saveSubmission(Submission submission) {
+    runRequest(
+        submission.session(),
+        ResponseHandlers.createHandler(_ -> {}, _ -> {}),
+        () -> applySubmission(submission));
+  }
+
+  void advancePositions(long seconds) {
+    thread.execute(
+        () -> through += Positions.createPosition(TimeUnit.SECONDS.toMicros(seconds), 0));
+  }
+
   /** Delays every answer until the returned future is completed. */
   public CompletableFuture<Void> pauseAnswers() {
     CompletableFuture<Void> resumption = new CompletableFuture<>();
@@ -165,6 +187,12 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
 
   @Override
   public void submitPlan(Submission submission, ResponseHandler<Acknowledgement> handler) {
+    try {
+      interceptor.accept(submission);
+    } catch (RequestException error) {
+      thread.execute(() -> handler.onError(error));
+      return;
+    }
     if (submissionCount.incrementAndGet() == delayedSubmissionNumber.get()) {
       delayedSubmission = submission;
       thread.execute(
@@ -273,6 +301,12 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
     DecidedPlan decided = planById.get(plan.id());
     if (decided == null) {
       long position = through + 1;
+      if (submission.until() == Positions.ORIGIN) {
+        return new Acknowledgement(plan.id(), Positions.ORIGIN, Positions.ORIGIN, null);
+      }
+      if (position > submission.until()) {
+        throw new RequestException(ErrorCode.UNAVAILABLE, "the plan is not saved");
+      }
       decided =
           new DecidedPlan(
               plan,

@@ -53,13 +53,19 @@ public final class TestServer implements AutoCloseable {
           """
               .getBytes(StandardCharsets.UTF_8));
 
-  private final SerialReplica replica = new SerialReplica(AIRSPACE);
+  private final SerialReplica replica;
   private final SecurityFiles files;
   private final Topology.Node node;
   private final ApiConfig config;
   private final ApiServer server;
 
   private TestServer(SecurityFiles files, Duration idleTimeout) throws IOException {
+    this(files, idleTimeout, AIRSPACE);
+  }
+
+  private TestServer(SecurityFiles files, Duration idleTimeout, Airspace airspace)
+      throws IOException {
+    replica = new SerialReplica(airspace);
     this.files = files;
     try (ServerSocket api = new ServerSocket(0);
         ServerSocket grpc = new ServerSocket(0)) {
@@ -72,7 +78,7 @@ public final class TestServer implements AutoCloseable {
     ApiSecurity security = files == null ? null : ApiSecurity.load(files, node.name());
     config =
         new ApiConfig(
-            new FixedLayout(topology, AIRSPACE),
+            new FixedLayout(topology, airspace),
             Positions.ORIGIN,
             new Lineage(new UUID(0, 0), List.of()),
             node.name(),
@@ -94,6 +100,10 @@ public final class TestServer implements AutoCloseable {
 
   public static TestServer startInsecure(Duration idleTimeout) throws IOException {
     return new TestServer(null, idleTimeout);
+  }
+
+  static TestServer startInsecure(Airspace airspace) throws IOException {
+    return new TestServer(null, Duration.ofMinutes(1), airspace);
   }
 
   /** Generates the certificates and keys in {@code clusterDirectory}. */

@@ -57,6 +57,7 @@ public final class SkywayClient implements AutoCloseable {
   private final PlanSubmitter submitter;
   private final PageReader listings;
   private final NodeCaller nodes;
+  private final ServiceClock clock;
 
   private SkywayClient(ClientConfig config, HttpTransport transport) {
     this.config = config;
@@ -73,6 +74,7 @@ public final class SkywayClient implements AutoCloseable {
     caller = new ClusterCaller(config.consistency(), sender, layout, session);
     submitter = new PlanSubmitter(config, caller, session);
     listings = new PageReader(caller, session);
+    clock = new ServiceClock(sender, layout);
     nodes = new NodeCaller(config, transport, view.cluster().node(), view.origin());
   }
 
@@ -93,6 +95,11 @@ public final class SkywayClient implements AutoCloseable {
 
   public ClusterAnswer getCluster() {
     return layout.getView().cluster();
+  }
+
+  /** Returns the time by which the cluster judges windows, whatever this machine's clock shows. */
+  public Instant readServiceTime() {
+    return clock.readTime();
   }
 
   public Session getSession() {
@@ -192,7 +199,7 @@ public final class SkywayClient implements AutoCloseable {
     if (flight == null) {
       throw new RequestException(ErrorCode.UNAVAILABLE, "plan " + flightId + " has no verdict yet");
     }
-    return new Amendments(flightId, flight, Instant.now(), layout.getAirspace(flight));
+    return new Amendments(flightId, flight, readServiceTime(), layout.getAirspace(flight));
   }
 
   /**

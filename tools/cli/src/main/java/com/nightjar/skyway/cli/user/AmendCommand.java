@@ -45,9 +45,9 @@ public final class AmendCommand implements Callable<Integer> {
     @Option(
         names = "--release-after",
         paramLabel = "TIME",
-        converter = TimeConverter.class,
+        converter = TimeArgument.Converter.class,
         description = "Free the airspace from this time on: " + TimeConverter.FORMATS + ".")
-    private @Nullable Instant releaseTime;
+    private @Nullable TimeArgument releaseTime;
 
     @Option(
         names = "--route",
@@ -93,9 +93,7 @@ public final class AmendCommand implements Callable<Integer> {
       Plan saved = plans.size() == 1 ? findSavedAmendment(client, plans.getFirst()) : null;
       return ChangeSubmitter.submitChange(
           client,
-          saved != null
-              ? saved
-              : createAmendment(PlanSelector.selectActiveFlight(plans), client.getAirspace()),
+          saved != null ? saved : createAmendment(PlanSelector.selectActiveFlight(plans), client),
           output);
     }
   }
@@ -107,8 +105,9 @@ public final class AmendCommand implements Callable<Integer> {
         || Objects.requireNonNull(flight.plan()).reservations().isEmpty()) {
       return null;
     }
-    Plan amendment = createAmendment(flight, client.getAirspace());
-    Window remainder = Window.createOpenEnded(Instant.EPOCH.until(Instant.now()).toNanos());
+    Plan amendment = createAmendment(flight, client);
+    Window remainder =
+        Window.createOpenEnded(Instant.EPOCH.until(client.readServiceTime()).toNanos());
     Plan saved;
     try {
       saved = client.readPlan(flight.replacedBy()).plan();
@@ -144,16 +143,17 @@ public final class AmendCommand implements Callable<Integer> {
         .id();
   }
 
-  private Plan createAmendment(PlanAnswer answer, Airspace airspace) throws IOException {
+  private Plan createAmendment(PlanAnswer answer, SkywayClient client) throws IOException {
+    Airspace airspace = client.getAirspace();
     Plan flight = Objects.requireNonNull(answer.plan());
     String reference = Objects.requireNonNullElse(newReference, flight.reference());
-    Instant now = Instant.now();
+    Instant now = client.readServiceTime();
     Amendments amendments = new Amendments(answer.id(), flight, now, airspace);
     if (change.shiftSeconds != null) {
       return amendments.shiftFlight(reference, Duration.ofSeconds(change.shiftSeconds));
     }
     if (change.releaseTime != null) {
-      return amendments.releaseRemainder(reference, change.releaseTime);
+      return amendments.releaseRemainder(reference, change.releaseTime.resolveTime(now));
     }
     List<Reservation> route =
         PlanFileReader.readOnePlan(Objects.requireNonNull(change.routeFile), airspace)

@@ -94,7 +94,7 @@ final class AreaClosure {
     long startNanos =
         Math.max(
             window.startNanos(),
-            Instant.EPOCH.until(Instant.now().minus(MAX_LISTING_AGE)).toNanos());
+            Instant.EPOCH.until(client.readServiceTime().minus(MAX_LISTING_AGE)).toNanos());
     if (startNanos >= window.endNanos()) {
       return List.of();
     }

@@ -63,8 +63,7 @@ final class AreaOptions {
   }
 
   /** Returns every cell that the area touches within the booking horizon. */
-  CellSet coverArea(Airspace airspace, Output output) throws IOException {
-    Instant now = Instant.now();
+  CellSet coverArea(Airspace airspace, Instant now, Output output) throws IOException {
     return coverArea(airspace, now, now.plusSeconds(PlanValidator.MAX_FUTURE_SECONDS), output);
   }
 

@@ -78,11 +78,13 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
   @Option(
       names = "--start",
       paramLabel = "TIME",
-      converter = TimeConverter.class,
+      converter = TimeArgument.Converter.class,
       description =
           "The time from which the new rules hold: "
               + TimeConverter.FORMATS
               + ". Default: the present slot.")
+  private @Nullable TimeArgument startArgument;
+
   private @Nullable Instant start;
 
   @Option(
@@ -97,7 +99,9 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (SkywayClient client = change.getConnection().openClient()) {
       Airspace airspace = client.readAirspace(0);
-      RuleEdit edit = createEdit(airspace);
+      Instant now = client.readServiceTime();
+      start = startArgument == null ? null : startArgument.resolveTime(now);
+      RuleEdit edit = createEdit(airspace, now);
       Airspace target = airspaceFile == null ? null : AirspaceJson.readFile(airspaceFile);
       ChangeOptions.EditFactory factory =
           configuration -> {
@@ -114,7 +118,7 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
             }
             if (target != null) {
               AirspaceRules rules = new AirspaceRules(airspace, configuration.listVersions());
-              Instant time = Objects.requireNonNullElseGet(start, Instant::now);
+              Instant time = Objects.requireNonNullElse(start, clocks.serviceTime());
               next =
                   CapacityDifference.addDifference(
                       next, rules, airspace.getStartSlot(time.getEpochSecond()), target);
@@ -150,7 +154,7 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
         : edit;
   }
 
-  private RuleEdit createEdit(Airspace airspace) throws IOException {
+  private RuleEdit createEdit(Airspace airspace, Instant now) throws IOException {
     boolean needsArea = capacity != null || resetsCapacity;
     if ((capacity != null && resetsCapacity) || (area.isPresent() && !needsArea)) {
       throw new UsageException("an area needs exactly one of --capacity and --reset-capacity");
@@ -158,7 +162,7 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
     if (airspaceFile != null && (needsArea || defaultCapacity != null)) {
       throw new UsageException("--capacities-from excludes the other capacity options");
     }
-    CellSet cells = needsArea ? area.coverArea(airspace, change.getOutput()) : CellSet.of();
+    CellSet cells = needsArea ? area.coverArea(airspace, now, change.getOutput()) : CellSet.of();
     RuleEdit edit =
         new RuleEdit(
             defaultCapacity,

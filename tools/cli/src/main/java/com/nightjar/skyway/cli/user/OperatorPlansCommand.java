@@ -73,16 +73,18 @@ final class OperatorPlansCommand implements Callable<Integer> {
               client,
               Objects.requireNonNullElse(connection.findTokenSubject(), "authority"),
               operator);
-      long nowSeconds = Instant.now().getEpochSecond();
+      Instant now = client.readServiceTime();
+      long nowSeconds = now.getEpochSecond();
       processPlans(
           client.listActiveFlights(
               operator,
               Window.ofSeconds(nowSeconds, nowSeconds + PlanValidator.MAX_FUTURE_SECONDS)),
-          withdrawals);
+          withdrawals,
+          now);
       String after = null;
       for (boolean hasMore = true; hasMore; ) {
         ListingAnswer page = client.listUnreplacedPlans(operator, after);
-        hasMore = processPlans(page.plans(), withdrawals) || page.nextAfter() != null;
+        hasMore = processPlans(page.plans(), withdrawals, now) || page.nextAfter() != null;
         after = Objects.requireNonNullElse(page.nextAfter(), page.appliedSet().through());
       }
     }
@@ -95,8 +97,8 @@ final class OperatorPlansCommand implements Callable<Integer> {
   }
 
   /** Returns whether another plan replaced one of them first. */
-  private boolean processPlans(List<ListedPlan> candidates, Withdrawals withdrawals) {
-    long nowNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+  private boolean processPlans(List<ListedPlan> candidates, Withdrawals withdrawals, Instant now) {
+    long nowNanos = ChronoUnit.NANOS.between(Instant.EPOCH, now);
     boolean isAnyReplaced = false;
     for (List<ListedPlan> batch :
         candidates.stream()

@@ -181,7 +181,7 @@ final class SavedFlights {
               .anyMatch(version ->
                   version.replacedBy() == null
                       && !getPlan(version).reservations().isEmpty()
-                      && getWindow(version).endNanos() > getUnixNanos(Instant.now()))) {
+                      && getWindow(version).endNanos() > getUnixNanos(client.readServiceTime()))) {
         addFlight(versions, flightById);
       }
     }
@@ -231,7 +231,7 @@ final class SavedFlights {
   }
 
   private boolean hasStarted(PlanId id, Plan plan, Instant filedAt) {
-    FlightStarts starts = new FlightStarts(getUnixNanos(Instant.now()));
+    FlightStarts starts = new FlightStarts(getUnixNanos(client.readServiceTime()));
     starts.addFlight(id, plan, ChronoUnit.MICROS.between(Instant.EPOCH, filedAt));
     while (starts.findNextTarget() instanceof PlanId targetId) {
       PlanAnswer target = findPlan(targetId);

@@ -1,6 +1,6 @@
 # A split flight is cleared although a later part is frozen or withdrawn
 
-Reports: record 4
+Reports: record 4, flights 10, flights 11
 Status: fixed
 
 An independent tester (a model) of recorded histories froze and then withdrew the second half of a survey. The clearance of its first part
@@ -10,8 +10,13 @@ stayed `true`, because the node read one plan, and parts had no link.
 amendments (`FlightPartFinder`), and is denied if one is not admitted, withdrawn or under a closure. A part that its operator cancelled
 only shortens the flight.
 
+A tester of this fix found two mistakes, which are fixed. A route that was submitted again with a later end shared its first part, which still
+named the old parts; `submit` now gives the new flight its own plans by `retry_count`. And an imported part that was given `replaces` named ids that
+were never saved; a list now counts only if it leads to the plan itself. Two such routes that are posted without `submit` still share that part.
+
 Parts that 0.2.0 saved, and hand-written amendments that omit the field, have no link. Each of them still needs its own clearance.
 
-Tests: `SplitFlightClusterTest.clearanceCoversLaterParts` and `flightThatItsOperatorShortenedIsCleared`.
+Tests: `SplitFlightClusterTest.clearanceCoversLaterParts`, `flightThatItsOperatorShortenedIsCleared`,
+`extensionIsFlightOfItsOwnAndBooksOnce` and `clearanceIgnoresPartsOfEditedPlan`.
 
 Cost: a split flight's clearance does the work of all its parts, 16 at a time, and needs all their shards (unmeasured).

@@ -1,6 +1,6 @@
 # A refused `submit` cancels a split flight in the air
 
-Reports: clients 32, record 2, flights 1
+Reports: clients 32, record 2, flights 1, flights 9
 Status: fixed
 
 An independent tester (a model) of the clients submitted the file of an airborne emergency again, with a token without scope
@@ -16,6 +16,8 @@ and those of 0.2.0 are grouped by their times.
 
 Our first fix caused a third, which a tester of that fix found. `--preempt` now saves a part as excluded before it books it with targets, so
 a later run without the option took the flight for incomplete. Every emergency's parts are now looked up with their targets.
+The same tester let a later flight share a part of an incomplete one. A part that another active plan names now stays too
+(`incompleteFlightKeepsPartThatLaterFlightNames`).
 
 Tests: `SplitFlightClusterTest.repetitionWithoutPreemptKeepsWholeEmergency`,
  `refusedRepetitionKeepsWholeFlight`, `excludedExtensionKeepsPartsOfBookedFlight` and

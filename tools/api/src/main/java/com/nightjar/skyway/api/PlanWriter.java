@@ -108,7 +108,7 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
       generator.writeArrayFieldStart("exit_freeze_windows");
       for (Window window : annotations.exitFreezeWindows()) {
         generator.writeStartObject();
-        timeFormat.writeWindowFields(generator, window);
+        writeConstraintWindow(generator, window);
         generator.writeEndObject();
       }
       generator.writeEndArray();
@@ -154,11 +154,15 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     generator.writeEndObject();
   }
 
-  private void writeTermFields(JsonGenerator generator, Constraint.Terms terms) throws IOException {
-    timeFormat.writeTimeField(generator, "start", terms.window().startNanos());
-    if (!terms.window().isOpenEnded()) {
-      timeFormat.writeTimeField(generator, "end", terms.window().endNanos());
+  private void writeConstraintWindow(JsonGenerator generator, Window window) throws IOException {
+    timeFormat.writeTimeField(generator, "start", window.startNanos());
+    if (!window.isOpenEnded()) {
+      timeFormat.writeTimeField(generator, "end", window.endNanos());
     }
+  }
+
+  private void writeTermFields(JsonGenerator generator, Constraint.Terms terms) throws IOException {
+    writeConstraintWindow(generator, terms.window());
     WeeklySchedule schedule = terms.schedule();
     if (schedule != null) {
       generator.writeFieldName("schedule");

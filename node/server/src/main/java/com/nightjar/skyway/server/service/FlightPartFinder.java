@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,9 +28,11 @@ final class FlightPartFinder {
 
   /**
    * {@code activePlan} and {@code denial} are both null if the part's operator has cancelled it.
+   *
+   * @param planIds the saved plans of the part
    */
   record Result(
-      boolean isSaved,
+      List<PlanId> planIds,
       @Nullable DecidedPlan activePlan,
       ClearanceAnswer.@Nullable Denial denial,
       long through) {}
@@ -42,12 +45,12 @@ final class FlightPartFinder {
   /** The ids under which the part may have been admitted, or its replacement. */
   private final Deque<PlanId> unreadIds = new ArrayDeque<>();
 
+  private final List<PlanId> planIds = new ArrayList<>();
   private @Nullable EncodedPlan replacedPlan;
   private @Nullable DecidedPlan activePlan;
   private ClearanceAnswer.@Nullable Denial denial;
   private long through;
   private int readCount;
-  private boolean isSaved;
 
   FlightPartFinder(
       ReplicaCalls replica, RequestContext context, Airspace airspace, String operator) {
@@ -60,7 +63,7 @@ final class FlightPartFinder {
   CompletableFuture<Result> findPart(PlanId partId) {
     unreadIds.add(partId);
     return Futures.repeatStep(this::readNextPlan)
-        .thenApply(_ -> new Result(isSaved, activePlan, denial, through));
+        .thenApply(_ -> new Result(planIds, activePlan, denial, through));
   }
 
   private CompletableFuture<Boolean> readNextPlan() {
@@ -81,10 +84,11 @@ final class FlightPartFinder {
   /** Returns the denial that holds unless a further plan is read. */
   private ClearanceAnswer.@Nullable Denial visitPlan(PlanState state) {
     DecidedPlan decided = state.decided();
-    isSaved |= decided != null || state.isPending();
+
     if (decided == null) {
       return ClearanceAnswer.Denial.NOT_ADMITTED;
     }
+    planIds.add(decided.getId());
     Plan plan = decided.plan().decodePlan();
     if (replacedPlan != null && PreemptionPlans.withdrawsTarget(plan, replacedPlan)) {
       boolean hasEnded =

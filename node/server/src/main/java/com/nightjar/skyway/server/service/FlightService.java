@@ -45,7 +45,7 @@ public final class FlightService {
   /** A client may assume after a minute that a flight which it cannot find was not filed. */
   private static final long MAX_CONVERSION_WAIT_MILLIS = 30_000;
 
-  private record PartClearance(boolean isSaved, ClearanceAnswer answer) {}
+  private record PartClearance(boolean isRequested, boolean isSaved, ClearanceAnswer answer) {}
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
@@ -205,9 +205,15 @@ public final class FlightService {
                 .orElse(answer));
   }
 
-  /** The leading parts of a started flight may be archived, or have ended before it was filed. */
+  /**
+   * The leading parts of a started flight may be archived, or have ended before it was filed. A
+   * plan that is none of the parts that it names was edited after they were linked.
+   */
   private static Optional<ClearanceAnswer> findDenial(
       List<CompletableFuture<PartClearance>> parts, boolean hasStarted) {
+    if (parts.stream().noneMatch(part -> part.resultNow().isRequested())) {
+      return Optional.empty();
+    }
     return parts.stream()
         .map(CompletableFuture::resultNow)
         .dropWhile(part -> hasStarted && !part.isSaved())
@@ -221,9 +227,9 @@ public final class FlightService {
     return new FlightPartFinder(replica, context, airspace.get(), operator)
         .findPart(partId)
         .thenCompose(part -> {
+          DecidedPlan active = part.activePlan();
           CompletableFuture<ClearanceAnswer> answer =
-              part.activePlan() instanceof DecidedPlan active
-                      && !active.getId().equals(ownAnswer.id())
+              active != null && !active.getId().equals(ownAnswer.id())
                   ? confirmPlan(context, active, active.plan().decodePlan())
                   : CompletableFuture.completedFuture(
                       new ClearanceAnswer(
@@ -235,7 +241,9 @@ public final class FlightService {
                           List.of(),
                           AppliedSet.of(part.through())));
           replica.flushRequests();
-          return answer.thenApply(clearance -> new PartClearance(part.isSaved(), clearance));
+          return answer.thenApply(clearance ->
+              new PartClearance(
+                  part.planIds().contains(ownAnswer.id()), !part.planIds().isEmpty(), clearance));
         });
   }
 

@@ -199,11 +199,13 @@ final class Preemption {
             .withEffects(flight.reservations(), flight.constraints(), saved.replaces())
             .withOptions(saved.options());
     return saved.replaces().containsAll(flight.replaces())
+        && saved.options().retryCount() / SplitFlight.RETRY_COUNT_STRIDE
+            == flight.options().retryCount() / SplitFlight.RETRY_COUNT_STRIDE
         && PlanCodec.encodePlan(expected, client.getAirspace())
             .equals(PlanCodec.encodePlan(saved, client.getAirspace()));
   }
 
   private Plan createPlan(int retryCount, List<PlanId> targets) {
-    return PreemptionPlans.createPlan(flight, retryCount, targets);
+    return PreemptionPlans.createPlan(flight, flight.options().retryCount() + retryCount, targets);
   }
 }

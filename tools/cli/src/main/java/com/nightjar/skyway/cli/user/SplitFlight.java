@@ -27,6 +27,12 @@ import picocli.CommandLine;
 
 /** Submits the parts of a flight that exceeds one plan, so that all or none stay active. */
 final class SplitFlight {
+  /**
+   * Flights that begin with the same part differ by this in their retry count. Preemptions use the
+   * counts between.
+   */
+  static final int RETRY_COUNT_STRIDE = 1000;
+
   private final SkywayClient client;
 
   /** Loses the leading parts that ended before they were filed. */
@@ -51,6 +57,35 @@ final class SplitFlight {
       groups.getLast().add(plan);
     }
     return groups;
+  }
+
+  /**
+   * Returns {@code parts} with a retry count under which no other flight has the first. The same
+   * route with a later end begins with the same content, but is another flight.
+   */
+  static List<Plan> separateFromOtherFlights(SkywayClient client, List<Plan> parts) {
+    SavedFlights savedFlights = new SavedFlights(client);
+    List<Plan> candidates = parts;
+    while (true) {
+      List<PlanId> ids = candidates.stream().map(client::computePlanId).toList();
+      PlanAnswer first = savedFlights.findSavedPlan(candidates.getFirst());
+      if (first == null
+          || !first.id().equals(ids.getFirst())
+          || getPartIds(first).isEmpty()
+          || candidates.stream()
+              .anyMatch(part ->
+                  savedFlights.findSavedPlan(part) instanceof PlanAnswer saved
+                      && getPartIds(saved).equals(ids))) {
+        return candidates;
+      }
+      candidates =
+          candidates.stream()
+              .map(part ->
+                  part.withOptions(
+                      part.options()
+                          .withRetryCount(part.options().retryCount() + RETRY_COUNT_STRIDE)))
+              .toList();
+    }
   }
 
   /**
@@ -208,8 +243,8 @@ final class SplitFlight {
   }
 
   /**
-   * Returns the parts of the other flights with this reference. The same route with a later end
-   * begins with the same plans.
+   * Returns the parts of the other flights with this reference. Flights that were filed otherwise,
+   * or concurrently, may share plans.
    */
   private Set<PlanId> findSharedParts(List<PlanAnswer> admittedParts) {
     Set<PlanId> ownIds = admittedParts.stream().map(PlanAnswer::id).collect(Collectors.toSet());
@@ -220,18 +255,25 @@ final class SplitFlight {
                 !getPartIds(part).isEmpty()
                     && !getPartIds(part).equals(first.options().annotations().flightParts()))
             .map(PlanAnswer::id);
+    List<ListedPlan> plans = client.findPlansWithContent(first.operator(), first.reference());
+    Stream<PlanId> namedElsewhere =
+        plans.stream()
+            .filter(listed -> Boolean.TRUE.equals(listed.active()))
+            .map(listed ->
+                FlightParts.listPartIds(listed.id(), Objects.requireNonNull(listed.plan())))
+            .filter(ids -> !ids.equals(first.options().annotations().flightParts()))
+            .flatMap(List::stream);
     Stream<PlanId> continuedElsewhere =
-        SavedFlights.groupParts(
-                client.findPlansWithContent(first.operator(), first.reference()),
-                client.getAirspace())
-            .stream()
+        SavedFlights.groupParts(plans, client.getAirspace()).stream()
             .filter(group -> group.stream().anyMatch(part -> !ownIds.contains(part.id())))
             .flatMap(group -> group.stream().map(ListedPlan::id));
-    return Stream.concat(linkedElsewhere, continuedElsewhere).collect(Collectors.toSet());
+    return Stream.of(linkedElsewhere, namedElsewhere, continuedElsewhere)
+        .flatMap(Function.identity())
+        .collect(Collectors.toSet());
   }
 
   private static List<PlanId> getPartIds(PlanAnswer part) {
-    return FlightParts.listPartIds(part.id(), Objects.requireNonNull(part.plan()));
+    return part.plan() instanceof Plan plan ? FlightParts.listPartIds(part.id(), plan) : List.of();
   }
 
   private static Report reportActiveParts(Report failure, String cause) {

@@ -107,7 +107,7 @@ class AirborneClusterTest {
   void exitPassesOtherPartsOfItsClosureAndNoOtherFreeze() {
     Plan flight = createFlight("acme", "a", 36, -120, 600);
     Amendments amendments = createAmendments(submitAdmitted(acme, flight), flight);
-    Window window = createWindow(-60, 3600);
+    Window window = Window.createOpenEnded(createWindow(-60, 0).startNanos());
     Map.of("fire (1/2)", 36.0, "fire (2/2)", 36.01, "parade (2/2)", 36.02)
         .forEach((reference, latitude) ->
             submitAdmitted(

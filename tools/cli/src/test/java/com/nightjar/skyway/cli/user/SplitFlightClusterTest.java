@@ -8,9 +8,11 @@ import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -283,6 +285,53 @@ class SplitFlightClusterTest {
             .shiftFlight("early", Duration.ofMinutes(-11)));
 
     runAllWithdrawals(parts.getLast());
+  }
+
+  @Test
+  void extensionIsFlightOfItsOwnAndBooksOnce() throws IOException {
+    List<Plan> parts = createParts(43, 1800, 3, false);
+    assertThat(runSubmit(parts.subList(0, 2)).exitCode()).isZero();
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    assertThat(runSubmit(parts).exitCode()).isZero();
+
+    cluster.runAs("authority", "close-area", "--at=43,-100", "--start=+90m", "--end=+3h");
+
+    assertThat(clients.listActiveIds(parts.getFirst()))
+        .map(id -> authority.confirmClearance(id).cleared())
+        .containsExactly(true, true, false, false, false);
+  }
+
+  @Test
+  void incompleteFlightKeepsPartThatLaterFlightNames() throws IOException {
+    List<Plan> parts = createParts(44, -60, 2, false);
+    refusePart(parts, 1, ErrorCode.UNAVAILABLE);
+    Plan otherEnd =
+        parts
+            .getLast()
+            .withEffects(
+                createObstacle(parts.getLast(), false).reservations(), List.of(), List.of());
+    FlightParts.linkParts(List.of(parts.getFirst(), otherEnd), authority.getAirspace())
+        .forEach(clients::submitPlan);
+    cluster.runAs("authority", "close-area", "--at=44,-100", "--end=+3h");
+
+    assertThat(runSubmit(parts).exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
+
+    assertThat(clients.listActiveIds(otherEnd)).hasSize(2);
+  }
+
+  @Test
+  void clearanceIgnoresPartsOfEditedPlan() {
+    List<Plan> parts =
+        FlightParts.linkParts(createParts(45, 1800, 2, false), authority.getAirspace());
+    PlanId earlier = clients.submitPlan(createParts(45, 600, 1, false).getFirst()).id();
+    Plan first = parts.getFirst();
+
+    PlanId id =
+        clients
+            .submitPlan(first.withEffects(first.reservations(), List.of(), List.of(earlier)))
+            .id();
+
+    assertThat(authority.confirmClearance(id).cleared()).isTrue();
   }
 
   @Test

@@ -1,7 +1,7 @@
 # The airspace of a drone in the air is given away
 
-Reports: clients 1, rules 2, layout 3, rules 14, flights 2, flights 3, flights 4
-Status: fixed
+Reports: clients 1, rules 2, layout 3, rules 14, flights 2, flights 3, flights 4, flights 6, flights 7
+Status: partly fixed
 
 Independent testers (models) of the clients, the rules and layout changes saw `close-area --withdraw`, `submit --preempt` and
 `operator plans --withdraw` take the later parts of a split flight that had taken off. A flight that was delayed in the air was
@@ -18,13 +18,14 @@ Stored parts lack the field. The commands therefore also look up a flight's othe
 all in one plan or none. If no node can read some shard at all, they go on without that lookup, so that an emergency in a healthy shard
 does not wait. A later part that 0.2.0 saved is then unprotected, as it is against a hand-written withdrawal.
 
-A tester of the first fix found three mistakes, which are fixed. `import` dropped the field. The commands withdrew a part that had become an
-emergency along with its flight. And they missed parts that were saved out of order, or amended under another reference. The node does not
+A tester of the first fix found five mistakes, which are fixed. `import` dropped the field. The commands withdrew a part that had become an
+emergency along with its flight. They missed parts that were saved out of order or amended under another reference, and the second continuation
+of an extended flight of 0.2.0. And they read earlier plans with `latest`, so one in a failed shard stopped them (`WithdrawalOutageTest`). The node does not
 read the other parts, so a hand-written withdrawal must name them all to spare a flight that took off before its `flight_start`.
 
 Tests: `SplitFlightClusterTest.withdrawalsSpareLaterPartsOfStartedFlight`, `nodeSparesLaterPartAndItsAmendment`,
 `closureWithdrawsAllPartsOfUnstartedFlight`, `flightThatIsDelayedInTheAirStaysStarted`, `importedPartsAreLinkedWithoutSubmitCommand`,
-`closureKeepsPartThatBecameEmergency` and `withdrawalsSpareFlightThatTookOffEarlyUnderAnotherReference`.
+`closureKeepsPartThatBecameEmergency`, `withdrawalsSpareBothContinuationsOfUnlinkedFlight` and `withdrawalsSpareFlightThatTookOffEarlyUnderAnotherReference`.
 
 Cost: data format 3, one listing for each withdrawn flight and one read for each earlier plan of it (unmeasured). Where the
 cluster cannot know, a flight counts as started: if it was postponed after its start without taking off, or if it is a postponed later part

@@ -10,4 +10,5 @@ needed, and computes the ids in steps of the read scheduler.
 
 Test: `DelayedFilingTest.waitingRequestsKeepNoCopyForEachDelay`.
 
-Cost: a copy is built once for the lookup and once for its dry run (unmeasured).
+Cost: a copy is built once for the lookup and once for its dry run (unmeasured). Such flights are still slow: in a rerun on
+four busy cores the node survived, but 51 of the 100 requests had no answer within 240 s.

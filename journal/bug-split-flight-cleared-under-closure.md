@@ -1,7 +1,7 @@
 # A split flight is cleared although a later part is frozen or withdrawn
 
 Reports: record 4, flights 10, flights 11
-Status: fixed
+Status: partly fixed
 
 An independent tester (a model) of recorded histories froze and then withdrew the second half of a survey. The clearance of its first part
 stayed `true`, because the node read one plan, and parts had no link.

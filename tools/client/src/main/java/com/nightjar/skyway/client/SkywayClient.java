@@ -228,6 +228,11 @@ public final class SkywayClient implements AutoCloseable {
     return caller.readPlan(id, Consistency.LATEST, sender.createDeadlineNanos());
   }
 
+  /** Like {@link #readPlan}, but from a node's own state, as {@link #findLocalPlans} reads. */
+  public PlanAnswer readLocalPlan(PlanId id) {
+    return caller.sendSingleRoundRead("/v1/plans/" + id + "?consistency=local", PlanAnswer.class);
+  }
+
   /** Returns the plans with these labels, in position order. */
   public List<ListedPlan> findPlans(String operator, String reference) {
     return listings.readPages(

@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanIdentity;
+import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
@@ -59,7 +60,7 @@ final class SavedFlights {
     firstAirspace = airspace;
     EncodedPlan encoded = PlanCodec.encodePlan(plan, airspace);
     for (PlanId id : PlanIdentity.listIds(encoded, airspace)) {
-      PlanAnswer saved = findPlan(id);
+      PlanAnswer saved = findPlan(id, client::readPlan);
       if (saved == null) {
         continue;
       }
@@ -107,9 +108,7 @@ final class SavedFlights {
     try {
       return isListingUnavailable ? null : client.findLocalPlans(operator, reference);
     } catch (RequestException error) {
-      if (error.getCode() != ErrorCode.UNAVAILABLE) {
-        throw error;
-      }
+      requireCode(error, ErrorCode.UNAVAILABLE);
       isListingUnavailable = true;
       return null;
     }
@@ -119,6 +118,7 @@ final class SavedFlights {
   static List<List<ListedPlan>> groupParts(List<ListedPlan> plans, Airspace airspace) {
     List<List<ListedPlan>> groups = new ArrayList<>();
     NavigableMap<String, List<ListedPlan>> openGroups = new TreeMap<>();
+    List<List<ListedPlan>> fullGroups = new ArrayList<>();
     List<ListedPlan> flights =
         plans.stream()
             .filter(listed ->
@@ -137,6 +137,10 @@ final class SavedFlights {
                   openGroups.tailMap(listed.position()).values().stream())
               .filter(parts -> isNextPart(parts, listed, airspace))
               .findFirst()
+              .or(() ->
+                  fullGroups.stream()
+                      .filter(parts -> isSecondContinuation(parts, listed, airspace))
+                      .findFirst())
               .orElseGet(ArrayList::new);
       if (group.isEmpty()) {
         groups.add(group);
@@ -146,6 +150,9 @@ final class SavedFlights {
       group.add(listed);
       if (FlightParts.isFull(getPlan(listed), airspace)) {
         openGroups.put(listed.position(), group);
+        if (group.size() == 1) {
+          fullGroups.add(group);
+        }
       }
     }
     return groups;
@@ -163,6 +170,25 @@ final class SavedFlights {
         && airspace.getEndSlot(getWindow(previous)) - 1 <= airspace.getStartSlot(getWindow(next))
         && (startNanos == null
             || startNanos.equals(getPlan(parts.getFirst()).findFlightStartNanos()));
+  }
+
+  /**
+   * A flight that was submitted again with a later end has two plans after its last common part.
+   */
+  private static boolean isSecondContinuation(
+      List<ListedPlan> parts, ListedPlan next, Airspace airspace) {
+    long startSlot = airspace.getStartSlot(getWindow(next));
+    return getPlan(next).options().annotations().flightStartNanos() == null
+        && parts.stream()
+            .filter(part ->
+                airspace.getEndSlot(getWindow(part)) == startSlot
+                    || airspace.getEndSlot(getWindow(part)) == startSlot + 1)
+            .map(SavedFlights::getPlan)
+            .anyMatch(part ->
+                part.options().annotations().flightParts().isEmpty()
+                    && FlightParts.isFull(part, airspace)
+                    && PlanParts.listCells(part).stream()
+                        .anyMatch(PlanParts.listCells(getPlan(next))::contains));
   }
 
   /** Returns the flights of several parts, by the ids of their active parts or amendments. */
@@ -204,11 +230,18 @@ final class SavedFlights {
       hasStarted |= hasStarted(version.id(), getPlan(version), version.filedAt());
       if (version.replacedBy() == null) {
         activePlanById.put(version.id(), getPlan(version));
-      } else if (client.readPlan(version.id()).current() instanceof PlanId currentId) {
-        PlanAnswer current = client.readPlan(currentId);
-        Plan plan = Objects.requireNonNull(current.plan());
-        activePlanById.put(currentId, plan);
-        hasStarted |= hasStarted(currentId, plan, Objects.requireNonNull(current.filedAt()));
+      } else {
+        try {
+          if (client.readLocalPlan(version.id()).current() instanceof PlanId currentId) {
+            PlanAnswer current = client.readLocalPlan(currentId);
+            Plan plan = Objects.requireNonNull(current.plan());
+            activePlanById.put(currentId, plan);
+            hasStarted |= hasStarted(currentId, plan, Objects.requireNonNull(current.filedAt()));
+          }
+        } catch (RequestException error) {
+          requireCode(error, ErrorCode.UNAVAILABLE);
+          hasStarted = true;
+        }
       }
     }
     // No emergency or constraint is withdrawn only because another part is.
@@ -230,12 +263,20 @@ final class SavedFlights {
     return Objects.requireNonNull(getPlan(flight).findFlightWindow());
   }
 
+  /** A flight counts as started if no node can read one of its earlier plans. */
   private boolean hasStarted(PlanId id, Plan plan, Instant filedAt) {
     FlightStarts starts = new FlightStarts(getUnixNanos(client.readServiceTime()));
     starts.addFlight(id, plan, ChronoUnit.MICROS.between(Instant.EPOCH, filedAt));
     while (starts.findNextTarget() instanceof PlanId targetId) {
-      PlanAnswer target = findPlan(targetId);
-      if (target == null) {
+      PlanAnswer target;
+      try {
+        target = findPlan(targetId, client::readLocalPlan);
+      } catch (RequestException error) {
+        requireCode(error, ErrorCode.UNAVAILABLE);
+        return true;
+      }
+      // If this node only lags, the one that gets the withdrawal still finds the plan.
+      if (target == null || target.plan() == null) {
         starts.skipArchivedTarget();
       } else {
         starts.addTarget(
@@ -246,14 +287,19 @@ final class SavedFlights {
     return starts.hasStarted(id);
   }
 
-  private @Nullable PlanAnswer findPlan(PlanId id) {
+  private static @Nullable PlanAnswer findPlan(PlanId id, Function<PlanId, PlanAnswer> readPlan) {
     try {
-      return client.readPlan(id);
+      return readPlan.apply(id);
     } catch (RequestException error) {
-      if (error.getCode() != ErrorCode.NOT_FOUND && error.getCode() != ErrorCode.ARCHIVED) {
-        throw error;
-      }
+      requireCode(error, ErrorCode.NOT_FOUND, ErrorCode.ARCHIVED);
       return null;
+    }
+  }
+
+  /** Rethrows {@code error} unless it has one of {@code expectedCodes}. */
+  private static void requireCode(RequestException error, ErrorCode... expectedCodes) {
+    if (!List.of(expectedCodes).contains(error.getCode())) {
+      throw error;
     }
   }
 

@@ -12,7 +12,6 @@ import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -135,9 +134,9 @@ final class SplitFlight {
     return reports;
   }
 
-  private static boolean hasEnded(Plan part) {
+  private boolean hasEnded(Plan part) {
     return Objects.requireNonNull(part.findFlightWindow()).getEndSeconds()
-        <= Instant.now().getEpochSecond();
+        <= client.readServiceTime().getEpochSecond();
   }
 
   private static boolean hasFiledPart(List<Report> reports, String startPosition) {

@@ -288,6 +288,22 @@ class SplitFlightClusterTest {
   }
 
   @Test
+  void withdrawalsSpareBothContinuationsOfUnlinkedFlight() throws IOException {
+    List<Plan> parts = createParts(42, -60, 2, false);
+    Plan last = parts.getLast();
+    long startSeconds = last.findFlightWindow().getStartSeconds();
+    Plan shortLast =
+        last.withEffects(
+            Amendments.clipReservations(
+                last.reservations(), Window.ofSeconds(startSeconds, startSeconds + 60)),
+            List.of(),
+            List.of());
+    List.of(parts.getFirst(), shortLast, last).forEach(clients::submitPlan);
+
+    runAllWithdrawals(last);
+  }
+
+  @Test
   void extensionIsFlightOfItsOwnAndBooksOnce() throws IOException {
     List<Plan> parts = createParts(43, 1800, 3, false);
     assertThat(runSubmit(parts.subList(0, 2)).exitCode()).isZero();

@@ -1,8 +1,10 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.server.service.BufferBudget;
 import com.nightjar.skyway.server.service.Sockets;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -62,6 +64,7 @@ public final class GrpcConnections {
     private final Map<Integer, Future<?>> checkByStreamLimit = new HashMap<>();
     private boolean isAuthenticated;
     private int unverifiedCount;
+    private @Nullable UnreadInputMeter meter;
 
     private Connection(Channel channel) {
       this.channel = channel;
@@ -69,6 +72,23 @@ public final class GrpcConnections {
 
     EventExecutor getEventLoop() {
       return channel.eventLoop();
+    }
+
+    /** Charges the connection's unread input to {@code account} from now on. */
+    void setAccount(String account, BufferBudget budget) {
+      if (meter == null) {
+        meter = new UnreadInputMeter(channel, budget.createLease());
+      }
+      meter.setAccount(account);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      int byteCount = ((ByteBuf) message).readableBytes();
+      context.fireChannelRead(message);
+      if (meter != null) {
+        meter.recordInput(byteCount);
+      }
     }
 
     void startVerification() {

@@ -34,6 +34,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private static final int READY_THRESHOLD_BYTES = 32 << 10;
 
   private final GrpcConnections.Connection connection;
+  private final BufferBudget budget;
   private final long timeoutNanos;
   private final int overheadBytes;
   private final BufferBudget.Lease inputLease;
@@ -55,11 +56,12 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       int overheadBytes) {
     super(call);
     this.connection = connection;
+    budget = services.bufferBudget();
     this.overheadBytes = overheadBytes;
     timeoutNanos = services.config().idleTimeout().toNanos();
-    inputLease = services.bufferBudget().createLease();
-    answerLease = services.bufferBudget().createLease();
-    outputLease = services.bufferBudget().createLease();
+    inputLease = budget.createLease();
+    answerLease = budget.createLease();
+    outputLease = budget.createLease();
   }
 
   BufferBudget.Lease getAnswerLease() {
@@ -207,6 +209,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       return false;
     }
     account = RequestContext.getAccount(caller);
+    connection.setAccount(account, budget);
     isAuthenticated = true;
     if (!hasStartedOperation) {
       recordInput(0);

@@ -14,7 +14,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.ssl.ApplicationProtocolNames;
@@ -76,7 +75,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
     HttpDecoderConfig config =
         new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(64 << 10);
     return List.of(
-        new HttpRequestDecoder(config),
+        new ChargedRequestDecoder(config, router.createLease()),
         new Http1Handler(router, timeout),
         new HttpResponseEncoder());
   }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.server.service.Sockets;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -33,6 +34,8 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   private final Router router;
   private final IdleTimeout timeout;
   private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>(0);
+  private final ExchangeBudget pipelineBudget;
+  private long pipelinedFieldBytes;
   private int pipelinedRequestCount;
   private @Nullable Exchange exchange;
   private boolean isReadingPaused;
@@ -43,6 +46,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   Http1Handler(Router router, IdleTimeout timeout) {
     this.router = router;
     this.timeout = timeout;
+    pipelineBudget = new ExchangeBudget(router.createLease(), () -> false);
   }
 
   @Override
@@ -54,6 +58,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     } else {
       pipelinedMessages.add(httpMessage);
       setReadingPaused(context, true);
+      chargeFields(context, httpMessage);
       if (message instanceof HttpRequest && ++pipelinedRequestCount >= MAX_PIPELINE_DEPTH) {
         var _ = context.close();
       }
@@ -85,6 +90,24 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
     pipelinedMessages.forEach(ReferenceCountUtil::release);
     pipelinedMessages.clear();
+    pipelineBudget.releaseBytes();
+  }
+
+  /**
+   * The token of a pipelined request is not checked yet. The charge lasts until the queue is empty.
+   */
+  private void chargeFields(ChannelHandlerContext context, HttpObject message) {
+    if (message instanceof HttpRequest request) {
+      pipelinedFieldBytes += RequestHead.estimateBytes(request.headers().iteratorCharSequence());
+    } else if (message instanceof LastHttpContent last) {
+      pipelinedFieldBytes +=
+          RequestHead.estimateBytes(last.trailingHeaders().iteratorCharSequence());
+    }
+    try {
+      pipelineBudget.reserveRequest(pipelinedFieldBytes);
+    } catch (RequestException _) {
+      Sockets.closeSocket(context.channel());
+    }
   }
 
   private boolean isResponding() {
@@ -143,6 +166,10 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
       receiveMessage(context, message);
     }
     isDraining = false;
+    if (pipelinedMessages.isEmpty()) {
+      pipelinedFieldBytes = 0;
+      pipelineBudget.releaseBytes();
+    }
     if (!isInputShutDown) {
       setReadingPaused(context, !pipelinedMessages.isEmpty() && !isDiscarding());
     } else if (!isResponding()) {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.api.ConflictAnswer;
+import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
@@ -61,12 +62,11 @@ final class AmendmentChain {
     }
     Query.PlanById query = new Query.PlanById(nextId);
     length++;
-    // A replacement is permanent, so only the end of the chain needs a majority's confirmation.
-    return readPlan(query, ReadBound.ofSession(bound.position()))
+    // A replacement is permanent, and so is a cancellation, so only another end of the chain waits
+    // for the bound.
+    return readPlan(query, ReadBound.NONE)
         .thenCompose(result ->
-            bound.mode() == ReadBound.Mode.LATEST && isActive(result.value())
-                ? readPlan(query, bound)
-                : CompletableFuture.completedFuture(result))
+            needsBound(result) ? readPlan(query, bound) : CompletableFuture.completedFuture(result))
         .thenApply(result -> {
           boolean continues = visitPlan(result.value());
           context.requireCurrent(result.isStale() && current != null);
@@ -84,6 +84,22 @@ final class AmendmentChain {
     return result;
   }
 
+  /** Returns whether {@code result} may be different at the bound. */
+  private boolean needsBound(ReadResult<PlanState> result) {
+    DecidedPlan decided = result.value().decided();
+    // A local read accepts an amendment's state at any position that covers the session.
+    boolean isLocal =
+        context.consistency() == Consistency.LOCAL && previous != null && decided != null;
+    return (decided == null || (isActive(result.value()) && continuesFlight(decided)))
+        && (!isLocal || result.through() < context.session());
+  }
+
+  private boolean continuesFlight(DecidedPlan decided) {
+    Plan plan = decided.plan().decodePlan();
+    return (previous == null || !PreemptionPlans.withdrawsTarget(plan, previous))
+        && plan.findEnclosingWindow() != null;
+  }
+
   private static boolean isActive(PlanState state) {
     return state.decided() != null
         && state.decided().verdict().status() == Status.ADMITTED
@@ -95,9 +111,7 @@ final class AmendmentChain {
     if (decided == null || decided.verdict().status() != Status.ADMITTED) {
       return false;
     }
-    Plan plan = decided.plan().decodePlan();
-    if ((previous != null && PreemptionPlans.withdrawsTarget(plan, previous))
-        || plan.findEnclosingWindow() == null) {
+    if (!continuesFlight(decided)) {
       return false;
     }
     previous = decided.plan();

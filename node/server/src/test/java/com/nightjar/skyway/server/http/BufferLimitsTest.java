@@ -11,12 +11,19 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.security.Scope;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -181,6 +188,55 @@ final class BufferLimitsTest {
       startRequest(connection, "POST", GRPC_PATH, null);
 
       assertThat(connection.readEvent()).isEqualTo("1 200 end");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closesHttp1ConnectionsWhoseWaitingHeadsExceedQuota(boolean isPipelined) throws Exception {
+    List<SocketChannel> sockets = new ArrayList<>();
+    try (TestServer insecure = TestServer.startInsecure(Duration.ofMinutes(10));
+        Selector selector = Selector.open()) {
+      var _ = insecure.getReplica().pauseAnswers();
+      String fields = "GET /v1/live HTTP/1.1\r\n" + "a:b\r\n".repeat(5000);
+      byte[] head =
+          (isPipelined ? "GET /v1/state HTTP/1.1\r\n\r\n" + fields + "\r\n" : fields)
+              .getBytes(StandardCharsets.US_ASCII);
+      for (int count = 0; count < 100; count++) {
+        SocketChannel socket =
+            SocketChannel.open(
+                new InetSocketAddress(
+                    InetAddress.getLoopbackAddress(), insecure.getNode().apiPort()));
+        sockets.add(socket);
+        socket.write(ByteBuffer.wrap(head));
+        socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+      }
+
+      // No request is answered, so only a close makes a socket readable.
+      assertThat(selector.select(20_000)).isPositive();
+    } finally {
+      for (SocketChannel socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void closesGrpcConnectionWhoseUnrequestedMessagesExceedQuota() throws Exception {
+    try (Http2TestConnection connection =
+        Http2TestConnection.connectSecurely(server, server.getNode().grpcPort())) {
+      // With an initial window of 0, no result is sent, so each call stops requesting plans.
+      connection.writeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[] {0, 4, 0, 0, 0, 0});
+      connection.writeFrame(Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0, new byte[0]);
+      assertThatIOException()
+          .isThrownBy(() -> {
+            for (int count = 0; count < 200; count++) {
+              startRequest(connection, "POST", "/skyway.v1.Skyway/SubmitPlans", token);
+              for (int frame = 0; frame < 56; frame++) {
+                connection.writeData(streamId, FRAME, false);
+              }
+            }
+          });
     }
   }
 

@@ -1,0 +1,65 @@
+package com.nightjar.skyway.server.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.server.http.TestServer;
+import com.nightjar.skyway.server.security.Caller;
+import java.lang.reflect.Proxy;
+import org.junit.jupiter.api.Test;
+
+final class AmendmentChainTest {
+  @Test
+  @SuppressWarnings("unchecked") // Every query reads one plan.
+  void endsAtCancellationWhoseShardHasStoppedBelowReadPosition() {
+    DecidedPlan flight = decidePlan(TestServer.createFlight("acme", "a", 1), 1);
+    DecidedPlan cancellation = decidePlan(TestServer.createCancellation("acme", flight.getId()), 2);
+    Object replica =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicaService.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("runQuery")) {
+                var handler = (ResponseHandler<ReadResult<PlanState>>) arguments[2];
+                if (arguments[0].equals(new Query.PlanById(flight.getId()))) {
+                  handler.onResult(
+                      new ReadResult<>(9, new PlanState(flight, false, cancellation.getId())));
+                } else if (((ReadBound) arguments[1]).position() <= 3) {
+                  handler.onResult(
+                      new ReadResult<>(3, new PlanState(cancellation, false, null), true, 0));
+                } else {
+                  handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "no majority"));
+                }
+              }
+              return null;
+            });
+
+    assertThat(
+            AmendmentChain.findCurrent(
+                new ReplicaCalls((ReplicaService) replica, TestServer.AIRSPACE, null),
+                new RequestContext(Caller.UNRESTRICTED, 9, Runnable::run, 0),
+                flight.getId(),
+                9))
+        .isCompletedWithValue(null);
+  }
+
+  private static DecidedPlan decidePlan(Plan plan, long position) {
+    return new DecidedPlan(
+        PlanCodec.encodePlan(plan, TestServer.AIRSPACE),
+        position,
+        Verdict.ADMITTED,
+        Evidence.EMPTY);
+  }
+}

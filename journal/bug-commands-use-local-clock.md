@@ -1,6 +1,6 @@
 # On a wrong clock, commands release a drone's airspace or miss flights
 
-Reports: imports 1, imports 2
+Reports: imports 1, imports 2, imports 8
 Status: fixed
 
 An independent tester (a model), area imports, checked [the fix of the console's clock](bug-console-closure-window.md). On a machine whose clock was 20 minutes off, `amend` exited with 0 and
@@ -9,7 +9,7 @@ gave away the cells ahead of a flight in the air. With one an hour fast, `close-
 **Cause.** That fix moved only the options `--start` and `--end` to the cluster's time. The commands and `prepareAmendments` still asked the machine what is past.
 
 **Fix.** `SkywayClient.readServiceTime` is the one source of that time for `amend`, `close-area`, `operator plans`, `submit`, `config airspace` and `prepareAmendments`. It asks only nodes that vote,
-because a recovering node has just its own clock. `import` can run without a cluster, so its relative times stay the machine's.
+because a recovering node has just its own clock: a closure that trusted one began 20 minutes late. `import` can run without a cluster, so its relative times stay the machine's.
 
 **Test.** `ClientClockTest.withdrawsFlightThatFastClockTakesForEnded` and `keepsAirspaceAheadOfAirborneFlight`, whose four cases failed before.
 

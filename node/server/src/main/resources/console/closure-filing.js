@@ -12,6 +12,10 @@ function hasEnded({ end }) {
   return Date.parse(end) <= getServiceMillis();
 }
 
+function getStartMillis({ constraints }) {
+  return Date.parse(constraints?.[0]?.start);
+}
+
 function describeEntry({ id, status, active, plan }, { place, startMillis }) {
   const [freeze] = plan.constraints;
   const createLine = (state, linkLabel) =>
@@ -36,7 +40,9 @@ export class ClosureFiling {
   #request;
   /** The latest plan that is or may be saved. */
   #plan;
-  /** The decided plans with the reference of that plan. */
+  /** The start of each plan that this form has sent, which tells it from others' plans. */
+  #sentStarts = new Set();
+  /** The decided plans of this form with the reference of that plan. */
   #entries = [];
   #isSending = false;
   #sendError;
@@ -100,6 +106,7 @@ export class ClosureFiling {
   }
 
   async #sendPlan(plan) {
+    this.#sentStarts.add(getStartMillis(plan));
     const answer = await postChange("/v1/plans", plan).catch((error) => {
       if (error.isOutcomeUnknown) {
         this.#plan = plan;
@@ -123,9 +130,10 @@ export class ClosureFiling {
       error,
     }));
     if (plan === this.#plan && !this.#isSending) {
-      this.#entries = plans;
+      // Another client's replacement may keep the reference and the start, but comes later.
+      const unmatchedStarts = new Set(this.#sentStarts);
+      this.#entries = plans.filter((entry) => unmatchedStarts.delete(getStartMillis(entry.plan)));
       this.#readError = error;
-      const getStartMillis = ({ constraints }) => Date.parse(constraints[0].start);
       const isDecided = plans.some((entry) => getStartMillis(entry.plan) === getStartMillis(plan));
       if (isDecided && this.#sendError?.isOutcomeUnknown) {
         this.#sendError = undefined;

@@ -175,6 +175,17 @@ class ClientOutcomeTest {
     assertThat(cluster.requests.stream().map(MockCluster.Request::node).distinct()).hasSize(6);
   }
 
+  @Test
+  void readsServiceTimeOnlyFromNodeThatVotes() {
+    cluster.responder =
+        (request, exchange) -> {
+          boolean isVoting = request.node().equals("far-1");
+          String time = isVoting ? "2027-01-01T00:00:00Z" : "2027-01-01T00:20:00Z";
+          writeJson(exchange, 200, Map.of("voting", isVoting, "service_time", time));
+        };
+    assertThat(client.readServiceTime()).isEqualTo("2027-01-01T00:00:00Z");
+  }
+
   private static void assertFailure(ThrowingCallable call, ErrorCode expectedCode) {
     assertThatThrownBy(call).hasFieldOrPropertyWithValue("code", expectedCode);
   }

@@ -31,6 +31,12 @@ final class ClosureGeometry {
       return true;
     }
     if (!lines.stream().allMatch(ClosureGeometry::isClosed)) {
+      if (context.options().polygonRole() == AreaRole.CLOSURE
+          && !hasRouteOptions(context.options())) {
+        throw RequestException.createInvalid(
+            "%s has an open line; close it if it is an area, or pass --speed-mps if it is a flight",
+            path);
+      }
       return false;
     }
     if (hasRouteOptions(context.options())) {
@@ -68,7 +74,7 @@ final class ClosureGeometry {
     }
   }
 
-  private static boolean isClosed(List<LatLng> line) {
+  static boolean isClosed(List<LatLng> line) {
     double lengthMeters =
         IntStream.range(1, line.size())
             .mapToDouble(index -> Shape.measureMeters(line.get(index - 1), line.get(index)))

@@ -62,7 +62,9 @@ final class FreeFormAttributes {
       List.of(
           new Exemption(
               "stroke|fill|marker|icon|style|colou?r",
-              "\\w*width|height|radius|range|top|bottom|vertical|units?"),
+              "\\w*width|height|top|bottom|vertical|units?"),
+          new Exemption("marker|icon|acceptance", "radius|range"),
+          new Exemption("(line|stroke|border)width", "\\w+width"),
           new Exemption(
               "created?|creation|updated?|modified|edit|edited",
               "times?|timestamps?|datetime|dates?|when|from|days?"),

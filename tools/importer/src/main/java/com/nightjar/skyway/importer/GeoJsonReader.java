@@ -5,8 +5,10 @@ import com.nightjar.skyway.model.RequestException;
 import com.uber.h3core.util.LatLng;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +34,7 @@ final class GeoJsonReader {
   private final ImportContext context;
   private final List<Feature> features = new ArrayList<>();
   private final Set<String> checkedRoutePaths = new HashSet<>();
+  private final Map<String, Optional<RequestException>> sizeErrorByPath = new HashMap<>();
   private boolean hasClosures;
 
   GeoJsonReader(ImportContext context) {
@@ -226,7 +229,20 @@ final class GeoJsonReader {
   /** A collection's height or time could only reduce an area, so only its size is refused. */
   private void checkInheritedSize(GeoJsonFeature feature) {
     for (JsonField attributes : feature.listInheritedAttributes()) {
+      sizeErrorByPath
+          .computeIfAbsent(attributes.path(), _ -> findSizeError(attributes))
+          .ifPresent(error -> {
+            throw error;
+          });
+    }
+  }
+
+  private Optional<RequestException> findSizeError(JsonField attributes) {
+    try {
       checkAttributes(attributes, FEATURE_FIELDS, FreeFormAttributes.listQuantitiesExceptSize());
+      return Optional.empty();
+    } catch (RequestException error) {
+      return Optional.of(error);
     }
   }
 

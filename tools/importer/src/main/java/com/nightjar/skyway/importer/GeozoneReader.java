@@ -325,6 +325,8 @@ final class GeozoneReader {
         unit.isPresent() || limits.getFirstField("lowerLimit", "upperLimit").isPresent()
             ? readUnitMeters(unit)
             : 1;
+    // An ED-318 limit without its own unit may also be in metres, so both readings are closed.
+    boolean mayBeMeters = limits.hasField("upper") && !limits.getFirstField(UNIT_NAMES).isPresent();
     return new Limits(
         readHeight(
             limits.getFirstField("lower", "lowerLimit"),
@@ -333,7 +335,7 @@ final class GeozoneReader {
         readHeight(
             limits.getFirstField("upper", "upperLimit"),
             limits.getFirstField("upperReference", "upperVerticalReference"),
-            unitMeters));
+            mayBeMeters ? 1 : unitMeters));
   }
 
   private static double readUnitMeters(JsonField unit) {

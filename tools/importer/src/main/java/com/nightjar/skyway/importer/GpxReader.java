@@ -61,18 +61,33 @@ final class GpxReader {
       return Optional.empty();
     }
     if (context.isFootprintOnly()) {
-      List<List<LatLng>> rings = List.of(points.stream().map(GpxReader::readLocation).toList());
-      ClosureGeometry.requireClosedLines(route.path(), rings);
-      Volume volume =
-          new Volume(
-              Polygons.createPolygon(route.path(), rings, context),
-              null,
-              null,
-              List.of(Period.PERMANENT));
-      return Optional.of(
-          new Feature.Area(route.readName("area"), AreaRole.CLOSURE, List.of(volume), ""));
+      return Optional.of(readArea(route, segments));
     }
     return Optional.of(readRoute(route, segments, points));
+  }
+
+  /** Each closed segment is an outline, and the others form one together. */
+  private Feature readArea(XmlElement route, List<List<XmlElement>> segments) {
+    List<List<LatLng>> rings = new ArrayList<>();
+    List<LatLng> joinedLine = new ArrayList<>();
+    for (List<XmlElement> segment : segments) {
+      List<LatLng> line = segment.stream().map(GpxReader::readLocation).toList();
+      if (ClosureGeometry.isClosed(line)) {
+        rings.add(line);
+      } else {
+        joinedLine.addAll(line);
+      }
+    }
+    if (!joinedLine.isEmpty()) {
+      rings.add(joinedLine);
+    }
+    ClosureGeometry.requireClosedLines(route.path(), rings);
+    List<Volume> volumes =
+        rings.stream()
+            .map(ring -> Polygons.createPolygon(route.path(), List.of(ring), context))
+            .map(shape -> new Volume(shape, null, null, List.of(Period.PERMANENT)))
+            .toList();
+    return new Feature.Area(route.readName("area"), AreaRole.CLOSURE, volumes, "");
   }
 
   private Feature readRoute(

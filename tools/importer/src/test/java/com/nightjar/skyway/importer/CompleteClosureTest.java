@@ -9,12 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.RequestException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -178,7 +183,9 @@ class CompleteClosureTest {
     String limits = "{'lower':100,'lowerReference':'AGL','upper':250,'upperReference':'AGL'}";
     String zone = createFeature("'type':'PROHIBITED'%s", "Polygon", "[" + DISTANT_RING + "]%s");
     String nestedZone = zone.formatted(",'verticalLayer':" + limits, "");
-    List<Plan> expected = importFeatures(nestedZone.replace("'lower'", "'uom':'ft','lower'"));
+    // The limits may also have ED-318's default unit, and 250 m are 820 ft.
+    List<Plan> expected =
+        importFeatures(nestedZone.replace("'lower'", "'uom':'ft','lower'").replace("250", "820"));
     for (String document :
         List.of(
             zone.formatted(",'uom':'ft','verticalLayer':" + limits, ""),
@@ -209,6 +216,80 @@ class CompleteClosureTest {
   @Test
   void closesAZoneWhoseNameHasAnUnpairedSurrogate() throws IOException {
     assertThat(importFeatures(VALID_ZONE, VALID_ZONE.replace("valid", "cut \\ud83d"))).hasSize(2);
+  }
+
+  @Test
+  void reportsPointWithRadiusInItsStyle() throws IOException {
+    assertOnlyValidZoneIsClosed(
+        importFeatures(
+            VALID_ZONE, createFeature("'style':{'radius':9000}", "Point", "[7.05,46.05]")));
+  }
+
+  @Test
+  void coversEachClosedSegmentOfTrack() throws IOException {
+    String corner = "<trkpt lat='%s' lon='%s'/>";
+    List<String> segments =
+        Stream.of(
+                new double[] {46, 7, 0.03},
+                new double[] {46.06, 7.03, 0.003},
+                new double[] {45.96, 7.01, 0.003})
+            .map(square ->
+                Stream.of(
+                        List.of(-1, -1),
+                        List.of(-1, 1),
+                        List.of(1, 1),
+                        List.of(1, -1),
+                        List.of(-1, -1))
+                    .map(signs ->
+                        corner.formatted(
+                            square[0] + signs.getFirst() * square[2],
+                            square[1] + signs.getLast() * square[2]))
+                    .collect(Collectors.joining("", "<trkseg>", "</trkseg>")))
+            .toList();
+    String document = "<gpx xmlns='http://www.topografix.com/GPX/1/1'><trk>%s</trk></gpx>";
+    assertThat(coverAreas(document.formatted(String.join("", segments))))
+        .isEqualTo(coverAreas(document.formatted(String.join("</trk><trk>", segments))));
+  }
+
+  @Test
+  void reportsOpenLineAmongStatedClosures() throws IOException {
+    fixture.polygonRole = AreaRole.CLOSURE;
+    fixture.start = NOW;
+    fixture.end = NOW.plusSeconds(600);
+    fixture.groundMeters = 0.0;
+    assertOnlyValidZoneIsClosed(
+        importFeatures(
+            VALID_ZONE,
+            createFeature(
+                "", "LineString", "[[8,46,50],[8.01,46,50],[8.01,46.01,50],[8,46.01,50]]")));
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void checksAttributesOfCollectionOnce() {
+    String attributes =
+        LongStream.range(0, 10_000).mapToObj("'q%d':1"::formatted).collect(Collectors.joining(","));
+    String features = String.join(",", Collections.nCopies(10_000, "{'type':'Point'}"));
+    String document = "{'type':'FeatureCollection','properties':{%s},'features':[%s]}";
+    fixture.polygonRole = AreaRole.RESERVATION;
+    assertThatThrownBy(() -> importJson(document.formatted(attributes, features)))
+        .isInstanceOf(RequestException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"linewidth", "acceptance_radius"})
+  void acceptsRouteAndWaypointWithHarmlessSize(String name) throws IOException {
+    fixture.start = NOW;
+    fixture.altitudeMeters = 50.0;
+    fixture.speed = 10.0;
+    String properties = "'%s':5".formatted(name);
+    assertThat(
+            importFeatures(
+                createFeature(
+                    name.equals("linewidth") ? properties : "", "LineString", "[[8,46],[8.01,46]]"),
+                createFeature(properties, "Point", "[8,46]")))
+        .hasSize(1);
+    assertThat(fixture.warnings).noneMatch(warning -> warning.contains("NOT CLOSED"));
   }
 
   private void assertOnlyValidZoneIsClosed(List<Plan> plans) {

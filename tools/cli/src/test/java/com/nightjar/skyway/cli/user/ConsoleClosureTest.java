@@ -152,6 +152,16 @@ final class ConsoleClosureTest {
   }
 
   @Test
+  void noticesWithdrawalUnderReferenceOfClosure() throws Exception {
+    closeArea("fire", "Freeze of 37 cells");
+    waitForFiling();
+    PlanId id = listClosures(Instant.now()).getFirst().plan();
+    String reference = fixture.getClient("authority").readPlan(id).plan().reference();
+    fixture.submitPlan("authority", reference, ADMITTED, formatTarget(id));
+    assertThat(browser.waitForText("#closure-outcome", "Withdrawn:")).doesNotContain("Closed:");
+  }
+
+  @Test
   void saysThatAnotherClosureRemains() throws Exception {
     String freeze = "\"freeze\", \"cells\": [\"%s\"]".formatted(Cells.formatCell(cell));
     fixture.submitPlan("authority", "flood", ADMITTED, formatConstraint(freeze));

@@ -1,0 +1,22 @@
+# The importer's fixes left areas open, stalled a conversion and refused routes
+
+Reports: imports 3, imports 5, imports 6, imports 7, imports 9, imports 10
+Status: partly fixed
+
+An independent tester (a model), area imports, checked the importer's fixes. Those fixes had caused all of these but 10.
+
+| report | how it showed | cause and fix |
+|---|---|---|
+| 5 | A zone closed two of its four layers. | An ED-318 limit without a unit inherited feet, but metres are its default. The lower limit now takes the inherited unit and the upper one metres, which covers both readings. |
+| 9 | `--area` left the middle of a GPX track open. | Closed segments were joined into one ring. Each is now an outline. |
+| 6 | A point with `style.radius` closed one cell. | `style` exempted the word `radius`. Only `marker`, `icon` and `acceptance` do now. |
+| 10 | An open outline under `--polygons closure` became a flight without a message. | It is now reported, unless an option of routes is given. |
+| 3 | A conversion of 64 KiB took 27 s. | Each feature checked its collection's attributes again. The result is now kept. |
+| 7 | `linewidth` and `acceptance_radius` were refused as sizes. | They are exempt. |
+
+**Open.** Three files of report 7 hold too much or are refused. A copter's `.waypoints` with a take-off pitch is covered as a fixed wing too. F3548 volumes that are each wrapped in an array's
+element become separate flights. F3548 `extents` beside a centre line are refused. Each is the safe side of a fix whose bug held or closed too little, so those fixes stay. No other was tried.
+
+**Test.** Six methods of `CompleteClosureTest` failed before. `lab/known-bugs/run.py import-fixes-left-gaps` shows the rest.
+
+**Cost.** A zone in feet whose unit stands outside its limits closes more layers than it needs.

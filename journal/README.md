@@ -1,7 +1,8 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed. The figures are those of the
-time; the [manual](../README.md#documentation) describes today's product.
+time; the [manual](../README.md#documentation) describes today's product. Each `bug-NAME.md` records a bug: its finder, cause, fix, test and cost.
+Its `Reports` line names each report by its tester's area and number; `known` marks one from this journal. `grep -L 'Status: fixed' bug-*` lists the open ones.
 
 | area | entry | question |
 |---|---|---|

@@ -4,7 +4,9 @@
 Control: no dismissal.
 """
 
-from local_cluster import *
+import time
+
+from local_cluster import Cluster, IS_CONTROL, require, run_reproduction
 from quarantine_setup import AIRSPACE, create_quarantined_plan
 
 

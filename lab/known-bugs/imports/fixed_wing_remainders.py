@@ -5,7 +5,16 @@
 2. A wait of 600 s under a word that no list has is only warned of. Control: the word "wartezeit".
 """
 
-from import_harness import *
+from import_harness import (
+    check_position,
+    create_feature,
+    create_item,
+    create_waypoint_file,
+    format_time,
+    import_file,
+    offset_point,
+    run_checks,
+)
 
 HOME = (32.7775, -96.797)
 TURN_POINT = offset_point(HOME, 3000)

@@ -1,7 +1,17 @@
 #!/usr/bin/env python3
 """Flight files that 3a0da642 imports as one plan with exit code 0. Control: each file without its trigger."""
 
-from import_harness import *
+from import_harness import (
+    create_collection,
+    create_feature,
+    create_item,
+    create_waypoint_file,
+    format_time,
+    import_file,
+    offset_point,
+    parse_seconds,
+    run_checks,
+)
 
 HOME = (32.7775, -96.797)
 LINE = [list(HOME)[::-1], list(offset_point(HOME, 150))[::-1]]

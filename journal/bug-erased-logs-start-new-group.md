@@ -14,3 +14,5 @@ The list of all paths to a first start showed one more: a shard whose data direc
 run, and a starting node asks its peers. That needs a running node of another shard, because a first start does not wait for other shards.
 
 `LostLogTest` and `WitnessTest.makesNoFirstStartAfterDataWasSetAside` show it. The cost is one more file sync at a directory's first start.
+
+The commands for stopped clusters made the same mistake, and now need witnesses beside any store beyond the origin (`ClusterBuilderTest`).

@@ -12,7 +12,7 @@ The command now stores the incarnations of the first majority in `layout-change.
 every member answers without a promise, and only if a latest read shows no handover. That read alone would not suffice: a second start before the handover
 reuses the ballots of the first, whose entries a missing member still holds.
 
-`FounderSelectorTest` shows it.
+`FounderSelectorTest` shows it. In the tester's schedule the group now waits, also once the third node is back, because only that disk has voted in it (known 2).
 
 If founders restart before their group has run while a member is down, or a run from another cluster directory must start a group, the change now waits for
 every member. It can still be aborted and repeated.

@@ -130,15 +130,21 @@ public final class StoppedCluster implements History, Closeable {
 
   private void openShard(int shard) throws IOException {
     List<DataDirectory> directories = lockDirectories(shard);
-    long requiredPosition = cluster.getOrigin(cluster.getLayouts().current()).position();
+    long originPosition = cluster.getOrigin(cluster.getLayouts().current()).position();
+    long requiredPosition = originPosition;
     List<LogInspector> logs = new ArrayList<>();
     for (DataDirectory directory : directories) {
       logs.add(inspectLog(directory));
       requiredPosition = Math.max(requiredPosition, logs.getLast().getRequiredPosition());
     }
-    requireWitnesses(shard, logs);
+    if (logs.stream().anyMatch(LogInspector::hasPromise)) {
+      requireWitnesses(shard, logs);
+    }
     for (int partition : cluster.getShardMap().listShardPartitions(shard)) {
       stores.add(openHighestStore(directories, partition, requiredPosition));
+      if (stores.getLast().getDurableAppendPosition() > originPosition) {
+        requireWitnesses(shard, logs);
+      }
     }
   }
 
@@ -150,7 +156,7 @@ public final class StoppedCluster implements History, Closeable {
     for (DataDirectory directory : directories) {
       if (Files.exists(directory.getStoreDirectory(partition))) {
         try (DiskPlanStore store = directory.openStore(partition, _ -> {})) {
-          if (store.getDurableThrough() > bestThrough) {
+          if (store.getDurableThrough() > bestThrough && store.getDivergence().isEmpty()) {
             bestThrough = store.getDurableThrough();
             bestDirectory = directory;
           }
@@ -213,7 +219,7 @@ public final class StoppedCluster implements History, Closeable {
   private void requireWitnesses(int shard, List<LogInspector> logs) throws IOException {
     long witnessCount = logs.stream().filter(LogInspector::isWitness).count();
     int requiredCount = Math.ceilDiv(cluster.getTopology().regions().size(), 2);
-    if (witnessCount < requiredCount && logs.stream().anyMatch(LogInspector::hasPromise)) {
+    if (witnessCount < requiredCount) {
       throw new IOException(
           "acknowledged plans may be missing: %d logs of shard %d have completed a recovery since they were empty, expected at least %d"
               .formatted(witnessCount, shard, requiredCount));

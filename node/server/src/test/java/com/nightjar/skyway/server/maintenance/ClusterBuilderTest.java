@@ -107,6 +107,26 @@ class ClusterBuilderTest {
   }
 
   @Test
+  void stoppedClusterNeedsLogsBesideAdvancedStoreAndIgnoresDivergedOne() throws Exception {
+    ClusterDirectory cluster = buildCluster(3, 1, history);
+    Topology.Node node = cluster.getTopology().nodes().getFirst();
+    try (DataDirectory data = openDataDirectory(cluster, node);
+        DiskPlanStore store = data.openStore(0, _ -> {})) {
+      store.advanceThrough(history.getThrough() + 1);
+    }
+    assertThatThrownBy(() -> new StoppedCluster(cluster, dataRoot).close())
+        .hasMessageContaining("acknowledged plans may be missing");
+
+    try (DataDirectory data = openDataDirectory(cluster, node);
+        DiskPlanStore store = data.openStore(0, _ -> {})) {
+      store.markDiverged("diverged");
+    }
+    try (StoppedCluster stopped = new StoppedCluster(cluster, dataRoot)) {
+      assertThat(stopped.getThrough()).isEqualTo(history.getThrough());
+    }
+  }
+
+  @Test
   void damagedBackupLeavesNoOutput() throws Exception {
     Path file = directory.resolve("backup");
     BackupFile.writeFile(file, history);

@@ -1190,6 +1190,7 @@ components:
         lag_micros: {type: integer, format: int64, description: "How far through is behind the node's clock."}
         verdict_latency: {type: object, description: Diagnostics whose fields may change.}
         waiting_request_count: {type: integer}
+        disk_level: {type: string, enum: [normal, full, exhausted], description: Which new plans the node's own disk has space for.}
         replication: {type: object, description: Diagnostics whose fields may change.}
         engine: {type: object, description: Diagnostics whose fields may change.}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.service;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import java.time.Instant;
@@ -28,6 +29,7 @@ public record StatusAnswer(
     @Nullable Long lagMicros,
     long configurationVersion,
     int waitingRequestCount,
+    MemoryLevel diskLevel,
     ReplicationStatus replication,
     EngineStatistics engine,
     Map<String, Long> counters,
@@ -53,6 +55,7 @@ public record StatusAnswer(
         status.through() == Positions.ORIGIN ? null : Long.valueOf(Math.max(0, lagMicros)),
         configurationVersion,
         status.waitingRequestCount(),
+        status.memory().ownDiskLevel(),
         status.replication(),
         status.engine(),
         status.counters(),

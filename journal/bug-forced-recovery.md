@@ -21,3 +21,6 @@ that restarts before it votes needs f + 1 voters, or another forced start. The o
 
 `ForcedQuorumTest` shows all of it; known 15 was reproduced only there. Frames have a new mask and flag. A disk that missed a forced recovery now always needs the
 documented new directory, unless it ends at or below the origin. A store without a log is not a witness, so only the digests check it.
+
+The first version only made a superseded member ignore frames. A second tester showed that its own frames still carried incarnations that sent a voter back into recovery, and kept it from
+being suspended. It now sends nothing, and members ignore a witness of a lower epoch.

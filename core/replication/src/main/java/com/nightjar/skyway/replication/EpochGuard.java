@@ -4,8 +4,8 @@ import java.util.List;
 
 /**
  * Keeps a disk out of a history that a forced recovery has continued without it. Such a disk is
- * <i>superseded</i>: it may hold entries that the group has lost. Its member ignores all frames, so
- * that the disk stays as it is and no peer copies from it.
+ * <i>superseded</i>: it may hold entries that the group has lost. Its member ignores all frames and
+ * sends none, so that the disk stays as it is and affects no peer.
  */
 final class EpochGuard {
   private final MemberState member;
@@ -20,6 +20,10 @@ final class EpochGuard {
   boolean acceptFrame(int peer, Frame frame) {
     long ownEpoch = findOwnEpoch();
     long frameEpoch = findEpoch(frame);
+    if (frameEpoch < ownEpoch && frame.report().recovery().isWitness()) {
+      // The sender adopts the epoch from this member's frames, unless it is superseded.
+      return false;
+    }
     if (frameEpoch > ownEpoch && member.isWitness) {
       // Only the forced member's frames show an inclusion, so a later frame can reverse this.
       member.isSuperseded =

@@ -166,6 +166,9 @@ final class GroupReplicator implements Replicator {
   public void flushOutput() {
     requireStarted(true, "flushOutput");
     clock.updateNow();
+    if (member.isSuperseded) {
+      return;
+    }
     synchronizer.steerClocks();
     suspensions.suspendSilentPeers();
     if (clock.getNowMicros() - lagsRefreshedAtMicros >= Timing.LAG_REFRESH_INTERVAL_MICROS) {
@@ -198,6 +201,9 @@ final class GroupReplicator implements Replicator {
   public void sendDueFrames() {
     requireStarted(true, "sendDueFrames");
     clock.updateNow();
+    if (member.isSuperseded) {
+      return;
+    }
     ownLeader.advanceWatermark();
     sender.sendDueFrames();
     publishChanges();

@@ -95,6 +95,30 @@ class ForcedQuorumTest {
     group.verifyConvergence();
   }
 
+  @Test
+  void supersededDiskNeitherInterruptsVotersNorPreventsItsSuspension() {
+    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    group.appendIntervalMicros = 0;
+    group.runFor(2 * SECOND_MICROS);
+    group.getMember(0).crashProcess();
+    // Only member 2 learns of these incarnations.
+    for (int count = 0; count < 4; count++) {
+      group.getMember(1).restartProcess();
+      group.runFor(SECOND_MICROS);
+    }
+    group.members.forEach(SimulatedMember::crashProcess);
+    group.getMember(0).startProcess(true);
+    group.getMember(1).restartProcess(new SimulatedDisk());
+    group.verifyConvergence();
+
+    group.getMember(2).startProcess();
+    group.runFor(35 * SECOND_MICROS);
+
+    assertThat(group.members).map(SimulatedMember::isVoting).containsExactly(true, true, false);
+    assertThat(group.getMember(0).replicator.getStatus().recovery().suspendedMembers())
+        .containsExactly("m2");
+  }
+
   /** Returns a stopped group in which only the first {@code survivorCount} members have disks. */
   private static SimulatedGroup stopAndErase(int memberCount, int survivorCount) {
     SimulatedGroup group = SimulatedGroup.startGroup(memberCount);

@@ -13,7 +13,9 @@ Each node now copies its layouts into its cluster directory. Where that is read-
 For a machine that is rebuilt from its original files, members offer their layouts to absent members, and a starting node waits while an unknown generation
 connects. docs/protocol.md lists every path to a first start with its proof.
 
-`LayoutFaultClusterTest` has a test for each of the three mechanisms.
+A second tester rebuilt a whole shard after a split. The other shard connected without an offer, and the first start followed after 30 s. Such connections now rule it out.
+
+`LayoutFaultClusterTest` has a test for each mechanism.
 
 A start beside no running majority takes 1 s longer. The peer protocol has a new document, and the systemd unit a writable directory. Members poll each absent
 member twice a second; that cost was not measured. A node with only its original files that is also cut off from all added nodes sees exactly what a new

@@ -20,7 +20,8 @@ restarts on intact, old or empty disks, found no violation. Letting *any* empty 
 that restarts before it votes needs f + 1 voters, or another forced start. The other rules were not modelled.
 
 `ForcedQuorumTest` shows all of it; known 15 was reproduced only there. Frames have a new mask and flag. A disk that missed a forced recovery now always needs the
-documented new directory, unless it ends at or below the origin. A store without a log is not a witness, so only the digests check it.
+documented new directory, unless it ends at or below the origin. A store without a log has no epoch, so only the digests check it.
 
 The first version only made a superseded member ignore frames. A second tester showed that its own frames still carried incarnations that sent a voter back into recovery, and kept it from
 being suspended. It now sends nothing, and members ignore a witness of a lower epoch.
+That tester also made an empty member copy a superseded disk while the voters were paused. Such a copy is now superseded too.

@@ -18,13 +18,14 @@ final class EpochGuard {
 
   /** Returns whether the member may act on {@code frame}. */
   boolean acceptFrame(int peer, Frame frame) {
-    long ownEpoch = findOwnEpoch();
+    long ownBallot = findOwnBallot();
+    long ownEpoch = Ballots.getEpoch(ownBallot);
     long frameEpoch = findEpoch(frame);
     if (frameEpoch < ownEpoch && frame.report().recovery().isWitness()) {
       // The sender adopts the epoch from this member's frames, unless it is superseded.
       return false;
     }
-    if (frameEpoch > ownEpoch && member.isWitness) {
+    if (frameEpoch > ownEpoch && ownBallot != 0) {
       // Only the forced member's frames show an inclusion, so a later frame can reverse this.
       member.isSuperseded =
           !isIncluded(frame) && !(frameEpoch == ownEpoch + 1 && endsAtOrigin(frame));
@@ -48,12 +49,12 @@ final class EpochGuard {
     return position <= frame.report().originPosition();
   }
 
-  private long findOwnEpoch() {
+  private long findOwnBallot() {
     long ballot = 0;
     for (StreamReplica stream : streams) {
       ballot = Math.max(ballot, stream.getPromisedBallot());
     }
-    return Ballots.getEpoch(ballot);
+    return ballot;
   }
 
   private static long findEpoch(Frame frame) {

@@ -178,6 +178,12 @@ final class Recovery {
         && !holdsData(member.createRecoveryReport(), member.releasedPosition)) {
       return Optional.of(RecoveryMessage.NO_SURVIVOR);
     }
+    // Such a member may have fetched entries, and would be superseded.
+    for (int peer : MemberMasks.listMembers(missingMask)) {
+      if (clock.getNowMicros() - peers.getLink(peer).getReceivedAtMicros() < FORCED_DELAY_MICROS) {
+        return Optional.of(RecoveryMessage.PENDING_ANSWER);
+      }
+    }
     int rewindMask = 0;
     for (Answer answer : listAnswers(answer -> answer.link.getReport().recovery().needsRewind())) {
       rewindMask = MemberMasks.addMember(rewindMask, answer.link.peer);

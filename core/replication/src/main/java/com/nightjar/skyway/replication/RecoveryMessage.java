@@ -8,6 +8,8 @@ final class RecoveryMessage {
   static final String CATCHING_UP = "catching up with their logs";
   static final String DIFFERENT_CLOCKS =
       "too few of their clocks agree: correct the clocks, or start the missing nodes";
+  static final String PENDING_ANSWER =
+      "--force-recovery waits for the answer of a missing node that is running";
   static final String NO_SURVIVOR =
       "none of them holds data, so --force-recovery waits: start the missing nodes";
   static final String SUPERSEDED =

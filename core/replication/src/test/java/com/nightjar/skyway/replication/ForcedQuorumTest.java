@@ -119,6 +119,22 @@ class ForcedQuorumTest {
         .containsExactly("m2");
   }
 
+  @Test
+  void emptyMemberThatCopiedSupersededDiskStaysOut() {
+    SimulatedGroup group = SimulatedGroup.startGroup(5);
+    group.members.forEach(SimulatedMember::crashProcess);
+    List<SimulatedMember> forced = group.members.subList(0, 3);
+    forced.forEach(member -> member.startProcess(true));
+    group.verifyConvergence();
+
+    forced.forEach(member -> member.pauseProcess(3 * SECOND_MICROS));
+    group.runFor(SECOND_MICROS);
+    group.getMember(3).restartProcess(new SimulatedDisk());
+    group.getMember(4).startProcess();
+
+    requireWaiting(group, group.members.subList(3, 5), "start the node with a new one");
+  }
+
   /** Returns a stopped group in which only the first {@code survivorCount} members have disks. */
   private static SimulatedGroup stopAndErase(int memberCount, int survivorCount) {
     SimulatedGroup group = SimulatedGroup.startGroup(memberCount);

@@ -84,16 +84,31 @@ final class LayoutFaultClusterTest {
     DurableFiles.copyDirectory(copy, directory.resolve("original"));
     assertThat(submitFlight("first")).isEqualTo(PlanStatus.ADMITTED);
     addRegions(0, Map.of(NEW_NODES, this::startAddedNodes));
-    cluster.getProcess(firstName).killProcess();
-    Directories.deleteTree(cluster.getDataDirectory(firstName));
-    Directories.deleteTree(copy);
-    Files.move(directory.resolve("original"), copy);
-
-    cluster.startNode(firstName);
+    rebuildFirstNode(copy);
     assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation())
         .isEqualTo(1);
     cluster.waitUntilHealthy();
     assertThat(submitFlight("rival")).isEqualTo(PlanStatus.EXCLUDED);
+  }
+
+  @Test
+  void rebuiltShardMakesNoFirstStartBesideAddedShard() throws Exception {
+    Path copy = directory.resolve("cluster-" + firstName);
+    DurableFiles.copyDirectory(copy, directory.resolve("original"));
+    cluster.runLayoutCommand(
+        0,
+        Map.of(NEW_NODES, () -> cluster.startNode(cluster.getName(0, 1))),
+        "layout",
+        "change",
+        "--topology",
+        cluster.writeTopology(2, 0));
+    rebuildFirstNode(copy);
+
+    RecoveryAnswer recovery;
+    do {
+      recovery = readFirstAnswer("/v1/recovery", RecoveryAnswer.class);
+      assertThat(recovery.voting()).isFalse();
+    } while (!recovery.detail().contains("restore a backup"));
   }
 
   @Test
@@ -152,6 +167,15 @@ final class LayoutFaultClusterTest {
     runCommand("layout", "change", "--partitions", 1);
     assertThat(readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation())
         .isEqualTo(2);
+  }
+
+  /** Restarts the node without data, and with the files in "original" as {@code copy}. */
+  private void rebuildFirstNode(Path copy) throws IOException {
+    cluster.getProcess(firstName).killProcess();
+    Directories.deleteTree(cluster.getDataDirectory(firstName));
+    Directories.deleteTree(copy);
+    Files.move(directory.resolve("original"), copy);
+    cluster.startNode(firstName);
   }
 
   private String runCommand(Object... words) throws IOException {

@@ -75,6 +75,7 @@ final class LayoutManager {
   private final NodeLayoutCopy layoutCopy;
   private volatile long unknownGenerationNanos = System.nanoTime();
   private volatile ClusterLayouts layouts;
+  private boolean hasUnknownGeneration;
   private @Nullable UUID drainingSuccessorId;
   private long lastIncompleteNanos = System.nanoTime();
 
@@ -142,7 +143,9 @@ final class LayoutManager {
     unknownGenerationNanos = startNanos;
     try {
       while (System.nanoTime() - unknownGenerationNanos < OFFER_WAIT.toNanos()
-          && System.nanoTime() - startNanos < MAX_OFFER_WAIT.toNanos()) {
+          && !hasUnknownGeneration) {
+        // Nodes of other shards connect, but make no offer.
+        hasUnknownGeneration = System.nanoTime() - startNanos >= MAX_OFFER_WAIT.toNanos();
         Thread.sleep(OFFER_WAIT.dividedBy(10));
       }
     } catch (InterruptedException _) {
@@ -160,7 +163,9 @@ final class LayoutManager {
   /** Starts the replicas and the periodic check. */
   void startReplicas() {
     boolean hasShardRun = findFirstShard().filter(startedShards.listShards()::contains).isPresent();
-    submitTask(() -> generations.startReplicas(hasShardRun || layouts.hasChanged())).join();
+    submitTask(() ->
+            generations.startReplicas(hasShardRun || hasUnknownGeneration || layouts.hasChanged()))
+        .join();
     var _ =
         thread.scheduleWithFixedDelay(
             () -> runGuarded(this::checkLayouts),

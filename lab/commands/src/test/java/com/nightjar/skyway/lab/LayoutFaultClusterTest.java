@@ -17,6 +17,7 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
@@ -109,6 +110,30 @@ final class LayoutFaultClusterTest {
       recovery = readFirstAnswer("/v1/recovery", RecoveryAnswer.class);
       assertThat(recovery.voting()).isFalse();
     } while (!recovery.detail().contains("restore a backup"));
+  }
+
+  @Test
+  void nodeThatMissedChangeKeepsOldDataUntilItHasNewCopy() throws Exception {
+    addRegions(0, Map.of(NEW_NODES, this::startAddedNodes));
+    Path oldData =
+        new NodeDirectory(cluster.getDataDirectory(firstName))
+            .getGenerationPath(
+                ClusterDirectory.open(cluster.clusterDirectory).getLayouts().current());
+    cluster.getProcess(firstName).killProcess();
+    runCommand("layout", "change", "--partitions", 1);
+    cluster.stopAllNodes();
+    for (int region : List.of(1, 2)) {
+      Directories.deleteTree(cluster.getDataDirectory(cluster.getName(region, 0)));
+    }
+
+    startAddedNodes();
+    cluster.startNode(firstName);
+    while (readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation() < 2) {
+      Thread.sleep(200);
+    }
+    cluster.stopAllNodes();
+
+    assertThat(oldData.resolve("state/store")).isDirectory();
   }
 
   @Test

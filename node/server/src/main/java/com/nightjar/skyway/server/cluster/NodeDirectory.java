@@ -54,6 +54,15 @@ public record NodeDirectory(Path root) {
         : root.resolve(GENERATION_PREFIX + layout.generation() + "-" + layout.id());
   }
 
+  /** Deletes the closed data of the successors that never served. */
+  public void deleteAbandonedSuccessors(ClusterLayouts layouts) throws IOException {
+    for (Path path : listGenerationPaths()) {
+      if (layouts.abandonedIds().stream().anyMatch(id -> path.toString().endsWith(id.toString()))) {
+        Directories.deleteTree(path);
+      }
+    }
+  }
+
   /** Deletes the closed data of every generation that is not in the stored {@code layouts}. */
   public void deleteOtherGenerations(ClusterLayouts layouts) throws IOException {
     List<Path> neededPaths = layouts.listLayouts().stream().map(this::getGenerationPath).toList();

@@ -76,6 +76,11 @@ final class LayoutManager {
   private volatile long unknownGenerationNanos = System.nanoTime();
   private volatile ClusterLayouts layouts;
   private boolean hasUnknownGeneration;
+  private boolean hasMissedChange;
+
+  /** The data of all generations below this one is deleted. */
+  private int oldestStoredGeneration;
+
   private @Nullable UUID drainingSuccessorId;
   private long lastIncompleteNanos = System.nanoTime();
 
@@ -110,7 +115,7 @@ final class LayoutManager {
     generations =
         new Generations(
             ownLayouts, settings, configs, listener, failure, api::flushAnswers, lockListener);
-    directory.deleteOtherGenerations(layouts);
+    directory.deleteAbandonedSuccessors(layouts);
   }
 
   ClusterLayouts getLayouts() {
@@ -195,6 +200,7 @@ final class LayoutManager {
       return;
     }
     storeLayouts(newLayouts);
+    hasMissedChange = layouts.successor() == null;
     layouts = newLayouts;
     settings
         .logger()
@@ -206,7 +212,8 @@ final class LayoutManager {
       removal.complete(newLayouts);
     } else {
       generations.applyLayouts(newLayouts.listNodeLayouts(settings.nodeName()));
-      directory.deleteOtherGenerations(newLayouts);
+      directory.deleteAbandonedSuccessors(newLayouts);
+      deletePredecessors();
     }
   }
 
@@ -223,8 +230,21 @@ final class LayoutManager {
     for (GenerationRuntime replica : generations.listReplicas().reversed()) {
       replica.stopReplica();
     }
-    if (isRemoved() && !failure.hasFailed()) {
+    if (isRemoved() && !hasMissedChange && !failure.hasFailed()) {
       directory.deleteOtherGenerations(layouts);
+    }
+  }
+
+  /** Until this node has the current generation's history, its old data may be the last copy. */
+  private void deletePredecessors() throws IOException {
+    Layout current = layouts.current();
+    if (oldestStoredGeneration < current.generation()
+        && generations
+            .findReplica(current.id())
+            .filter(replica -> replica.getStage() == Stage.ACTIVE)
+            .isPresent()) {
+      directory.deleteOtherGenerations(layouts);
+      oldestStoredGeneration = current.generation();
     }
   }
 
@@ -299,6 +319,7 @@ final class LayoutManager {
           .listAbsentMembers()
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
+    deletePredecessors();
     boolean isShardUnknown = recordStartedShards();
     // A healthy node without a change in progress asks nobody else.
     if (isPollRequested.getAndSet(false)

@@ -1,0 +1,14 @@
+# A survivor that missed a layout change deletes the last copy
+
+Reports: recovery retest 3
+Status: partly fixed
+
+An independent tester (a model) of the recovery fixes found it. One node missed a layout change, and the other disks were then lost. The erased nodes knew the new layout from their
+cluster directories, which bug-deleted-generation-starts-again.md introduced. The survivor learned it from them, and deleted its generation.
+
+A node took a completed change as proof that the successor has the history. It now deletes a predecessor only once its own stores of the current generation are synced through the switch.
+A node that was removed in its absence keeps its data.
+
+`LayoutFaultClusterTest.nodeThatMissedChangeKeepsOldDataUntilItHasNewCopy` shows it. A returning node now needs disk space for both generations, like any other.
+
+The data stays, but `--force-recovery` does not return to an earlier generation, so the cluster waits.

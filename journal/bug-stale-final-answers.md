@@ -20,6 +20,7 @@ Each test failed before its fix. The review's design, which raises every bound i
 and would then wait for the session in a shard that may be down. So a new call site must still ask for current state.
 
 The first fix made every link of the chain wait for the read's position. A further tester found that a cancelled flight then got 503 while the shard of its
-cancellation had no majority. Now only a link that can still change waits (`AmendmentChainTest`).
+cancellation had no majority. Now only a link that can still change waits (`AmendmentChainTest`). Likewise, an overstay got 503 while the flight's
+home shard was down. It now asks its own partition first (`CoordinatorTest`). A declaration whose own partition the flight does not touch still needs the flight's home shard at its session.
 
 Cost: with `latest`, `current` takes one more round trip to a majority, and so does the clearance of an ended or excluded flight. A resend of an admitted plan takes one more local read.

@@ -17,7 +17,8 @@ A read over its quota gets 429. The answer to a write cannot be refused, so it i
 A first attempt evicted a gRPC connection through its handler, which waits for the client, so the tester's script still showed the bug. Eviction now closes the socket.
 
 A further tester ended the node with unfinished HTTP/1.1 heads of 5,300 fields each, which the decoder holds. `ChargedRequestDecoder` now charges them, and `Http1Handler` those of pipelined requests.
-That tester also filled gRPC streams with messages that their calls had not requested, which `UnreadInputMeter` now charges.
+That tester also filled gRPC streams with messages that their calls had not requested, which `UnreadInputMeter` now charges, and the header tables
+of HTTP/2 connections without a token, which now have 4 KiB until a valid token arrives.
 
 Tests: `BufferLimitsTest` and `ConnectionLimitTest.evictsConnectionWhoseHandlerWouldWaitForItsClient`; each case failed before the fix.
 

@@ -1,17 +1,23 @@
 package com.nightjar.skyway.replica.coordinator;
 
 import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.ResponseHandlers;
+import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import java.util.Arrays;
+import java.util.List;
 
 /** Reads the decided plans that a submission names, from their home partitions. */
 final class PlanFinder {
@@ -21,6 +27,8 @@ final class PlanFinder {
   private final StatusRegistry registry;
   private final QueryRouter queries;
   private final TaskQueue tasks;
+  private final ReplicaConfig config;
+  private final PartitionService calls;
 
   PlanFinder(
       ReplicaConfig config,
@@ -30,6 +38,8 @@ final class PlanFinder {
     this.registry = registry;
     queries = new QueryRouter(config, registry, calls, resources);
     tasks = resources.tasks();
+    this.config = config;
+    this.calls = calls;
   }
 
   /**
@@ -40,10 +50,37 @@ final class PlanFinder {
     new Lookup(fieldName, id, session, handler).readPlan(Positions.ORIGIN);
   }
 
-  /** Passes on a decided plan, with any replacement at or below {@code session}. */
+  /**
+   * Passes on a decided plan, with any replacement at or below {@code session}. Every partition of
+   * the plan's own zones knows that, so {@code firstPartition} is asked before the plan's home,
+   * which may be down.
+   */
   void findPlanAtSession(
-      String fieldName, PlanId id, long session, ResponseHandler<PlanState> handler) {
-    new Lookup(fieldName, id, session, handler).readPlan(session);
+      String fieldName,
+      PlanId id,
+      long session,
+      int firstPartition,
+      ResponseHandler<PlanState> handler) {
+    calls.callPartition(
+        firstPartition,
+        new PartitionRequest.Read<>(new Query.PlanById(id), ReadBound.ofSession(session)),
+        ResponseHandlers.createHandler(
+            result -> {
+              if (result.value().decided() instanceof DecidedPlan plan
+                  && touchesPartition(plan, firstPartition)) {
+                handler.onResult(result.value());
+              } else {
+                new Lookup(fieldName, id, session, handler).readPlan(session);
+              }
+            },
+            handler::onError));
+  }
+
+  private boolean touchesPartition(DecidedPlan plan, int partition) {
+    return Arrays.stream(
+            Zones.listPlanZones(
+                plan.getId(), plan.plan().decodePlan(), List.of(), config.airspace()))
+        .anyMatch(zone -> config.shardMap().getPartition(zone) == partition);
   }
 
   /** Reads one plan: first without waiting, then at the session, then until it is decided. */

@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.ReplicaConfig;
@@ -62,6 +63,7 @@ final class SubmissionChecker {
   private static final long MAX_INLINE_TARGET_BYTES = 32 << 10;
 
   private final Airspace airspace;
+  private final ShardMap shardMap;
   private final StatusRegistry registry;
   private final PlanFinder finder;
   private final FlightStartFinder startFinder;
@@ -73,6 +75,7 @@ final class SubmissionChecker {
       PartitionService calls,
       WorkerResources resources) {
     airspace = config.airspace();
+    shardMap = config.shardMap();
     this.registry = registry;
     finder = new PlanFinder(config, registry, calls, resources);
     startFinder = new FlightStartFinder(registry, finder, resources);
@@ -341,6 +344,7 @@ final class SubmissionChecker {
         "contingency_for",
         flightId,
         submission.session(),
+        shardMap.getHomePartition(submission.encodedPlan().id()),
         ResponseHandlers.createHandler(
             flight ->
                 findStarts(

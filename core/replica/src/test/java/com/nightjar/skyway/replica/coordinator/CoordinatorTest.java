@@ -26,6 +26,7 @@ import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.AreaLoad;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -83,6 +84,7 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
   private long nowMicros = START_MICROS;
   private long expiryMicros = -1;
   private int readCount;
+  private int failedPartition = -1;
   private Acknowledgement acknowledgement;
   private final StatusRegistry registry =
       new StatusRegistry(config, this::getMonotonicMicros, START_MICROS);
@@ -262,6 +264,30 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
   }
 
   @Test
+  void acceptsContingencyWhileHomePartitionOfCrossingFlightIsDown() {
+    CellSet cells = listCellsOfSeparateZones();
+    DecidedPlan flight = createFlight("acme", "a", cells);
+    failedPartition = config.shardMap().getHomePartition(flight.getId());
+    long cell =
+        cells.stream()
+            .filter(other ->
+                config.shardMap().getPartition(Zones.getCellZone(other)) != failedPartition)
+            .findFirst()
+            .orElseThrow();
+    answerRead =
+        read -> new ReadResult<>(read.bound().position(), new PlanState(flight, false, null));
+
+    submitPlan(
+        Contingencies.createDeclaration(
+            "acme", "b", flight.getId(), new Constraint.Freeze(WINDOW, CellSet.of(cell))),
+        7);
+    runSteps(1, 0);
+
+    assertThat(errors).isEmpty();
+    assertThat(expiryMicros).isGreaterThan(START_MICROS);
+  }
+
+  @Test
   void readsFlightOfContingencyAtSession() {
     DecidedPlan flight = createFlight("acme", "a", CellSet.of(CELL));
     DecidedPlan cancellation = decidePlan(createCancellation("acme", List.of(flight)), 7);
@@ -330,6 +356,10 @@ final class CoordinatorTest implements NodeEnvironment, PartitionService {
       return;
     }
     readCount++;
+    if (partition == failedPartition) {
+      handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "no majority"));
+      return;
+    }
     T result;
     try {
       result = (T) answerRead.apply((PartitionRequest.Read<?>) request);

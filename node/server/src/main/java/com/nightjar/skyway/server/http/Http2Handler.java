@@ -52,6 +52,7 @@ final class Http2Handler extends Http2ConnectionHandler {
   private final Router router;
   private final IdleTimeout connectionTimeout;
   private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
+  private boolean hasLargeHeaderTable;
   private boolean isFlushScheduled;
   private boolean isCheckScheduled;
 
@@ -63,6 +64,7 @@ final class Http2Handler extends Http2ConnectionHandler {
       IdleTimeout connectionTimeout) {
     super(decoder, encoder, settings);
     this.router = router;
+    hasLargeHeaderTable = !router.requiresTokens();
     this.connectionTimeout = connectionTimeout;
     StreamListener listener = new StreamListener();
     decoder.frameListener(listener);
@@ -76,7 +78,10 @@ final class Http2Handler extends Http2ConnectionHandler {
             new Http2Settings()
                 .maxConcurrentStreams(MAX_STREAM_COUNT)
                 .maxHeaderListSize(maxHeaderBytes)
-                .headerTableSize(HEADER_TABLE_BYTES)
+                .headerTableSize(
+                    router.requiresTokens()
+                        ? Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE
+                        : HEADER_TABLE_BYTES)
                 .initialWindowSize(STREAM_WINDOW_BYTES);
         // The default distributor keeps a priority tree, which RFC 9113 has deprecated.
         Http2Connection connection = new DefaultHttp2Connection(true);
@@ -141,6 +146,19 @@ final class Http2Handler extends Http2ConnectionHandler {
             isFlushScheduled = false;
             flush(context);
           });
+    }
+  }
+
+  /** A full table can take 200 kB, so only a client with a valid token gets the large one. */
+  private void enlargeHeaderTable(ChannelHandlerContext context) {
+    if (!hasLargeHeaderTable) {
+      hasLargeHeaderTable = true;
+      var _ =
+          encoder()
+              .writeSettings(
+                  context,
+                  new Http2Settings().headerTableSize(HEADER_TABLE_BYTES),
+                  context.newPromise());
     }
   }
 
@@ -277,6 +295,9 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     @Override
     Future<?> writeResponse(Response response) {
+      if (!isTokenless()) {
+        enlargeHeaderTable(context);
+      }
       Http2Headers headers = createHeaders(HttpResponseStatus.valueOf(response.status()));
       headers.add(HttpHeaderNames.CONTENT_TYPE, response.contentType());
       response.extraHeaders().forEach(header -> headers.add(header.name(), header.value()));

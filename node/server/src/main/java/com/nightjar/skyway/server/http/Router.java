@@ -61,6 +61,10 @@ final class Router {
     return services.openRequests();
   }
 
+  boolean requiresTokens() {
+    return services.config().security() != null;
+  }
+
   BufferBudget.Lease createLease() {
     return services.bufferBudget().createLease();
   }

@@ -27,6 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -237,6 +238,28 @@ final class BufferLimitsTest {
               }
             }
           });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allowsLargeHeaderTableOnlyAfterValidToken(boolean hasToken) throws Exception {
+    try (Http2TestConnection connection = connectHttp()) {
+      connection.writeFrame(Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0, new byte[0]);
+      startRequest(connection, "HEAD", "/v1/state", hasToken ? token : null);
+      assertThat(connection.readEvent()).isEqualTo(hasToken ? "1 200 end" : "1 401 end");
+      if (hasToken) {
+        connection.writeFrame(Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0, new byte[0]);
+      }
+
+      // A table size of 64 KiB, which Netty's encoder never sends, and HEAD /v1/live.
+      connection.writeFrame(
+          Http2FrameTypes.HEADERS,
+          Http2Flags.END_HEADERS | Http2Flags.END_STREAM,
+          3,
+          HexFormat.of().parseHex("3fe1ff030204484541448704082f76312f6c697665"));
+
+      assertThat(connection.readEvent()).isEqualTo(hasToken ? "3 200 end" : "0 go away");
     }
   }
 

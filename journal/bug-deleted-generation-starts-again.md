@@ -1,6 +1,6 @@
 # An erased node starts a deleted generation again
 
-Reports: layout 1, layout 8
+Reports: layout 1, layout 8, recovery retest 4
 Status: fixed
 
 An independent tester (a model) of layout changes found it. After one region grew to three, the first node lost its disk, made a first start of the

@@ -1,6 +1,6 @@
 # A diverged node serves again after a restart
 
-Reports: recovery 8
+Reports: recovery 8, recovery retest 5
 Status: fixed
 
 An independent tester (a model) of recovery found it. After a restart, a diverged node gave wrong verdicts until a majority had compared digests again, which never happens with one of three nodes down.

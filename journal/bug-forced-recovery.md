@@ -1,6 +1,6 @@
 # A forced recovery never resumes, or discards the survivor
 
-Reports: recovery 2, recovery 3, known 15
+Reports: recovery 2, recovery 3, known 15, recovery retest 1, recovery retest 2, recovery retest 6
 Status: fixed
 
 An independent tester (a model) of recovery found the first two. With the option on the survivors only, as documented, the empty majority waited for ever.

@@ -128,7 +128,9 @@ final class LayoutFaultClusterTest {
 
     startAddedNodes();
     cluster.startNode(firstName);
-    while (readFirstAnswer(LayoutStep.PATH, ClusterLayouts.class).current().generation() < 2) {
+    while (!readFirstAnswer("/v1/recovery", RecoveryAnswer.class)
+        .detail()
+        .contains("none of them has run in this layout")) {
       Thread.sleep(200);
     }
     cluster.stopAllNodes();

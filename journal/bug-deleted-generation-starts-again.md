@@ -1,7 +1,7 @@
 # An erased node starts a deleted generation again
 
 Reports: layout 1, layout 8, recovery retest 4
-Status: fixed
+Status: partly fixed
 
 An independent tester (a model) of layout changes found it. After one region grew to three, the first node lost its disk, made a first start of the
 deleted generation, and booked a full cell again. A node whose peers were all replaced while it was down never learned the layout.

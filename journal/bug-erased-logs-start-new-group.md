@@ -10,9 +10,6 @@ A node reported lost data only if its stores' checkpoints differed. `cluster boo
 Any store beyond the origin now counts. A log that is lost before the first checkpoint, or together with the stores, leaves no such store, so the node also
 creates `log-used` before it reports its first sync. A statement that the group is new is refused if any answering member has lost data.
 
-The list of all paths to a first start showed one more: a shard whose data directories are all erased, beside intact shards. Nodes now pass on and store which shards have
-run, and a starting node asks its peers. That needs a running node of another shard, because a first start does not wait for other shards.
-
 `LostLogTest` and `WitnessTest.makesNoFirstStartAfterDataWasSetAside` show it. The cost is one more file sync at a directory's first start.
 
 The commands for stopped clusters made the same mistake, and now need witnesses beside any store beyond the origin (`ClusterBuilderTest`).

@@ -24,4 +24,4 @@ documented new directory, unless it ends at or below the origin. A store without
 
 The first version only made a superseded member ignore frames. A second tester showed that its own frames still carried incarnations that sent a voter back into recovery, and kept it from
 being suspended. It now sends nothing, and members ignore a witness of a lower epoch.
-That tester also made an empty member copy a superseded disk while the voters were paused. Such a copy is now superseded too.
+That tester also made an empty member copy a superseded disk while the voters were paused. Such a copy is now superseded too, so that node needs a new directory instead of exiting at each start.

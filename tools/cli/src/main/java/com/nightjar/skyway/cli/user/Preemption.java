@@ -96,7 +96,7 @@ final class Preemption {
             plan.withAnnotations(
                 plan.options().annotations().withPreemptionTargets(choice.getTargets()));
       }
-      result = submitRetry(plan);
+      result = submitRetry(plan, retryCount);
       if (result.answer().status() != PlanStatus.EXCLUDED) {
         return result;
       }
@@ -136,16 +136,14 @@ final class Preemption {
     }
   }
 
-  private Result submitRetry(Plan planWithoutTargets) {
+  private Result submitRetry(Plan planWithoutTargets, int retryCount) {
     Result result = submitPlan(planWithoutTargets);
     List<PlanId> targets =
         result.answer().status() == PlanStatus.EXCLUDED
             ? getTargets(client.readPlan(result.answer().id()))
             : List.of();
     try {
-      return targets.isEmpty()
-          ? result
-          : submitPlan(createPlan(planWithoutTargets.options().retryCount(), targets));
+      return targets.isEmpty() ? result : submitPlan(createPlan(retryCount, targets));
     } catch (RequestException error) {
       if (error.getCode() != ErrorCode.INVALID_REQUEST) {
         throw error;

@@ -59,7 +59,7 @@ final class SplitFlight {
   }
 
   /**
-   * Returns {@code parts} with a retry count under which no other flight has the first. The same
+   * Returns {@code parts} with a retry count under which no other flight has one of them. The same
    * route with a later end begins with the same content, but is another flight.
    */
   static List<Plan> separateFromOtherFlights(SkywayClient client, List<Plan> parts) {
@@ -67,14 +67,13 @@ final class SplitFlight {
     List<Plan> candidates = parts;
     while (true) {
       List<PlanId> ids = candidates.stream().map(client::computePlanId).toList();
-      PlanAnswer first = savedFlights.findSavedPlan(candidates.getFirst());
-      if (first == null
-          || !first.id().equals(ids.getFirst())
-          || getPartIds(first).isEmpty()
-          || candidates.stream()
-              .anyMatch(part ->
-                  savedFlights.findSavedPlan(part) instanceof PlanAnswer saved
-                      && getPartIds(saved).equals(ids))) {
+      List<List<PlanId>> savedPartIds =
+          candidates.stream()
+              .flatMap(part -> Stream.ofNullable(savedFlights.findSavedPlan(part)))
+              .filter(saved -> ids.contains(saved.id()))
+              .map(SplitFlight::getPartIds)
+              .toList();
+      if (savedPartIds.contains(ids) || savedPartIds.stream().allMatch(List::isEmpty)) {
         return candidates;
       }
       candidates =

@@ -351,6 +351,33 @@ class SplitFlightClusterTest {
   }
 
   @Test
+  void extendedEmergencyWithTargetsIsClearedAndSurvivesRepetition() throws IOException {
+    List<Plan> parts = createParts(46, -60, 3, true);
+    assertThat(runSubmit(parts.subList(0, 2)).exitCode()).isZero();
+    clients.submitPlan(createObstacle(parts.getLast(), false));
+    String token = clients.signToken(parts.getFirst().operator());
+
+    for (int run = 0; run < 2; run++) {
+      assertThat(cluster.runWithToken(token, "submit", "--preempt", writeParts(parts)).exitCode())
+          .isZero();
+    }
+
+    assertThat(clients.listActiveIds(parts.getFirst()))
+        .hasSize(5)
+        .allMatch(id -> authority.confirmClearance(id).cleared());
+  }
+
+  @Test
+  void extensionSharesNoPartIfFirstHasEnded() throws IOException {
+    List<Plan> parts = createParts(47, -1800, 3, false);
+
+    assertThat(runSubmit(parts.subList(0, 2)).exitCode()).isZero();
+    assertThat(runSubmit(parts).exitCode()).isZero();
+
+    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(3);
+  }
+
+  @Test
   void runWithoutProgressCancelsIncompleteFlight() throws IOException {
     List<Plan> parts = createParts(23, 1800, 2, false);
 

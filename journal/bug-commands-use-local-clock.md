@@ -1,6 +1,6 @@
 # On a wrong clock, commands release a drone's airspace or miss flights
 
-Reports: imports 1, imports 2, imports 8
+Reports: imports 1, imports 2, imports 8, client 2
 Status: fixed
 
 An independent tester (a model), area imports, checked [the fix of the console's clock](bug-console-closure-window.md). On a machine whose clock was 20 minutes off, `amend` exited with 0 and
@@ -14,3 +14,6 @@ because a recovering node has just its own clock: a closure that trusted one beg
 **Test.** `ClientClockTest.withdrawsFlightThatFastClockTakesForEnded` and `keepsAirspaceAheadOfAirborneFlight`, whose four cases failed before.
 
 **Cost.** One more request for those calls, at most every 10 s.
+
+My first version asked each endpoint once, so it failed behind a load balancer with one recovering node, as a tester of the area client found. It now asks until the timeout
+(`ClientOutcomeTest.asksOneEndpointAgainUntilVotingNodeAnswers`).

@@ -1,6 +1,6 @@
 # A client is not told that a restore lost its plans
 
-Reports: backup 3, backup 4, backup 5, backup 8, backup 9, backup 19
+Reports: backup 3, backup 4, backup 5, backup 8, backup 9, backup 19, client 5
 Status: fixed
 
 An independent tester (a model), area backup, found six ways in which a client with a lost plan's session never got `history_lost`.
@@ -21,3 +21,6 @@ shard's outage. A read of `/v1/cluster` waits for nothing.
 
 **Cost.** Backups and `cluster.json` have format 3. A backup of an earlier release has no lineage, so its restore takes the key and the ranges from
 `--cluster`. A feed makes one more request when it opens. An offline backup is refused if clients still filed plans after one shard had stopped.
+
+A tester of the area client found a seventh way: a long-lived client overwrote a lost token that another process had stored in their common file. Each request now reads that file first,
+which costs a second locked access (`sendsSessionThatAnotherProcessStored`).

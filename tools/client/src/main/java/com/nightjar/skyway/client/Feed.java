@@ -87,7 +87,7 @@ public final class Feed implements AutoCloseable {
    * @throws RequestException if no node sends an event within the timeout
    */
   public @Nullable FeedEvent takeEvent() throws InterruptedException {
-    long deadlineNanos = sender.createDeadlineNanos();
+    long deadlineNanos = createDeadlineNanos();
     while (!isClosed) {
       FeedEvent event = firstEvent;
       firstEvent = null;
@@ -100,7 +100,7 @@ public final class Feed implements AutoCloseable {
         reopenConnection(deadlineNanos);
         continue;
       }
-      deadlineNanos = sender.createDeadlineNanos();
+      deadlineNanos = createDeadlineNanos();
       // Keeps the addresses current for the next failover.
       var _ = layout.getView();
       if (acceptEvent(event)) {
@@ -114,6 +114,11 @@ public final class Feed implements AutoCloseable {
   public void close() {
     isClosed = true;
     connection.closeBody();
+  }
+
+  /** Allows the whole timeout for other nodes after one node's silence. */
+  private long createDeadlineNanos() {
+    return sender.createDeadlineNanos() + idleTimeout.toNanos();
   }
 
   /** Returns whether the event is new. An early one has a lower position than its plan. */

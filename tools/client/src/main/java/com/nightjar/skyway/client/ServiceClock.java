@@ -15,6 +15,8 @@ final class ServiceClock {
   /** A step of this machine's clock, or its suspension, by more than this ends a sample too. */
   private static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(10);
 
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
   private record Sample(Instant localTime, Instant serviceTime) {}
 
   private final RequestSender sender;
@@ -41,14 +43,21 @@ final class ServiceClock {
   /** A node that does not vote yet has only its own clock. */
   private Instant requestTime() {
     List<URI> endpoints = layout.getView().router().listAllEndpoints();
-    for (int attempt = 0; attempt < endpoints.size(); attempt++) {
+    long deadlineNanos = sender.createDeadlineNanos();
+    while (deadlineNanos - System.nanoTime() > 0) {
       HttpResponse<byte[]> response =
-          sender.sendRequest(endpoints, new ApiRequest("/v1/recovery", null, "", false));
+          sender.sendRequest(
+              endpoints, new ApiRequest("/v1/recovery", null, "", false), deadlineNanos);
       RecoveryAnswer answer = RequestSender.parseAnswer(response.body(), RecoveryAnswer.class);
       if (answer.voting()) {
         return answer.serviceTime();
       }
       sender.reportFailure(RequestSender.getEndpoint(response));
+      try {
+        RequestSender.sleepWithJitter(RETRY_DELAY);
+      } catch (InterruptedException _) {
+        throw RequestSender.createInterruption();
+      }
     }
     throw new RequestException(
         ErrorCode.UNAVAILABLE, "no node knows the service time: all that answer are in recovery");

@@ -1,6 +1,8 @@
 package com.nightjar.skyway.client;
 
 import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ public final class Session {
 
   /** Returns the token, or an empty string before the first acknowledgement. */
   public synchronized String getToken() {
+    // A token that another process stored must be sent before a greater one replaces it.
+    updateFile(sessionFile -> token = Collections.max(List.of(token, sessionFile.mergeToken(""))));
     return token;
   }
 

@@ -19,6 +19,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -184,6 +186,49 @@ class ClientOutcomeTest {
           writeJson(exchange, 200, Map.of("voting", isVoting, "service_time", time));
         };
     assertThat(client.readServiceTime()).isEqualTo("2027-01-01T00:00:00Z");
+  }
+
+  @Test
+  void asksOneEndpointAgainUntilVotingNodeAnswers() {
+    cluster.responder =
+        (_, exchange) ->
+            writeJson(
+                exchange,
+                200,
+                Map.of(
+                    "voting", cluster.requests.size() > 2, "service_time", "2027-01-01T00:00:00Z"));
+    try (SkywayClient balanced =
+        SkywayClient.connect(cluster.createConfig().withDiscovery(false))) {
+      assertThat(balanced.readServiceTime()).isEqualTo("2027-01-01T00:00:00Z");
+    }
+  }
+
+  @Test
+  void movesFeedAfterSilenceAsLongAsTimeout() throws InterruptedException {
+    cluster.responder =
+        (request, exchange) -> {
+          if (request.node().equals("home-0")) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().flush();
+            new CountDownLatch(1).await();
+          }
+          writeEvent(exchange, "data: {\"type\":\"progress\",\"position\":\"" + POSITION + "\"}");
+        };
+    try (Feed feed = client.openFeed(null)) {
+      assertThat(feed.takeEvent().position()).isEqualTo(POSITION);
+    }
+  }
+
+  @Test
+  void sendsSessionThatAnotherProcessStored(@TempDir Path directory) {
+    ClientConfig config = cluster.createConfig().withSessionFile(directory.resolve("sessions"));
+    cluster.responder =
+        (request, exchange) -> answerAfterRestore(request, exchange, PlanStatus.ADMITTED);
+    try (SkywayClient dispatcher = SkywayClient.connect(config);
+        SkywayClient command = SkywayClient.connect(config)) {
+      command.submitPlan(FLIGHT);
+      assertFailure(() -> dispatcher.submitPlan(FLIGHT), ErrorCode.HISTORY_LOST);
+    }
   }
 
   private static void assertFailure(ThrowingCallable call, ErrorCode expectedCode) {

@@ -66,12 +66,11 @@ final class GpxReader {
     return Optional.of(readRoute(route, segments, points));
   }
 
-  /** Each closed segment is an outline, and the others form one together. */
+  /** Each closed line is an outline, and the others form one together. */
   private Feature readArea(XmlElement route, List<List<XmlElement>> segments) {
     List<List<LatLng>> rings = new ArrayList<>();
     List<LatLng> joinedLine = new ArrayList<>();
-    for (List<XmlElement> segment : segments) {
-      List<LatLng> line = segment.stream().map(GpxReader::readLocation).toList();
+    for (List<LatLng> line : joinContinuedSegments(segments)) {
       if (ClosureGeometry.isClosed(line)) {
         rings.add(line);
       } else {
@@ -88,6 +87,26 @@ final class GpxReader {
             .map(shape -> new Volume(shape, null, null, List.of(Period.PERMANENT)))
             .toList();
     return new Feature.Area(route.readName("area"), AreaRole.CLOSURE, volumes, "");
+  }
+
+  /**
+   * A segment continues a line if it starts nearer to that line's end than the line itself does.
+   */
+  private static List<List<LatLng>> joinContinuedSegments(List<List<XmlElement>> segments) {
+    List<List<LatLng>> lines = new ArrayList<>();
+    for (List<XmlElement> segment : segments) {
+      List<LatLng> points = segment.stream().map(GpxReader::readLocation).toList();
+      if (points.isEmpty()) {
+        continue;
+      }
+      if (lines.isEmpty()
+          || Shape.measureMeters(lines.getLast().getLast(), points.getFirst())
+              >= Shape.measureMeters(lines.getLast().getLast(), lines.getLast().getFirst())) {
+        lines.add(new ArrayList<>());
+      }
+      lines.getLast().addAll(points);
+    }
+    return lines;
   }
 
   private Feature readRoute(

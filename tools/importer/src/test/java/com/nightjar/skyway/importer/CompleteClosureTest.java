@@ -252,6 +252,27 @@ class CompleteClosureTest {
   }
 
   @Test
+  void coversCentreOfOutlineWhoseSegmentsAreNarrowArms() throws IOException {
+    StringBuilder segments = new StringBuilder();
+    for (int arm = 0; arm < 8; arm++) {
+      segments.append("<trkseg>");
+      for (int index = 0; index < 4; index++) {
+        double angle = Math.PI / 4 * (arm + (index < 2 ? 0.45 * index : 1 - 0.45 * (3 - index)));
+        double radius = index % 3 == 0 ? 0.01 : 0.08;
+        segments.append(
+            "<trkpt lat='%s' lon='%s'/>"
+                .formatted(1 + radius * Math.sin(angle), 1 + radius * Math.cos(angle)));
+      }
+      segments.append("</trkseg>");
+    }
+    assertThat(
+            coverAreas(
+                "<gpx xmlns='http://www.topografix.com/GPX/1/1'><trk>%s</trk></gpx>"
+                    .formatted(segments)))
+        .contains(ImportFixture.findCell(1, 1));
+  }
+
+  @Test
   void reportsOpenLineAmongStatedClosures() throws IOException {
     fixture.polygonRole = AreaRole.CLOSURE;
     fixture.start = NOW;

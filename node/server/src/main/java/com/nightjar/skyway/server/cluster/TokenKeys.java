@@ -71,11 +71,11 @@ public final class TokenKeys {
   }
 
   /**
-   * Makes the directory's key set newer than {@code replicatedKeySets}, if it belongs to another
-   * cluster than those. An outdated set of the same cluster may hold revoked keys, and stays older.
+   * Refuses keys that are unrelated to {@code replicatedKeySets} and older. They may be those of a
+   * new directory, which the nodes would ignore, or revoked ones.
    */
-  public static void supersedeForeignKeys(SecurityFiles files, List<TokenKeySet> replicatedKeySets)
-      throws IOException {
+  public static void requireRelatedOrNewerKeys(
+      SecurityFiles files, List<TokenKeySet> replicatedKeySets) throws IOException {
     List<JWK> keys = readKeySet(files).getKeys();
     long latestMillis = -1;
     for (TokenKeySet replicated : replicatedKeySets) {
@@ -85,8 +85,10 @@ public final class TokenKeys {
       }
       latestMillis = Math.max(latestMillis, getUpdateMillis(keySet));
     }
-    if (latestMillis >= 0) {
-      writeKeySet(files, keys, latestMillis);
+    if (latestMillis >= getUpdateMillis(readKeySet(files))) {
+      throw new IOException(
+          "the history has later token keys than --cluster, and shares none with it. Use the cluster's"
+              + " current directory or, if this one is from a new 'skyway init', run 'skyway reconfigure token-keys' in it first");
     }
   }
 
@@ -129,11 +131,6 @@ public final class TokenKeys {
   private static void writeKeySet(SecurityFiles files, List<JWK> keys) throws IOException {
     long previousMillis =
         Files.exists(files.getTokenKeySet()) ? getUpdateMillis(readKeySet(files)) : 0;
-    writeKeySet(files, keys, previousMillis);
-  }
-
-  private static void writeKeySet(SecurityFiles files, List<JWK> keys, long previousMillis)
-      throws IOException {
     long updateMillis = Math.max(previousMillis + 1, System.currentTimeMillis());
     ClusterFileWriter.writePublicFile(
         files.getTokenKeySet(),

@@ -100,7 +100,7 @@ public record ClusterBuilder(
               predecessor.isSecure());
       if (cluster.isSecure()) {
         inheritKeys(cluster.getSecurityFiles());
-        TokenKeys.supersedeForeignKeys(cluster.getSecurityFiles(), replicatedKeySets);
+        TokenKeys.requireRelatedOrNewerKeys(cluster.getSecurityFiles(), replicatedKeySets);
       }
       StateSummary summary = writeDataDirectories(history, cluster, stagedData.getPath());
       stagedData.publishDirectory();

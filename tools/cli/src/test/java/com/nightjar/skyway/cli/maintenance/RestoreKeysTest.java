@@ -2,6 +2,7 @@ package com.nightjar.skyway.cli.maintenance;
 
 import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.client.SkywayClient;
@@ -35,6 +36,9 @@ class RestoreKeysTest {
           "--output=" + directory.resolve("backup"));
     }
 
+    assertThat(runRestore(1, replacement, directory.resolve("refused")))
+        .contains("reconfigure token-keys");
+    runCommand(0, "reconfigure", "token-keys", "--cluster=" + replacement);
     assertTokensAfterRestore(replacement, signToken(replacement), signToken(source));
     assertTokensAfterRestore(oldCopy, signToken(source), signToken(oldCopy));
   }
@@ -42,18 +46,22 @@ class RestoreKeysTest {
   private void assertTokensAfterRestore(Path template, String validToken, String invalidToken)
       throws Exception {
     Path output = directory.resolve("restored-" + template.getFileName());
-    runCommand(
-        0,
-        "restore",
-        "--backup=" + directory.resolve("backup"),
-        "--cluster=" + template,
-        "--output=" + output.resolve("cluster"),
-        "--output-data-root=" + output.resolve("data"));
+    runRestore(0, template, output);
     try (TestCluster restored = new TestCluster(output, validToken)) {
       assertThatThrownBy(
               () -> SkywayClient.connect(restored.clientConfig.withToken(() -> invalidToken)))
           .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
     }
+  }
+
+  private String runRestore(int expectedExitCode, Path template, Path output) {
+    return runCommand(
+        expectedExitCode,
+        "restore",
+        "--backup=" + directory.resolve("backup"),
+        "--cluster=" + template,
+        "--output=" + output.resolve("cluster"),
+        "--output-data-root=" + output.resolve("data"));
   }
 
   private Path initializeCluster(String name) throws IOException {

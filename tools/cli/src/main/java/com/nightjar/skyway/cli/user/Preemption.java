@@ -96,7 +96,7 @@ final class Preemption {
             plan.withAnnotations(
                 plan.options().annotations().withPreemptionTargets(choice.getTargets()));
       }
-      result = submitRetry(plan, retryCount);
+      result = submitRetry(plan);
       if (result.answer().status() != PlanStatus.EXCLUDED) {
         return result;
       }
@@ -136,14 +136,16 @@ final class Preemption {
     }
   }
 
-  private Result submitRetry(Plan planWithoutTargets, int retryCount) {
+  private Result submitRetry(Plan planWithoutTargets) {
     Result result = submitPlan(planWithoutTargets);
     List<PlanId> targets =
         result.answer().status() == PlanStatus.EXCLUDED
             ? getTargets(client.readPlan(result.answer().id()))
             : List.of();
     try {
-      return targets.isEmpty() ? result : submitPlan(createPlan(retryCount, targets));
+      return targets.isEmpty()
+          ? result
+          : submitPlan(createPlan(planWithoutTargets.options().retryCount(), targets));
     } catch (RequestException error) {
       if (error.getCode() != ErrorCode.INVALID_REQUEST) {
         throw error;
@@ -197,13 +199,11 @@ final class Preemption {
             .withEffects(flight.reservations(), flight.constraints(), saved.replaces())
             .withOptions(saved.options());
     return saved.replaces().containsAll(flight.replaces())
-        && saved.options().retryCount() / SplitFlight.RETRY_COUNT_STRIDE
-            == flight.options().retryCount() / SplitFlight.RETRY_COUNT_STRIDE
         && PlanCodec.encodePlan(expected, client.getAirspace())
             .equals(PlanCodec.encodePlan(saved, client.getAirspace()));
   }
 
   private Plan createPlan(int retryCount, List<PlanId> targets) {
-    return PreemptionPlans.createPlan(flight, flight.options().retryCount() + retryCount, targets);
+    return PreemptionPlans.createPlan(flight, retryCount, targets);
   }
 }

@@ -26,11 +26,6 @@ import picocli.CommandLine;
 
 /** Submits the parts of a flight that exceeds one plan, so that all or none stay active. */
 final class SplitFlight {
-  /**
-   * Flights that begin with the same part differ by this in their retry count. Preemptions use the
-   * counts between.
-   */
-  static final int RETRY_COUNT_STRIDE = 1000;
 
   private final SkywayClient client;
 
@@ -56,34 +51,6 @@ final class SplitFlight {
       groups.getLast().add(plan);
     }
     return groups;
-  }
-
-  /**
-   * Returns {@code parts} with a retry count under which no other flight has one of them. The same
-   * route with a later end begins with the same content, but is another flight.
-   */
-  static List<Plan> separateFromOtherFlights(SkywayClient client, List<Plan> parts) {
-    SavedFlights savedFlights = new SavedFlights(client);
-    List<Plan> candidates = parts;
-    while (true) {
-      List<PlanId> ids = candidates.stream().map(client::computePlanId).toList();
-      List<List<PlanId>> savedPartIds =
-          candidates.stream()
-              .flatMap(part -> Stream.ofNullable(savedFlights.findSavedPlan(part)))
-              .filter(saved -> ids.contains(saved.id()))
-              .map(SplitFlight::getPartIds)
-              .toList();
-      if (savedPartIds.contains(ids) || savedPartIds.stream().allMatch(List::isEmpty)) {
-        return candidates;
-      }
-      candidates =
-          candidates.stream()
-              .map(part ->
-                  part.withOptions(
-                      part.options()
-                          .withRetryCount(part.options().retryCount() + RETRY_COUNT_STRIDE)))
-              .toList();
-    }
   }
 
   /**
@@ -241,8 +208,8 @@ final class SplitFlight {
   }
 
   /**
-   * Returns the parts of the other flights with this reference. Flights that were filed otherwise,
-   * or concurrently, may share plans.
+   * Returns the parts of the other flights with this reference. The same route with a later end
+   * begins with the same plans.
    */
   private Set<PlanId> findSharedParts(List<PlanAnswer> admittedParts) {
     Set<PlanId> ownIds = admittedParts.stream().map(PlanAnswer::id).collect(Collectors.toSet());

@@ -149,18 +149,7 @@ public final class SubmitCommand implements Callable<Integer> {
   }
 
   private List<Report> processParts(
-      SkywayClient client, List<Plan> plans, AtomicBoolean isStopped) {
-    List<Plan> parts;
-    try {
-      parts = plans.size() == 1 ? plans : SplitFlight.separateFromOtherFlights(client, plans);
-    } catch (RequestException error) {
-      Report failure = createErrorReport(plans.getFirst(), error, isStopped);
-      // An earlier run may have filed parts, so a transient failure calls for another run.
-      return List.of(
-          isStopped.get() && !isDryRun
-              ? new Report(failure.json(), failure.lines(), Output.EXIT_UNDECIDED)
-              : failure);
-    }
+      SkywayClient client, List<Plan> parts, AtomicBoolean isStopped) {
     List<List<PlanId>> preferredFlights =
         isPreempting && parts.size() > 1 ? Preemption.chooseFlights(client, parts) : List.of();
     if (parts.size() == 1 || isDryRun) {
@@ -209,27 +198,22 @@ public final class SubmitCommand implements Callable<Integer> {
               error.findCurrent()),
           Output.EXIT_NOT_ADMITTED);
     } catch (RequestException error) {
-      return createErrorReport(plan, error, isStopped);
+      if (error.getCode() == ErrorCode.UNAUTHENTICATED
+          || error.getCode().getHttpStatus() >= ErrorCode.OVERLOADED.getHttpStatus()) {
+        isStopped.set(true);
+      }
+      boolean isUnknown = error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+      String line =
+          "%-11s %s: %s"
+              .formatted(
+                  isUnknown ? "unknown" : "refused",
+                  PlanText.formatLabel(plan.operator(), plan.reference()),
+                  error.getMessage());
+      return new Report(
+          createJson(plan, ErrorAnswer.of(error)),
+          List.of(line),
+          isUnknown ? Output.EXIT_UNDECIDED : CommandLine.ExitCode.SOFTWARE);
     }
-  }
-
-  private static Report createErrorReport(
-      Plan plan, RequestException error, AtomicBoolean isStopped) {
-    if (error.getCode() == ErrorCode.UNAUTHENTICATED
-        || error.getCode().getHttpStatus() >= ErrorCode.OVERLOADED.getHttpStatus()) {
-      isStopped.set(true);
-    }
-    boolean isUnknown = error.getCode() == ErrorCode.OUTCOME_UNKNOWN;
-    String line =
-        "%-11s %s: %s"
-            .formatted(
-                isUnknown ? "unknown" : "refused",
-                PlanText.formatLabel(plan.operator(), plan.reference()),
-                error.getMessage());
-    return new Report(
-        createJson(plan, ErrorAnswer.of(error)),
-        List.of(line),
-        isUnknown ? Output.EXIT_UNDECIDED : CommandLine.ExitCode.SOFTWARE);
   }
 
   private Report createDelayReport(Plan requested, FlightAnswer flight) {

@@ -304,17 +304,14 @@ class SplitFlightClusterTest {
   }
 
   @Test
-  void extensionIsFlightOfItsOwnAndBooksOnce() throws IOException {
+  void extensionAndSomePartsAreNotBookedAgain() throws IOException {
     List<Plan> parts = createParts(43, 1800, 3, false);
-    assertThat(runSubmit(parts.subList(0, 2)).exitCode()).isZero();
-    assertThat(runSubmit(parts).exitCode()).isZero();
-    assertThat(runSubmit(parts).exitCode()).isZero();
 
-    cluster.runAs("authority", "close-area", "--at=43,-100", "--start=+90m", "--end=+3h");
+    for (List<Plan> file : List.of(parts.subList(0, 2), parts, parts.subList(1, 3))) {
+      assertThat(runSubmit(file).exitCode()).isZero();
+    }
 
-    assertThat(clients.listActiveIds(parts.getFirst()))
-        .map(id -> authority.confirmClearance(id).cleared())
-        .containsExactly(true, true, false, false, false);
+    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(3);
   }
 
   @Test
@@ -363,18 +360,8 @@ class SplitFlightClusterTest {
     }
 
     assertThat(clients.listActiveIds(parts.getFirst()))
-        .hasSize(5)
+        .hasSize(3)
         .allMatch(id -> authority.confirmClearance(id).cleared());
-  }
-
-  @Test
-  void extensionSharesNoPartIfFirstHasEnded() throws IOException {
-    List<Plan> parts = createParts(47, -1800, 3, false);
-
-    assertThat(runSubmit(parts.subList(0, 2)).exitCode()).isZero();
-    assertThat(runSubmit(parts).exitCode()).isZero();
-
-    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(3);
   }
 
   @Test

@@ -1,6 +1,6 @@
 # A refused or failed review takes its entry from the queue
 
-Reports: clients 5, history 10, history 16
+Reports: clients 5, history 10, history 16, reviews 1, reviews 2
 Status: partly fixed
 
 Independent testers (models) of the clients, the guards and the history found three cases. A revision got 429 for its operator's quota, or 503 from a
@@ -17,5 +17,13 @@ checks of quota, space and health, so an ordinary refusal saves nothing. A failu
 Tests: `ReviewFilingTest`, and `ReviewClusterTest` on real nodes. No format changes; an entry that 0.2.0 lost in this way returns to the queue. The
 costs are one more local call, and a wait of up to 5 s after another review's failure.
 
+An independent tester (a model) of reviews found two regressions of this fix. A second review that differed only in a `noise_db` above the default
+booked a second revision: `PlanCodec.matchesId` accepts every id that a plan could have under any default, so the request passed for a repetition. It
+now compares the id that `PlanIdentity` resolves, at the cost of one more lookup (unmeasured). Test: `revisionWithNoiseAboveDefaultIsAnotherReview`.
+
+And after an archive had removed a revision, its record seemed void, so a later cancellation of the entry became the review. Such a record now yields
+only to a review that saw it void, which the later record's reference shows. Test: `ReviewsTest`.
+
 Two limits remain. A review that loses a race gets 400 although its void record, and an excluded revision, are listed. And once an archive has passed
-a record whose revision is not in the cluster, the record counts, because the revision may be archived.
+a record whose revision is not in the cluster, the record counts, because the revision may be archived. That also holds if the revision was
+never saved and a plain cancellation dismissed the entry afterwards.

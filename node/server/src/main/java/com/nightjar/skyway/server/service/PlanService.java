@@ -209,6 +209,12 @@ public final class PlanService {
                         .thenApply(answer::withCurrent)));
   }
 
+  /** Yields the id that a submission of {@code plan} would report at {@code position}. */
+  CompletableFuture<PlanId> resolvePlanId(RequestContext context, Plan plan, long position) {
+    return flushAfter(resolveId(context, PlanCodec.encodePlan(plan, airspace.get()), position))
+        .thenApply(ResolvedId::id);
+  }
+
   private record ResolvedId(PlanId id, @Nullable PlanId replacedBy) {}
 
   /** Yields the id that {@code plan} has at {@code position}, or would get there. */

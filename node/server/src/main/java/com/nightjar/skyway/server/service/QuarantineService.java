@@ -98,7 +98,6 @@ public final class QuarantineService {
         .thenCompose(result -> {
           DecidedPlan entry = requireQuarantined(context.caller(), id, result);
           return new ReviewFiling(
-                  airspace.get(),
                   replica,
                   plans,
                   context,

@@ -4,10 +4,8 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.Review;
 import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -32,7 +30,6 @@ final class ReviewFiling {
   /** A valid plan, and the context in which it is filed. */
   record Revision(Plan plan, RequestContext context) {}
 
-  private final Airspace airspace;
   private final ReplicaCalls replica;
   private final PlanService plans;
   private final RequestContext context;
@@ -46,13 +43,11 @@ final class ReviewFiling {
   private @Nullable ReviewAnswer answer;
 
   ReviewFiling(
-      Airspace airspace,
       ReplicaCalls replica,
       PlanService plans,
       RequestContext context,
       PlanId entryId,
       @Nullable Revision revision) {
-    this.airspace = airspace;
     this.replica = replica;
     this.plans = plans;
     this.context = context;
@@ -80,8 +75,12 @@ final class ReviewFiling {
 
   /** Yields false once there is an {@link #answer} or a {@link #refusal}. */
   private CompletableFuture<Boolean> takeStep(Reviews.State state) {
+    return isOwnReview(state.review()).thenCompose(isOwnReview -> takeStep(state, isOwnReview));
+  }
+
+  private CompletableFuture<Boolean> takeStep(Reviews.State state, boolean isOwnReview) {
     Review review = state.review();
-    if (review != null && isOwnReview(review)) {
+    if (review != null && isOwnReview) {
       return completeReview(review, Objects.requireNonNullElse(state.leaseEnd(), Long.MAX_VALUE));
     }
     if (review != null && state.leaseEnd() == null) {
@@ -101,12 +100,15 @@ final class ReviewFiling {
     return review == null ? recordReview(state) : pollPosition();
   }
 
-  private boolean isOwnReview(Review review) {
-    PlanId revisionId = review.revision();
-    return review.reviewer().equals(reviewer)
-        && (revision == null
-            ? revisionId == null
-            : revisionId != null && PlanCodec.matchesId(revision.plan(), revisionId, airspace));
+  private CompletableFuture<Boolean> isOwnReview(@Nullable Review review) {
+    if (review == null || !review.reviewer().equals(reviewer)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return revision == null
+        ? CompletableFuture.completedFuture(review.revision() == null)
+        : plans
+            .resolvePlanId(context, revision.plan(), position)
+            .thenApply(id -> id.equals(review.revision()));
   }
 
   private CompletableFuture<Boolean> pollPosition() {

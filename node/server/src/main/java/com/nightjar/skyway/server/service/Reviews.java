@@ -14,6 +14,7 @@ import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.ReadBound;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +36,13 @@ final class Reviews {
   private static final long LEASE_LENGTH = Positions.createPosition(5_000_000, 0);
   private static final String DISMISSAL_REFERENCE = "dismissed";
   private static final String REVISION_PREFIX = "revised as ";
-  private static final Pattern REVISION_REFERENCE =
-      Pattern.compile(REVISION_PREFIX + "([0-9a-f]{48})( after [0-9a-f]{16})?");
+  private static final Pattern RECORD_REFERENCE =
+      Pattern.compile(
+          "(?:"
+              + DISMISSAL_REFERENCE
+              + "|"
+              + REVISION_PREFIX
+              + "([0-9a-f]{48}))(?: after ([0-9a-f]{16}))?");
 
   /**
    * What the records of one quarantined plan say at a position.
@@ -49,7 +55,12 @@ final class Reviews {
     static final State UNREVIEWED = new State(null, null, Positions.ORIGIN);
   }
 
-  private record SavedRecord(Review review, long position) {
+  /**
+   * A record at {@code position}.
+   *
+   * @param voidThrough its writer saw the records up to this position void
+   */
+  record SavedRecord(Review review, long position, long voidThrough) {
     long getLeaseEnd() {
       return position + LEASE_LENGTH;
     }
@@ -136,28 +147,34 @@ final class Reviews {
         });
   }
 
-  private static State judgeRecords(
+  static State judgeRecords(
       List<SavedRecord> records,
       Map<PlanId, DecidedPlan> revisions,
       long position,
       ArchivedRange archived) {
     SavedRecord holder = records.getFirst();
     for (SavedRecord record : records) {
-      if (getStatus(holder, revisions, record.position()) == RecordStatus.VOID) {
+      if (getStatus(holder, revisions, record.position()) == RecordStatus.VOID
+          && (holder.position() <= record.voidThrough()
+              || !mayBeArchived(holder, revisions, archived))) {
         holder = record;
       }
     }
-    // An archive removes a revision that has ended, even if it keeps the entry.
-    boolean mayBeArchived =
-        holder.position() <= archived.through()
-            && holder.review().revision() instanceof PlanId id
-            && !revisions.containsKey(id);
+    boolean mayBeArchived = mayBeArchived(holder, revisions, archived);
     long lastPosition = records.getLast().position();
     return switch (mayBeArchived ? RecordStatus.COUNTED : getStatus(holder, revisions, position)) {
       case COUNTED -> new State(holder.review(), null, lastPosition);
       case LEASED -> new State(holder.review(), holder.getLeaseEnd(), lastPosition);
       case VOID -> new State(null, null, lastPosition);
     };
+  }
+
+  /** An archive removes a revision that has ended, even if it keeps the entry. */
+  private static boolean mayBeArchived(
+      SavedRecord record, Map<PlanId, DecidedPlan> revisions, ArchivedRange archived) {
+    return record.position() <= archived.through()
+        && record.review().revision() instanceof PlanId id
+        && !revisions.containsKey(id);
   }
 
   private enum RecordStatus {
@@ -181,14 +198,18 @@ final class Reviews {
     return position <= record.getLeaseEnd() ? RecordStatus.LEASED : RecordStatus.VOID;
   }
 
-  private static SavedRecord parseRecord(DecidedPlan record, PlanCodec.Header header) {
-    Matcher revision = REVISION_REFERENCE.matcher(header.reference());
+  static SavedRecord parseRecord(DecidedPlan record, PlanCodec.Header header) {
+    Matcher matcher = RECORD_REFERENCE.matcher(header.reference());
+    boolean isMatch = matcher.matches();
     return new SavedRecord(
         new Review(
             record.getId(),
             header.operator(),
             ListedPlan.convertMicros(record.getFiledMicros()),
-            revision.matches() ? PlanId.parseId(revision.group(1)) : null),
-        record.position());
+            isMatch && matcher.group(1) instanceof String id ? PlanId.parseId(id) : null),
+        record.position(),
+        isMatch && matcher.group(2) instanceof String digits
+            ? HexFormat.fromHexDigitsToLong(digits)
+            : Positions.ORIGIN);
   }
 }

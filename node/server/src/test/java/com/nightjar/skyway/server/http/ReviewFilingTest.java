@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
@@ -144,6 +145,16 @@ class ReviewFilingTest {
     assertRevisedAs(REVISION);
   }
 
+  @Test
+  void revisionWithNoiseAboveDefaultIsAnotherReview() throws Exception {
+    assertRevisedAs(createRevision(Noise.UNSTATED));
+
+    assertThat(sendRevision(createRevision(80)).getStatus()).isEqualTo(400);
+
+    assertRevisedAs(createRevision(70));
+    assertThat(listReferences()).containsOnlyOnce("revision");
+  }
+
   /** Fails the submission that follows the review's record, and returns it. */
   private Submission interruptRevision(ErrorCode code) throws Exception {
     AtomicBoolean hasRecord = new AtomicBoolean();
@@ -192,6 +203,11 @@ class ReviewFilingTest {
     return client.sendPost(
         "/v1/plans/" + entryId + "/review",
         AnswerJson.formatAnswer(Map.of("action", "revise", "plan", revision)));
+  }
+
+  private static Plan createRevision(int noiseDb) {
+    return new Plan(
+        "city", "revision", 1, noiseDb, false, REVISION.reservations(), List.of(), List.of());
   }
 
   private static Plan createClosure(String reference, List<String> corridors) {

@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,7 +61,8 @@ public final class CancelCommand implements Callable<Integer> {
   }
 
   /**
-   * Returns the targets of an earlier run, which repeat its cancellation, or else the last plan.
+   * Returns the targets of an earlier run, which repeat its cancellation, or else the last plan. A
+   * plan that was quarantined after that run takes precedence.
    */
   private List<PlanAnswer> findEarlierTargets(SkywayClient client, List<PlanAnswer> plans) {
     Map<PlanId, List<PlanAnswer>> targetsByReplacement = new LinkedHashMap<>();
@@ -75,11 +78,29 @@ public final class CancelCommand implements Callable<Integer> {
             && client
                 .computePlanId(buildCancellation(targets))
                 .equals(targets.getFirst().replacedBy())) {
-          return targets;
+          return findLaterEntry(
+                  client, plans, Objects.requireNonNull(targets.getFirst().replacedBy()))
+              .map(List::of)
+              .orElse(targets);
         }
       }
     }
     return List.of(plans.getLast());
+  }
+
+  /**
+   * Returns the last quarantined of {@code plans}, if it was filed after {@code cancellationId}.
+   */
+  private static Optional<PlanAnswer> findLaterEntry(
+      SkywayClient client, List<PlanAnswer> plans, PlanId cancellationId) {
+    return plans.reversed().stream()
+        .filter(plan -> plan.status() == PlanStatus.QUARANTINED)
+        .findFirst()
+        .filter(entry -> parsePosition(entry) > parsePosition(client.readPlan(cancellationId)));
+  }
+
+  private static long parsePosition(PlanAnswer decided) {
+    return Positions.parsePosition("position", Objects.requireNonNull(decided.position()));
   }
 
   static Plan createCancellation(String operator, String reference, List<PlanId> targets) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.ReviewAnswer;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
@@ -146,6 +148,34 @@ class ReviewClusterTest {
     assertThat(clients.getClient("amender").listQuarantineQueue())
         .extracting(ListedPlan::id)
         .contains(entryId);
+  }
+
+  @Test
+  void cancellationByReusedReferenceDismissesLaterEntry() throws IOException {
+    clients.submitPlan(SecureCluster.createFlight("reuser", "entry", 38, 1, false));
+    assertThat(cluster.runAs("reuser", "cancel", "--reference=entry").exitCode()).isZero();
+    quarantinePlan("reuser");
+
+    CommandResult dismissal = cluster.runAs("reuser", "cancel", "--reference=entry");
+
+    assertThat(
+            clients
+                .getClient("reuser")
+                .readJson("/v1/quarantine?consistency=latest", ListingAnswer.class)
+                .plans())
+        .extracting(ListedPlan::operator)
+        .doesNotContain("reuser");
+    assertThat(cluster.runAs("reuser", "cancel", "--reference=entry")).isEqualTo(dismissal);
+  }
+
+  @Test
+  void repeatedCancellationByReferenceIgnoresEarlierEntry() throws IOException {
+    clients.submitPlan(SecureCluster.createFlight("repeater", "entry", 39, 1, false));
+    quarantinePlan("repeater");
+    CommandResult first = cluster.runAs("repeater", "cancel", "--reference=entry");
+
+    assertThat(first.exitCode()).isZero();
+    assertThat(cluster.runAs("repeater", "cancel", "--reference=entry")).isEqualTo(first);
   }
 
   private static String readDigest() {

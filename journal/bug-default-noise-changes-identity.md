@@ -1,6 +1,6 @@
 # The default noise level changes a plan's identity
 
-Reports: backup 11, backup 13, known 9
+Reports: backup 11, backup 13, known 9, reviews 3
 Status: partly fixed
 
 An independent tester (a model) of backups lowered `default_noise_db` from 70 to 65. A flight of 65 dB then got the verdict of the same flight at 70
@@ -17,6 +17,10 @@ verdict changes.
 
 Tests: `DefaultNoiseChangeTest` and `NoiseAliasTest`. The costs, unmeasured, are one more lookup for a plan that states the default and for a dry run,
 and one hash for each earlier default.
+
+An independent tester (a model) of reviews found a gap. A flight of 65 dB was resent without a level once 65 was the default. After a second change to
+60, the same flight at 60 dB took the id without a level, so the next resend got that plan's id. A new plan that states the default now also gets the id
+that hashes its level if it would hide such a plan. `DefaultNoiseChangeTest` has the case. The cost, unmeasured, is one lookup for each earlier default.
 
 A default that 0.2.0 lowered left no record. On such a cluster, a plan that was saved without a level, and is resent with the old default stated, is
 still a new plan.

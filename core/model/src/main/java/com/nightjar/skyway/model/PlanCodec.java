@@ -133,7 +133,9 @@ public final class PlanCodec {
     return plan.id().equals(withNoise) ? withoutNoise : withNoise;
   }
 
-  /** Returns the id that hashes {@code plan}, which states no level, with {@code noiseDb}. */
+  /**
+   * Returns the id that hashes {@code plan}, whose own id omits the level, with {@code noiseDb}.
+   */
   static PlanId computeStatedId(EncodedPlan plan, int noiseDb, Airspace airspace) {
     // Under an unchanged default, such an id needs a plan of version 1, which has no UtcOffsets.
     if (airspace.getConfig().earlierNoiseDefaults().isEmpty()

@@ -20,9 +20,7 @@ public final class PlanIdentity {
     AirspaceConfig config = airspace.getConfig();
     if (noiseDb == Noise.UNSTATED) {
       List<PlanId> ids = new ArrayList<>(List.of(plan.id()));
-      for (AirspaceConfig.NoiseDefault earlier : config.earlierNoiseDefaults()) {
-        ids.add(PlanCodec.computeStatedId(plan, earlier.noiseDb(), airspace));
-      }
+      ids.addAll(listEarlierDefaultIds(plan, airspace));
       ids.add(PlanCodec.computeStatedId(plan, config.defaultNoiseDb(), airspace));
       return ids;
     }
@@ -62,15 +60,41 @@ public final class PlanIdentity {
   }
 
   /**
-   * Returns the id for a {@code plan} that is not saved. It hashes the level if its own is taken.
+   * Returns the id for a {@code plan} that is not saved. It hashes the level if its own is taken,
+   * or would hide the saved plan that a submission without a level repeats.
    */
   public static PlanId selectNewId(
       EncodedPlan plan, Airspace airspace, Function<PlanId, @Nullable DecidedPlan> findById) {
     return PlanCodec.decodeNoiseDb(plan.content()) == airspace.getConfig().defaultNoiseDb()
-            && findById.apply(plan.id()) instanceof DecidedPlan other
-            && !isSamePlan(plan, other.plan(), other.position(), airspace)
+            && ((findById.apply(plan.id()) instanceof DecidedPlan other
+                    && !isSamePlan(plan, other.plan(), other.position(), airspace))
+                || hasEarlierDefaultVariant(plan, airspace, findById))
         ? Objects.requireNonNull(PlanCodec.findAliasId(plan, airspace))
         : plan.id();
+  }
+
+  /** Returns every id that {@link #findSavedPlan} and {@link #selectNewId} may look up. */
+  public static List<PlanId> listLookupIds(EncodedPlan plan, Airspace airspace) {
+    List<PlanId> ids = new ArrayList<>(listIds(plan, airspace));
+    if (PlanCodec.decodeNoiseDb(plan.content()) == airspace.getConfig().defaultNoiseDb()) {
+      ids.addAll(listEarlierDefaultIds(plan, airspace));
+    }
+    return ids;
+  }
+
+  private static List<PlanId> listEarlierDefaultIds(EncodedPlan plan, Airspace airspace) {
+    return airspace.getConfig().earlierNoiseDefaults().stream()
+        .map(earlier -> PlanCodec.computeStatedId(plan, earlier.noiseDb(), airspace))
+        .toList();
+  }
+
+  private static boolean hasEarlierDefaultVariant(
+      EncodedPlan plan, Airspace airspace, Function<PlanId, @Nullable DecidedPlan> findById) {
+    return listEarlierDefaultIds(plan, airspace).stream()
+        .anyMatch(id ->
+            findById.apply(id) instanceof DecidedPlan saved
+                && wasDefaultSince(
+                    PlanCodec.decodeNoiseDb(saved.plan().content()), saved.position(), airspace));
   }
 
   private static boolean wasDefaultSince(int noiseDb, long position, Airspace airspace) {

@@ -223,7 +223,7 @@ public final class PlanService {
     Airspace current = airspace.get();
     Map<PlanId, PlanState> states = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
-            PlanIdentity.listIds(plan, current).stream()
+            PlanIdentity.listLookupIds(plan, current).stream()
                 .map(id ->
                     replica
                         .runQuery(context, new Query.PlanById(id), ReadBound.ofExact(position))

@@ -68,6 +68,8 @@ class DefaultNoiseChangeTest {
 
     try (TestCluster cluster = lowerDefault(65, 60)) {
       assertUnchangedIds(cluster);
+      assertNewPlan(cluster, createFlight(2, 60), PlanStatus.ADMITTED);
+      assertUnchangedIds(cluster);
       TestCluster.runCommand(
           0,
           "backup",

@@ -1,7 +1,7 @@
 # A forced recovery never resumes, or discards the survivor
 
 Reports: recovery 2, recovery 3, known 15, recovery retest 1, recovery retest 2, recovery retest 6
-Status: fixed
+Status: partly fixed
 
 An independent tester (a model) of recovery found the first two. With the option on the survivors only, as documented, the empty majority waited for ever.
 With it on all nodes, the empty ones started an empty history if the survivor was over 2 s late, and the survivor's message advised erasing it. It was known

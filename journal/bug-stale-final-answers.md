@@ -1,6 +1,6 @@
 # Answers that later plans can change come from stale state
 
-Reports: history 5, history 6, history 14, review R4, review R5, rules 5, clients 29, guards 8, assumptions 7
+Reports: history 5, history 6, history 14, review R4, review R5, rules 5, clients 29, guards 8, assumptions 7, requests 1, requests 4
 Status: fixed
 
 Independent testers (models) found them, in the areas history, rules, clients, guards, assumptions and design review. Each place read a plan at an earlier position than

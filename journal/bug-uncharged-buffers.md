@@ -1,6 +1,6 @@
 # Unfinished requests and unread answers end the node, or block other clients
 
-Reports: guards 2, guards 3, guards 13
+Reports: guards 2, guards 3, guards 13, requests 2, requests 3, requests 5
 Status: fixed
 
 An independent tester (a model) found them, in the area guards. Without a token, unfinished requests of 16 KiB ended the node with an `OutOfMemoryError`, larger

@@ -8,6 +8,7 @@ Its `Reports` line names each report by its tester's area and number; `known` ma
 |---|---|---|
 | Latency and load | [rush-tuning](rush-tuning.md) | What limited twelve nodes at peak traffic? |
 | | [commit-path](commit-path.md) | Where do the milliseconds above the floor go? |
+| | [cost-of-fixes](cost-of-fixes.md) | What did the bug fixes of 0.3.0 cost the rush? |
 | | [zone-priority](zone-priority.md) | How does a backlog stay out of local verdicts? |
 | | [thread-placement](thread-placement.md) | Why did threads wait while cores were idle, and why did runs collapse? |
 | | [api-threads](api-threads.md) | How many threads should serve the API at each load? |

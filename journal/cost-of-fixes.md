@@ -1,0 +1,12 @@
+# What the bug fixes of 0.3.0 cost the rush
+
+Twelve secure nodes ran the rush at 40,000 operations/s for 25 s on one machine with 32 cores, as root, with seed 9101. The commits alternated.
+Latencies are in milliseconds, without the first 8 s. Every run passed the independent check, with no refusal and no plan without a verdict.
+
+| commit | p50 | p99 | nodes' CPU during the load, s | with the start, s | wait for the host's CPUs, s |
+|---|---|---|---|---|---|
+| 3a0da642 | 79.9, 77.8, 77.9 | 103.3, 93.5, 93.7 | 479, 427, 441 | 1,430, 1,199, 1,222 | 27, 3, 1 |
+| 2dd3665e | 78.8, 78.3, 79.6 | 94.9, 95.2, 97.7 | 479, 455, 506 | 1,524, 1,330, 1,527 | 87, 5, 13 |
+
+The median p99 rose by 1.5 ms, which lies within the earlier commit's range. The median CPU time rose by 9% during the load, and by 25% with the start.
+The later commit's runs also waited longer for the host, so three runs do not separate the two causes. No fix was measured by itself.

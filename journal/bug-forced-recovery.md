@@ -1,6 +1,6 @@
 # A forced recovery never resumes, or discards the survivor
 
-Reports: recovery 2, recovery 3, known 15, recovery retest 1, recovery retest 2, recovery retest 6
+Reports: recovery 2, recovery 3, known 15, recovery retest 1, recovery retest 2, recovery retest 6, last 2
 Status: partly fixed
 
 An independent tester (a model) of recovery found the first two. With the option on the survivors only, as documented, the empty majority waited for ever.
@@ -25,3 +25,6 @@ documented new directory, unless it ends at or below the origin. A store without
 The first version only made a superseded member ignore frames. A second tester showed that its own frames still carried incarnations that sent a voter back into recovery, and kept it from
 being suspended. It now sends nothing, and members ignore a witness of a lower epoch.
 That tester also made an empty member copy a superseded disk while the voters were paused. Such a copy is now superseded too, so that node needs a new directory instead of exiting at each start.
+
+A further independent tester (a model) of recovery showed that an empty node which copied only the survivor, and starts after the forced recovery, now counts as superseded. `EpochGuard` applies to
+every member with a ballot. Nothing is lost, and no fix has been tried.

@@ -1,6 +1,6 @@
 # The importer's fixes left areas open, stalled a conversion and refused routes
 
-Reports: imports 3, imports 5, imports 6, imports 7, imports 9, imports 10, client 4
+Reports: imports 3, imports 5, imports 6, imports 7, imports 9, imports 10, client 4, final 1
 Status: partly fixed
 
 An independent tester (a model), area imports, checked the importer's fixes. Those fixes had caused all of these but 10.
@@ -22,4 +22,5 @@ element become separate flights. F3548 `extents` beside a centre line are refuse
 **Cost.** A zone in feet whose unit stands outside its limits closes more layers than it needs.
 
 My fix of 9 took each narrow arm of one continuous outline for a ring, and left the centre open, as a tester of the area client found. Segments that continue each other are now joined first
-(`coversCentreOfOutlineWhoseSegmentsAreNarrowArms`).
+(`coversCentreOfOutlineWhoseSegmentsAreNarrowArms`). A further tester showed that two opposite laps then cancel, so a closed segment is also an outline by itself
+(`coversCentreOfTwoLapsInOppositeDirections`).

@@ -1,6 +1,6 @@
 # A survivor that missed a layout change deletes the last copy
 
-Reports: recovery retest 3
+Reports: recovery retest 3, last 1
 Status: partly fixed
 
 An independent tester (a model) of the recovery fixes found it. One node missed a layout change, and the other disks were then lost. The erased nodes knew the new layout from their
@@ -12,3 +12,6 @@ A node that was removed in its absence keeps its data.
 `LayoutFaultClusterTest.nodeThatMissedChangeKeepsOldDataUntilItHasNewCopy` shows it. A returning node now needs disk space for both generations, like any other.
 
 The data stays, but `--force-recovery` does not return to an earlier generation, so the cluster waits.
+
+A further independent tester (a model) of recovery showed that a removed node which saw the change begin, but missed its switch, still deletes its data when erased peers tell it the layout.
+`LayoutManager.hasMissedChange` holds only if the node knew no successor. It should delete only after it has seen the switch itself; that has not been tried.

@@ -66,11 +66,16 @@ final class GpxReader {
     return Optional.of(readRoute(route, segments, points));
   }
 
-  /** Each closed line is an outline, and the others form one together. */
+  /** Each closed segment or chain of segments is an outline, and the others form one together. */
   private Feature readArea(XmlElement route, List<List<XmlElement>> segments) {
-    List<List<LatLng>> rings = new ArrayList<>();
+    List<List<LatLng>> segmentLines =
+        segments.stream()
+            .map(segment -> segment.stream().map(GpxReader::readLocation).toList())
+            .toList();
+    List<List<LatLng>> rings =
+        new ArrayList<>(segmentLines.stream().filter(ClosureGeometry::isClosed).toList());
     List<LatLng> joinedLine = new ArrayList<>();
-    for (List<LatLng> line : joinContinuedSegments(segments)) {
+    for (List<LatLng> line : joinContinuedSegments(segmentLines)) {
       if (ClosureGeometry.isClosed(line)) {
         rings.add(line);
       } else {
@@ -83,6 +88,7 @@ final class GpxReader {
     ClosureGeometry.requireClosedLines(route.path(), rings);
     List<Volume> volumes =
         rings.stream()
+            .distinct()
             .map(ring -> Polygons.createPolygon(route.path(), List.of(ring), context))
             .map(shape -> new Volume(shape, null, null, List.of(Period.PERMANENT)))
             .toList();
@@ -92,10 +98,9 @@ final class GpxReader {
   /**
    * A segment continues a line if it starts nearer to that line's end than the line itself does.
    */
-  private static List<List<LatLng>> joinContinuedSegments(List<List<XmlElement>> segments) {
+  private static List<List<LatLng>> joinContinuedSegments(List<List<LatLng>> segments) {
     List<List<LatLng>> lines = new ArrayList<>();
-    for (List<XmlElement> segment : segments) {
-      List<LatLng> points = segment.stream().map(GpxReader::readLocation).toList();
+    for (List<LatLng> points : segments) {
       if (points.isEmpty()) {
         continue;
       }

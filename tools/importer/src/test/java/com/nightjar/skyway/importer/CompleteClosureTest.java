@@ -273,6 +273,27 @@ class CompleteClosureTest {
   }
 
   @Test
+  void coversCentreOfTwoLapsInOppositeDirections() throws IOException {
+    List<String> lap =
+        Stream.of(
+                "0.99' lon='0.99",
+                "0.99' lon='1.01",
+                "1.01' lon='1.01",
+                "1.01' lon='0.99",
+                "0.991' lon='0.99")
+            .map("<trkpt lat='%s'/>"::formatted)
+            .toList();
+    String document =
+        "<gpx xmlns='http://www.topografix.com/GPX/1/1'><trk><trkseg>%s</trkseg><trkseg>%s</trkseg></trk></gpx>";
+    assertThat(
+            coverAreas(
+                document.formatted(
+                    String.join("", lap),
+                    String.join("", lap.reversed()).replace("1.01", "1.0101"))))
+        .contains(ImportFixture.findCell(1, 1));
+  }
+
+  @Test
   void reportsOpenLineAmongStatedClosures() throws IOException {
     fixture.polygonRole = AreaRole.CLOSURE;
     fixture.start = NOW;

@@ -13,5 +13,6 @@ A node that was removed in its absence keeps its data.
 
 The data stays, but `--force-recovery` does not return to an earlier generation, so the cluster waits.
 
-A further independent tester (a model) of recovery showed that a removed node which saw the change begin, but missed its switch, still deletes its data when erased peers tell it the layout.
-`LayoutManager.hasMissedChange` holds only if the node knew no successor. It should delete only after it has seen the switch itself; that has not been tried.
+A further independent tester (a model) of recovery showed that a removed node which saw the change begin, but missed its switch, still deleted its data when erased peers told it the layout.
+`LayoutManager.hasMissedChange` held only if the node knew no successor. A removed node now deletes its data only if it was drained or saw the switch.
+`lab/known-bugs/run.py after-removal` runs that tester's script, which failed before.

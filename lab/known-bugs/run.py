@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs the scripts of bugs.toml, each of which is expected to fail. See docs/testing.md."""
+"""Runs the scripts of bugs.toml. Those of open bugs are expected to fail. See docs/testing.md."""
 
 import argparse
 import contextlib
@@ -33,6 +33,7 @@ class Script:
     bug_name: str
     command: str
     is_race: bool
+    is_fixed: bool
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -46,7 +47,9 @@ def parse_arguments() -> argparse.Namespace:
 def read_scripts() -> list[Script]:
     bugs = tomllib.loads((SCRIPT_DIRECTORY / "bugs.toml").read_text())
     return [
-        Script(name, command, bug.get("is_race", False)) for name, bug in bugs.items() for command in bug["scripts"]
+        Script(name, command, bug.get("is_race", False), bug.get("is_fixed", False))
+        for name, bug in bugs.items()
+        for command in bug["scripts"]
     ]
 
 
@@ -80,6 +83,8 @@ def run_attempt(script: Script, job_index: int, base_port: int) -> tuple[str, st
 def check_script(script: Script, free_job_indexes: queue.SimpleQueue[int], base_port: int) -> bool:
     """Prints the script's outcome, and returns whether it is the expected one."""
     accepted_outcomes = {BUG_SHOWN, BUG_ABSENT} if script.is_race else {BUG_SHOWN}
+    if script.is_fixed:
+        accepted_outcomes = {BUG_ABSENT}
     job_index = free_job_indexes.get()
     try:
         for _ in range(MAX_ATTEMPT_COUNT):
@@ -91,6 +96,8 @@ def check_script(script: Script, free_job_indexes: queue.SimpleQueue[int], base_
             if outcome in accepted_outcomes:
                 return True
             print(output[-3000:], flush=True)
+            if outcome == BUG_SHOWN:
+                break
         return False
     finally:
         free_job_indexes.put(job_index)

@@ -200,7 +200,7 @@ final class LayoutManager {
       return;
     }
     storeLayouts(newLayouts);
-    hasMissedChange = layouts.successor() == null;
+    hasMissedChange = layouts.successor() == null || !isLeaving();
     layouts = newLayouts;
     settings
         .logger()

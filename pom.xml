@@ -330,6 +330,8 @@
             <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm/common.options -Dskyway.home=${maven.multiModuleProjectDirectory}</argLine>
             <environmentVariables>
               <SKYWAY_WARM_UP_SECONDS>0</SKYWAY_WARM_UP_SECONDS>
+              <!-- A session is keyed by address, so an earlier run's would reach a new cluster on its port. -->
+              <SKYWAY_SESSION_FILE>${project.build.directory}/sessions-${maven.build.timestamp}-${surefire.forkNumber}</SKYWAY_SESSION_FILE>
             </environmentVariables>
             <systemPropertyVariables>
               <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>

@@ -98,7 +98,7 @@ final class TrackedAttempt implements Attempt, Comparable<TrackedAttempt> {
   @Nullable ProvisionalFailure provisionalFailure;
   boolean hasTriedConditionalVote;
 
-  /** Whether one of a shared attempt's wait groups is in the queue of woken groups. */
+  /** Whether one of the attempt's wait groups without a reason is in the queue of woken groups. */
   boolean isQueued;
 
   /** The attempts to evaluate again when this one is decided, inadmissible or dropped. */

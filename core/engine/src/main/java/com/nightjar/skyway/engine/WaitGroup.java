@@ -33,9 +33,9 @@ final class WaitGroup implements Comparable<WaitGroup> {
   static void wakeGroups(TrackedAttempt blocker, Queue<WaitGroup> wokenGroups) {
     for (WaitGroup group = blocker.firstWaitGroup; group != null; group = group.nextGroup) {
       group.dependencyDepth = blocker.dependencyDepth + 1;
-      // A shared attempt has a group for each of its blockers.
+      // An attempt without a reason is alone in a group for each of its blockers.
       if (!group.first.isQueued) {
-        group.first.isQueued = group.first.isShared;
+        group.first.isQueued = group.reason == null;
         wokenGroups.add(group);
       }
     }

@@ -1,7 +1,7 @@
 # The importer's fixes left areas open, stalled a conversion and refused routes
 
 Reports: imports 3, imports 5, imports 6, imports 7, imports 9, imports 10, client 4, final 1
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model), area imports, checked the importer's fixes. Those fixes had caused all of these but 10.
 
@@ -14,10 +14,15 @@ An independent tester (a model), area imports, checked the importer's fixes. Tho
 | 3 | A conversion of 64 KiB took 27 s. | Each feature checked its collection's attributes again. The result is now kept. |
 | 7 | `linewidth` and `acceptance_radius` were refused as sizes. | They are exempt. |
 
-**Open.** Three files of report 7 hold too much or are refused. A copter's `.waypoints` with a take-off pitch is covered as a fixed wing too. F3548 volumes that are each wrapped in an array's
-element become separate flights. F3548 `extents` beside a centre line are refused. Each is the safe side of a fix whose bug held or closed too little, so those fixes stay. No other was tried.
+Three more files of report 7 held too much or were refused:
 
-**Test.** Six methods of `CompleteClosureTest` failed before. `lab/known-bugs/run.py import-fixes-left-gaps` shows the rest.
+- A copter's `.waypoints` with a take-off pitch was covered as a fixed wing too. The pitch is now ignored at 5 m/s or less, the lower bound of ArduPlane's `AIRSPEED_MIN`.
+  Above that the file allows both readings, so both stay covered.
+- F3548 volumes that are each wrapped in an array's element became separate flights. Elements with an `ordinal` are now one flight. Others may be several aircraft, so they stay
+  separate, and a message says so.
+- F3548 `extents` beside a centre line were refused. A line that adds no cell to the flights is now skipped.
+
+**Test.** Six methods of `CompleteClosureTest` failed before. So did `Volume4dLayoutTest` and `MissionCoverTest.ignoresThePitchAtASpeedThatNoFixedWingFlies`.
 
 **Cost.** A zone in feet whose unit stands outside its limits closes more layers than it needs.
 

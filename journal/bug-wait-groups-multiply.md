@@ -1,11 +1,16 @@
-# A corridor plan with several blockers is evaluated again and again
+# A plan with several blockers was evaluated again and again
 
 Reports: simulator 1
-Status: open
+Status: fixed
 
-Seed 51006157 of the simulator at commit ca2c1174 did not end within 12 minutes; 6,000 other new seeds passed. It has not been shown on real nodes, so it has no test yet.
+Seed 51006157 of the simulator at commit ca2c1174 did not end within 12 minutes. It was not shown on real nodes.
 
-**Cause,** from a debugger and the code, which 0.2.0 has too. An attempt of one partition had 8 blockers, and so a `WaitGroup` for each. `WaitGroup.wakeGroups` queues an attempt only
-once if it is shared, but this one was not. So each woken group evaluated it again, and each evaluation added 8 groups. The queue reached 100,000 groups, while over 5,000 plans were undecided.
+**Cause.** A plan of one partition can have several blockers: undecided changes that retire its corridor, or undecided targets under a freeze. It gets a `WaitGroup` for each,
+up to 8. `WaitGroup.wakeGroups` queued an attempt only once if it was shared, and this one was not. So each woken group evaluated it again, each evaluation added 8 groups,
+and the work doubled with each blocker. The queue reached 100,000 groups. 0.2.0 has the same code.
 
-**Fix.** None has been tried. An attempt that is alone in its groups should be queued once too, without dropping a group that has other members.
+**Fix.** Every attempt that is alone in its groups is queued once. A group with other members has a wait reason, and so only one blocker.
+
+**Test.** `WaitGroupTest` failed before. With the fix applied to ca2c1174, the seed passes in 15 s.
+
+**Cost.** None: verdicts and formats do not change.

@@ -21,7 +21,7 @@ final class MavlinkInterpreter {
     ROTORCRAFT,
     FIXED_WING,
     VTOL,
-    /** The file names no airframe, but has an item that suggests a fixed wing. */
+    /** The file names no airframe, but has an item or a speed that suggests a fixed wing. */
     PROBABLE_FIXED_WING,
     UNKNOWN;
 
@@ -70,6 +70,12 @@ final class MavlinkInterpreter {
   /** The distance assumed for each metre that a fixed wing climbs after its launch. */
   private static final double CLIMB_DISTANCE_RATIO = 10;
 
+  /** The lower bound of ArduPlane's AIRSPEED_MIN, in m/s. A fixed wing cruises faster. */
+  private static final double MIN_FIXED_WING_SPEED = 5;
+
+  /** ArduPlane's default AIRSPEED_CRUISE, in m/s. */
+  private static final double FIXED_WING_CRUISE_SPEED = 12;
+
   private static final int PARAMETER_COUNT = 7;
   private static final int MAX_TURN_COUNT = 1000;
 
@@ -90,15 +96,25 @@ final class MavlinkInterpreter {
     airspeed = path.getSpeed();
   }
 
-  /** Returns the airframe that {@code items} suggest, for a file that names none. */
-  static Airframe inferAirframe(List<JsonField> items) {
-    Airframe airframe = Airframe.UNKNOWN;
+  /** Returns the airframe that {@code items} and the speeds suggest, for a file that names none. */
+  static Airframe inferAirframe(List<JsonField> items, ImportOptions options) {
+    Double statedSpeed = options.speedMetersPerSecond();
+    double maxSpeed =
+        items.stream()
+            .filter(item -> item.getField("command").readNumber(0) == CHANGE_SPEED)
+            .mapToDouble(item -> item.getField("params").getElement(1).readNumber(0))
+            .reduce(statedSpeed == null ? 0 : statedSpeed, Math::max);
+    boolean isTooSlow = statedSpeed != null && maxSpeed <= MIN_FIXED_WING_SPEED;
+    Airframe airframe =
+        maxSpeed >= FIXED_WING_CRUISE_SPEED ? Airframe.PROBABLE_FIXED_WING : Airframe.UNKNOWN;
     for (JsonField item : items) {
       int command = (int) item.getField("command").readNumber(0);
       String pattern = item.getField("complexItemType").readName("");
       // The first parameter of a take-off is the pitch of a fixed wing.
       if (pattern.equals("fwLandingPattern")
-          || (command == TAKEOFF && item.getField("params").getElement(0).readNumber(0) > 0)) {
+          || (command == TAKEOFF
+              && !isTooSlow
+              && item.getField("params").getElement(0).readNumber(0) > 0)) {
         return Airframe.PROBABLE_FIXED_WING;
       }
       if (pattern.equals("vtolLandingPattern")

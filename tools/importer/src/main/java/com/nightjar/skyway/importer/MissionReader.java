@@ -49,7 +49,7 @@ final class MissionReader {
             .map(JsonField::readSpeed)
             .reduce(SpeedRange::includeRange)
             .orElse(null);
-    MavlinkInterpreter.Airframe airframe = readAirframe(mission);
+    MavlinkInterpreter.Airframe airframe = readAirframe(mission, context.options());
     path =
         new MissionPath(
             context,
@@ -214,10 +214,11 @@ final class MissionReader {
   }
 
   /** Reads a MAV_TYPE value. */
-  private static MavlinkInterpreter.Airframe readAirframe(JsonField mission) {
+  private static MavlinkInterpreter.Airframe readAirframe(
+      JsonField mission, ImportOptions options) {
     JsonField type = mission.getField("vehicleType");
     return switch ((int) type.readNumber(0)) {
-      case 0 -> MavlinkInterpreter.inferAirframe(mission.getField("items").listElements());
+      case 0 -> MavlinkInterpreter.inferAirframe(mission.getField("items").listElements(), options);
       case 1 -> MavlinkInterpreter.Airframe.FIXED_WING;
       case 2, 3, 4, 13, 14, 15, 29, 35, 43 -> MavlinkInterpreter.Airframe.ROTORCRAFT;
       case 19, 20, 21, 22, 23, 24, 25 -> MavlinkInterpreter.Airframe.VTOL;

@@ -3,6 +3,7 @@ package com.nightjar.skyway.importer;
 import com.uber.h3core.util.LatLng;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.locationtech.jts.geom.Coordinate;
 
 /** Reads the operational intents and constraints of an ASTM F3548 document, at any depth. */
 final class Volume4dReader {
@@ -33,10 +35,18 @@ final class Volume4dReader {
 
   List<Feature> readFeatures(JsonField root) {
     List<JsonField> owners = root.findObjectsWithField(VOLUME_LISTS);
-    if (owners.isEmpty()) {
-      return readUnnamedLists(root);
+    List<Feature.Area> areas =
+        owners.isEmpty() ? readUnnamedLists(root) : readNamedLists(root, owners);
+    List<JsonField> lines =
+        root.findObjectsWithField(GEOMETRY_NAMES).stream().filter(Volume4dReader::isLine).toList();
+    if (!lines.isEmpty()) {
+      requireCoveredLines(lines, areas);
     }
-    List<Feature> features = new ArrayList<>();
+    return List.copyOf(areas);
+  }
+
+  private List<Feature.Area> readNamedLists(JsonField root, List<JsonField> owners) {
+    List<Feature.Area> features = new ArrayList<>();
     Set<String> listedPaths = new HashSet<>();
     for (JsonField owner : owners) {
       List<JsonField> volumes =
@@ -54,23 +64,72 @@ final class Volume4dReader {
     return features;
   }
 
-  /** Reads each array of volumes as one flight or constraint, whatever its name. */
-  private List<Feature> readUnnamedLists(JsonField root) {
+  /**
+   * Reads each array of volumes as one flight or constraint, whatever its name. Elements with an
+   * {@code ordinal} are consecutive parts, so their volumes belong to that array.
+   */
+  private List<Feature.Area> readUnnamedLists(JsonField root) {
+    Map<String, String> elementPathByVolumePath = new HashMap<>();
+    for (JsonField element : root.findObjectsWithField(List.of("ordinal"))) {
+      findVolumes(element).stream()
+          .filter(volume -> !volume.path().endsWith("]"))
+          .forEach(volume -> elementPathByVolumePath.put(volume.path(), element.path()));
+    }
     Map<String, List<JsonField>> volumesByPath = new LinkedHashMap<>();
     for (JsonField volume : findVolumes(root)) {
+      String elementPath = elementPathByVolumePath.getOrDefault(volume.path(), volume.path());
       volumesByPath
-          .computeIfAbsent(volume.path().replaceFirst("\\[\\d+]$", ""), _ -> new ArrayList<>())
+          .computeIfAbsent(elementPath.replaceFirst("\\[\\d+]$", ""), _ -> new ArrayList<>())
           .add(volume);
     }
-    List<Feature> features = new ArrayList<>();
+    List<Feature.Area> features = new ArrayList<>();
     volumesByPath.forEach((path, volumes) ->
         readArea(new JsonField(path, root.node()), volumes).ifPresent(features::add));
+    long flightCount = features.stream().filter(area -> area.role() != AreaRole.CLOSURE).count();
+    if (flightCount > 1) {
+      context.addWarning(
+          "the volumes are read as %d separate flights; put those of one aircraft in one array"
+              .formatted(flightCount));
+    }
     return features;
+  }
+
+  private static boolean isLine(JsonField object) {
+    return object.getField("type").readName("").equals("LineString");
+  }
+
+  /**
+   * A line that adds no cell to the flights is their centre line. Beside a closure it may be an
+   * outline.
+   */
+  private void requireCoveredLines(List<JsonField> lines, List<Feature.Area> areas) {
+    CellCover cover =
+        new CellCover(context.airspace().getCellResolution(), CellCover.MAX_CELL_COUNT);
+    Set<Long> flightCells = new HashSet<>();
+    for (Feature.Area area : areas) {
+      if (area.role() != AreaRole.CLOSURE) {
+        area.volumes()
+            .forEach(volume -> cover.coverShape(volume.shape()).stream().forEach(flightCells::add));
+      }
+    }
+    for (JsonField line : lines) {
+      List<Coordinate> points =
+          line.getField("coordinates").readPositions().stream()
+              .map(location -> new Coordinate(location.lng, location.lat))
+              .toList();
+      for (int index = 1; index < points.size(); index++) {
+        Shape segment = Shape.createSegment(points.get(index - 1), points.get(index), 0);
+        if (!cover.coverShape(segment).stream().allMatch(flightCells::contains)) {
+          throw line.createError("a line inside the volumes of a flight");
+        }
+      }
+    }
   }
 
   /** Also returns each other object that has a geometry, so that it is refused. */
   private static List<JsonField> findVolumes(JsonField root) {
     return root.findObjectsWithField(GEOMETRY_NAMES).stream()
+        .filter(object -> !isLine(object))
         .filter(object ->
             !object.getField("type").readName("").equals("Point") || object.hasField("extent"))
         .toList();

@@ -211,10 +211,25 @@ class MissionCoverTest {
 
   @Test
   void takesATakeOffPitchAsTheSignOfAFixedWing() throws IOException {
-    fixture.speed = 20.0;
+    fixture.speed = 10.0;
     assertThat(fixture.importTriples(WAYPOINT_FILE.replace("\t22\t0", "\t22\t15")))
         .contains(createTriple(47.4, 8.492, 60, 30));
     assertThat(listLayers(fixture.importTriples(WAYPOINT_FILE), 47.4, 8.492)).isEmpty();
+  }
+
+  @Test
+  void coversAFixedWingWithoutAPitchAtItsCruiseSpeed() throws IOException {
+    fixture.speed = 20.0;
+    assertThat(fixture.importTriples(WAYPOINT_FILE)).contains(createTriple(47.4, 8.492, 60, 30));
+    assertThat(fixture.importTriples(WAYPOINT_FILE.replace("\t22\t0", "\t22\t15")))
+        .isEqualTo(fixture.importTriples(WAYPOINT_FILE));
+  }
+
+  @Test
+  void ignoresThePitchAtASpeedThatNoFixedWingFlies() throws IOException {
+    fixture.speed = 5.0;
+    assertThat(fixture.importTriples(WAYPOINT_FILE.replace("\t22\t0", "\t22\t20")))
+        .isEqualTo(fixture.importTriples(WAYPOINT_FILE));
   }
 
   @Test

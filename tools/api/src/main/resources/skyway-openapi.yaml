@@ -270,6 +270,21 @@ paths:
         "200": {$ref: "#/components/responses/Listing"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/archive/stubs:
+    get:
+      operationId: listStubs
+      summary: Lists the verdicts of the next plans, archived ones too, for `skyway backup`. Needs scope read or authority.
+      parameters:
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/StubPage"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/feed:
     get:
       operationId: watchFeed
@@ -551,6 +566,13 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/ListingAnswer"}}}
 
   schemas:
+    StubPage:
+      type: object
+      required: [stubs, next_after]
+      properties:
+        stubs: {type: string, contentEncoding: base64, description: In the encoding of a backup file.}
+        next_after: {type: string, description: The position through which no stub is missing.}
+
     Label: {type: string, minLength: 1, maxLength: 128}
     Time: {type: string, format: date-time}
     Ids: {type: array, items: {type: string}}

@@ -20,6 +20,7 @@ public final class ArchivePlanner {
 
   private int addedCount;
   private int releasedCount;
+  private boolean hasPostponedRelease;
   private long through;
   private long planCount;
   private StateSummary summary;
@@ -52,6 +53,12 @@ public final class ArchivePlanner {
     Plan plan = decided.plan().decodePlan();
     long cutoffMicros = TimeUnit.SECONDS.toMicros(cutoffSeconds);
     if (decided.position() > through) {
+      if (hasPostponedRelease
+          && (through > previous.through() || decided.position() > through + 1)) {
+        // An edit must extend the range, so this one leaves the new plans to the next.
+        through = Math.max(through, previous.through() + 1);
+        return false;
+      }
       Window flight = plan.findFlightWindow();
       if (addedCount == maxEditCount
           || decided.getFiledMicros() >= cutoffMicros
@@ -65,10 +72,12 @@ public final class ArchivePlanner {
     Window window = plan.findEnclosingWindow();
     boolean isLasting = window != null && window.getEndSeconds() > cutoffSeconds;
     boolean wasKept = decided.position() <= previous.through();
-    if (isLasting
-        || (wasKept && releasedCount == maxEditCount)
-        || decided.getId().isChange()
-        || plan.replaces().stream().anyMatch(keptPositionById::containsKey)) {
+    boolean isNeeded =
+        isLasting
+            || decided.getId().isChange()
+            || plan.replaces().stream().anyMatch(keptPositionById::containsKey);
+    if (isNeeded || (wasKept && releasedCount == maxEditCount)) {
+      hasPostponedRelease |= !isNeeded;
       keptPositionById.put(decided.getId(), decided.position());
       addedCount += wasKept ? 0 : 1;
     } else if (wasKept) {

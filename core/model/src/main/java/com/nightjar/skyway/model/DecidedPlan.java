@@ -37,6 +37,13 @@ public record DecidedPlan(EncodedPlan plan, long position, Verdict verdict, Evid
     return plan.getFiledMicros(position);
   }
 
+  /** Returns about the size of the encoding. */
+  public long estimateBytes() {
+    Conflict conflict = verdict.conflict();
+    return plan.content().length
+        + 3L * Long.BYTES * (1 + (conflict == null ? 0 : conflict.core().size()));
+  }
+
   public PlanId getId() {
     return plan.id();
   }

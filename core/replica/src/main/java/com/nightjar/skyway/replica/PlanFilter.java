@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
@@ -30,6 +31,7 @@ public sealed interface PlanFilter {
               : PlanParts.listAreaZones(positions.cells(), airspace);
       case OnCorridors filter -> findNetworkZones(filter.corridors(), airspace);
       case ByIds(List<PlanId> ids) -> listHomeZones(ids);
+      case WithStubs(List<PlanId> ids) -> ids.isEmpty() ? null : listHomeZones(ids);
       case ByInactiveTarget(List<PlanId> targets) -> listHomeZones(targets);
       case ByFields _, ByLabel _, Notices _, EndingAfter _ -> null;
     };
@@ -125,6 +127,14 @@ public sealed interface PlanFilter {
 
   /** The plans with one of {@code ids}, which is not empty. */
   record ByIds(List<PlanId> ids) implements PlanFilter {}
+
+  /**
+   * The plans with one of {@code ids}, or all if that is empty. A removed plan is listed as its
+   * {@link PlanStubs stub}.
+   */
+  record WithStubs(List<PlanId> ids) implements PlanFilter {
+    public static final WithStubs ALL_PLANS = new WithStubs(List.of());
+  }
 
   /**
    * The plans that were excluded because one of {@code targets}, which is not empty, was not

@@ -3,6 +3,7 @@ package com.nightjar.skyway.storage;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
@@ -14,17 +15,15 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * The durable {@link PlanStore}. Plans since the last checkpoint are in memory. The store thread
@@ -44,16 +43,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   /** An archived plan that is kept keeps the pages of its block. */
   private static final long KEPT_PLAN_BYTES = 8 << 10;
 
-  private static final int CANDIDATES_PER_LOOKUP = 1024;
-
-  /** A scan reads one of this many blocks in any case, so that its visitor can end it. */
-  private static final int MAX_BLOCKS_PER_VISIT = 256;
-
-  /** About a million plans. */
-  private static final int BLOCKS_PER_MIGRATION_TABLE = 100_000;
-
-  private record PendingCheckpoint(
-      PlanBatch batch, List<DecidedPlan> latePlans, Future<Checkpoint> result) {}
+  private record PendingCheckpoint(List<DecidedPlan> latePlans, Future<Checkpoint> result) {}
 
   private final Path directory;
   private final ShardMap shardMap;
@@ -66,30 +56,16 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   private final BackgroundWorker worker;
   private final Consumer<IOException> failureHandler;
   private final SpaceReclaimer reclaimer;
-  private final RecentOperators recentOperators = new RecentOperators();
+  private final OrderedPlans orderedPlans;
+  private final StubTable stubs;
+  private final AtomicBoolean hasUnflushedStubs = new AtomicBoolean();
+  private final PostingCollector postingCollector = new PostingCollector(this);
   private final LatePlans latePlans;
   private final FilingTimes filingTimes;
   private final DeferredAttemptSet deferredAttempts = new DeferredAttemptSet();
 
-  /**
-   * Guards the batches, {@link #blockSummary} and {@link #blockThrough} against readers. It is
-   * never held during I/O. Plans only move from the batches to the blocks, so a reader looks there
-   * first.
-   */
-  private final Object batchLock = new Object();
-
   /** The checkpoint whose plans are still read from memory. */
-  private @Nullable PendingCheckpoint pending;
-
-  private PlanBatch openBatch;
-
-  /** The buffers of the last written batch, which the next batch reuses. */
-  private BatchBuffers spareBuffers = new BatchBuffers();
-
-  private StateSummary blockSummary;
-
-  /** The batches hold the plans above this position. */
-  private long blockThrough;
+  private volatile @Nullable PendingCheckpoint pending;
 
   private volatile StoreBase base;
 
@@ -109,6 +85,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       ShardMap shardMap,
       int partition,
       PlanIndex index,
+      StubTable stubs,
       Consumer<IOException> failureHandler)
       throws IOException {
     Checkpoint checkpoint = index.readCheckpoint();
@@ -123,26 +100,25 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     base = index.readBase();
     durableBase = base;
     this.blocks = new BlockReader(directory, () -> base.range());
-    reclaimer = new SpaceReclaimer(directory, blocks, index);
+    this.stubs = stubs;
+    reclaimer = new SpaceReclaimer(directory, blocks, index, stubs);
     this.worker = new BackgroundWorker("store", failureHandler);
-    this.openBatch = new PlanBatch(shardMap, partition, checkpoint.through(), checkpoint.summary());
-    this.blockSummary = checkpoint.summary();
+    orderedPlans = new OrderedPlans(shardMap, partition, checkpoint, blocks, index, markers);
     this.through = checkpoint.through();
     this.requestedThrough = through;
     latePlans =
         new LatePlans(
             id -> shardMap.getHomePartition(id) == partition,
-            (after, last, limit) -> readChecked(() -> index.listLatePlans(after, last, limit)),
+            (after, last, limit) ->
+                markers.readChecked(() -> index.listLatePlans(after, last, limit)),
             index.readLateSummaries());
     filingTimes = index.readFilingTimes();
     durableAttempts = index.readDeferredAttempts();
     durableAttempts.forEach(deferredAttempts::addAttempt);
     durableAppendPosition = through;
     durableThrough = DeferredAttemptSet.getCompletePosition(durableAttempts, through);
-    blockThrough = through;
-    blocks.setBlockCount(checkpoint.blockCount());
     if (!index.hasAllTerms()) {
-      addMissingTerms();
+      postingCollector.addMissingTerms(directory, blocks, index);
     }
     index.addMissingLabelTerms();
   }
@@ -166,9 +142,13 @@ public final class DiskPlanStore implements PlanStore, Closeable {
       throw new CorruptDataException(directory, "it has plans but no index");
     }
     PlanIndex index = new PlanIndex(indexDirectory, identity);
+    StubTable stubs = new StubTable(directory);
     try {
-      return new DiskPlanStore(directory, shardMap, identity.partition(), index, failureHandler);
+      stubs.openIfPresent();
+      return new DiskPlanStore(
+          directory, shardMap, identity.partition(), index, stubs, failureHandler);
     } catch (IOException | RuntimeException exception) {
+      stubs.close();
       index.close();
       throw exception;
     }
@@ -177,9 +157,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   @Override
   public void appendPlan(DecidedPlan plan) {
     filingTimes.addPlan(plan);
-    synchronized (batchLock) {
-      openBatch.appendPlan(plan);
-    }
+    orderedPlans.appendPlan(plan);
   }
 
   /** Waits only if the disk is so slow that a full batch has accumulated behind a checkpoint. */
@@ -188,6 +166,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (position > through) {
       through = position;
     }
+    PlanBatch openBatch = orderedPlans.getOpenBatch();
     openBatch.excludeThrough(through);
     long batchBytes = openBatch.getByteCount() + PLAN_OVERHEAD_BYTES * openBatch.getPlanCount();
     boolean isBatchFull = batchBytes >= MAX_BATCH_BYTES;
@@ -237,7 +216,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (plan != null) {
       return plan;
     }
-    long position = readChecked(() -> index.findPosition(id));
+    long position = markers.readChecked(() -> index.findPosition(id));
     return position == PlanIndex.NO_POSITION ? null : findPlanAtPosition(position);
   }
 
@@ -246,14 +225,13 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (base.range().isRemoved(position)) {
       return null;
     }
-    DecidedPlan plan = findInBatches(batch -> batch.findPlanAtPosition(position));
-    plan = plan != null ? plan : readChecked(() -> findPlanInBlocks(position));
+    DecidedPlan plan = orderedPlans.findPlanAtPosition(position);
     return plan != null ? plan : latePlans.findPlanAtPosition(position);
   }
 
   @Override
   public void addPositionHint(PlanId target, long position) {
-    openBatch.addPositionHint(target, position);
+    orderedPlans.getOpenBatch().addPositionHint(target, position);
   }
 
   @Override
@@ -262,11 +240,13 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (findRecentPlan(target) != null) {
       return replacement;
     }
-    long position = readChecked(() -> index.findPosition(target));
+    long position = markers.readChecked(() -> index.findPosition(target));
     if (position == PlanIndex.NO_POSITION || base.range().isRemoved(position)) {
       return null;
     }
-    return replacement != null ? replacement : readChecked(() -> index.findReplacement(position));
+    return replacement != null
+        ? replacement
+        : markers.readChecked(() -> index.findReplacement(position));
   }
 
   @Override
@@ -282,7 +262,10 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (range.listKeptPositions(after, through).stream()
         .allMatch(position -> visitPosition(position, visitor))) {
       latePlans.scanPlans(
-          start, through, merger -> scanOrderedPlans(endSeconds, start, through, merger), visitor);
+          start,
+          through,
+          merger -> orderedPlans.scanPlans(endSeconds, start, through, merger),
+          visitor);
     }
   }
 
@@ -294,34 +277,6 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     DecidedPlan plan = findPlanAtPosition(position);
     return (plan == null && position <= base.range().through())
         || visitor.test(Objects.requireNonNull(plan));
-  }
-
-  private void scanOrderedPlans(
-      long endSeconds, long after, long through, Predicate<DecidedPlan> visitor) {
-    long cursor = after;
-    while (cursor < through) {
-      long storedThrough;
-      List<DecidedPlan> recentPlans = List.of();
-      synchronized (batchLock) {
-        storedThrough = Math.min(through, blockThrough);
-        for (PlanBatch batch : listBatches()) {
-          if (cursor >= storedThrough && recentPlans.isEmpty()) {
-            recentPlans = batch.listNextPlans(cursor);
-          }
-        }
-      }
-      long start = cursor;
-      boolean continues =
-          start < storedThrough
-              ? readChecked(() -> scanBlocks(endSeconds, start, storedThrough, visitor))
-              : !recentPlans.isEmpty()
-                  && recentPlans.stream()
-                      .allMatch(plan -> plan.position() <= through && visitor.test(plan));
-      if (!continues) {
-        return;
-      }
-      cursor = start < storedThrough ? storedThrough : recentPlans.getLast().position();
-    }
   }
 
   @Override
@@ -336,7 +291,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     long[] signatures = terms.stream().mapToLong(IndexTerm::signature).distinct().toArray();
     LongArrayList positions = new LongArrayList();
     for (long cursor = after; cursor < through; positions.clear()) {
-      cursor = addNextCandidates(terms, signatures, cursor, through, positions);
+      cursor = orderedPlans.addNextCandidates(terms, signatures, cursor, through, positions);
       for (long position : positions) {
         if (position > through || !visitPosition(position, visitor)) {
           return;
@@ -352,7 +307,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
         replacementByPosition.computeIfAbsent(
             plan.position(), _ -> findRecentReplacement(plan.getId())));
     long[] positions = plans.stream().mapToLong(DecidedPlan::position).toArray();
-    replacementByPosition.putAll(readChecked(() -> index.findReplacements(positions)));
+    replacementByPosition.putAll(markers.readChecked(() -> index.findReplacements(positions)));
     return replacementByPosition;
   }
 
@@ -385,7 +340,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     }
     BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMergingMapper.get();
     Consumer<T> visitor = visitors.stream().reduce(Consumer::andThen).orElseThrow();
-    for (PlanBatch batch : listBatches()) {
+    for (PlanBatch batch : orderedPlans.listBatches()) {
       batch.scanLivePlans(minEndSeconds, plan -> visitor.accept(mapper.apply(plan, null)));
     }
   }
@@ -393,6 +348,32 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   @Override
   public StoreBase getBase() {
     return base;
+  }
+
+  @Override
+  public boolean prepareRemoval(ArchivedRange range) {
+    return reclaimer.requestStubs(
+        range.through(), new StubScanner(this, range, shardMap, partition));
+  }
+
+  @Override
+  public void addStub(PlanRecord stub) {
+    stubs.addStub(stub);
+    hasUnflushedStubs.set(true);
+  }
+
+  @Override
+  public @Nullable PlanRecord findStub(PlanId id) {
+    return markers.readChecked(() -> stubs.findStub(id));
+  }
+
+  @Override
+  public void scanStubs(long after, long through, Predicate<PlanRecord> visitor) {
+    try {
+      stubs.scanStubs(after, through, visitor);
+    } catch (CorruptDataException exception) {
+      throw markers.recordCorruption(exception);
+    }
   }
 
   @Override
@@ -440,9 +421,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   /** Returns whether the store thread has a checkpoint to write. Any thread may call it. */
   public boolean isWritingCheckpoint() {
-    synchronized (batchLock) {
-      return pending != null && !pending.result().isDone();
-    }
+    return pending instanceof PendingCheckpoint checkpoint && !checkpoint.result().isDone();
   }
 
   @Override
@@ -455,29 +434,15 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     StoreBase startBase = base;
     StateSummary summary =
         startBase.getSummary(
-            position, last -> getOrderedSummary(last).addSummary(latePlans.getSummary(last)));
+            position, last -> orderedPlans.getSummary(last).addSummary(latePlans.getSummary(last)));
     return startBase.range().through() == base.range().through() ? summary : getSummary(position);
-  }
-
-  private StateSummary getOrderedSummary(long position) {
-    long blockCount;
-    StateSummary lastSummary;
-    synchronized (batchLock) {
-      for (PlanBatch batch : listBatches().reversed()) {
-        if (batch.hasPlanThrough(position)) {
-          return batch.getSummary(position);
-        }
-      }
-      blockCount = blocks.getBlockCount();
-      lastSummary = blockSummary;
-    }
-    return readChecked(() -> readBlockSummary(position, blockCount, lastSummary));
   }
 
   /** Makes everything through the last {@link #advanceThrough} durable, and raises any failure. */
   @Override
   public void close() throws IOException {
     try (index;
+        stubs;
         blocks;
         blockWriter;
         reclaimer;
@@ -490,25 +455,14 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     }
   }
 
-  private List<PlanBatch> listBatches() {
-    return pending == null ? List.of(openBatch) : List.of(pending.batch(), openBatch);
-  }
-
-  private <T> @Nullable T findInBatches(Function<PlanBatch, @Nullable T> lookup) {
-    synchronized (batchLock) {
-      T result = lookup.apply(openBatch);
-      return result != null || pending == null ? result : lookup.apply(pending.batch());
-    }
-  }
-
   private @Nullable Replacement findRecentReplacement(PlanId target) {
     Replacement replacement =
-        findInBatches(batch -> batch.getReplacements().findReplacement(target));
+        orderedPlans.findInBatches(batch -> batch.getReplacements().findReplacement(target));
     return replacement != null ? replacement : latePlans.findRecentReplacement(target);
   }
 
   private @Nullable DecidedPlan findRecentPlan(PlanId id) {
-    DecidedPlan plan = findInBatches(batch -> batch.findPlanById(id));
+    DecidedPlan plan = orderedPlans.findInBatches(batch -> batch.findPlanById(id));
     return plan != null ? plan : latePlans.findRecentPlan(id);
   }
 
@@ -520,17 +474,12 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     long batchThrough = through;
     List<DecidedPlan> batchLatePlans = latePlans.listRecentPlans(batchThrough);
     List<DeferredAttempt> attempts = deferredAttempts.copyAttemptsThrough(batchThrough);
-    synchronized (batchLock) {
-      PlanBatch.Split split = openBatch.splitAt(batchThrough, spareBuffers);
-      PlanBatch batch = split.lower();
-      openBatch = split.upper();
-      pending =
-          new PendingCheckpoint(
-              batch,
-              batchLatePlans,
-              worker.submitTask(
-                  () -> writeCheckpoint(batch, batchLatePlans, attempts, batchThrough)));
-    }
+    PlanBatch batch = orderedPlans.closeBatch(batchThrough);
+    pending =
+        new PendingCheckpoint(
+            batchLatePlans,
+            worker.submitTask(
+                () -> writeCheckpoint(batch, batchLatePlans, attempts, batchThrough)));
   }
 
   /** Runs on the store thread. */
@@ -543,12 +492,15 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     StoreBase newBase = base;
     Checkpoint checkpoint = blockWriter.writeBatch(batch, batchThrough);
     try {
+      if (hasUnflushedStubs.getAndSet(false)) {
+        stubs.flushStubs();
+      }
       // The base precedes the checkpoint, whose plans may be only the kept ones.
       if (newBase.range().through() > durableBase.range().through()) {
         index.writeBase(newBase);
         durableBase = newBase;
       }
-      Postings postings = collectPostings(batch);
+      Postings postings = postingCollector.collectPostings(batch);
       batchLatePlans.forEach(postings::addPlan);
       OutOfOrderChanges changes =
           new OutOfOrderChanges(
@@ -569,130 +521,17 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   /** Drops the batch of a written checkpoint from memory. A failed one stays readable. */
   private void completeCheckpoint(boolean shouldWait) {
-    if (pending == null || (!shouldWait && pending.result().state() != Future.State.SUCCESS)) {
+    PendingCheckpoint checkpoint = pending;
+    if (checkpoint == null
+        || (!shouldWait && checkpoint.result().state() != Future.State.SUCCESS)) {
       return;
     }
     try {
-      Checkpoint checkpoint = BackgroundWorker.awaitResult(pending.result());
-      synchronized (batchLock) {
-        blocks.setBlockCount(checkpoint.blockCount());
-        blockSummary = checkpoint.summary();
-        blockThrough = checkpoint.through();
-        spareBuffers = pending.batch().releaseBuffers();
-        latePlans.removeStoredPlans(pending.latePlans());
-        pending = null;
-      }
+      orderedPlans.releaseBatch(BackgroundWorker.awaitResult(checkpoint.result()));
+      latePlans.removeStoredPlans(checkpoint.latePlans());
+      pending = null;
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot write a checkpoint in " + directory, exception);
-    }
-  }
-
-  /**
-   * Adds the next candidates above {@code after}, and returns the position through which it has
-   * looked.
-   */
-  private long addNextCandidates(
-      List<IndexTerm> terms, long[] signatures, long after, long through, LongArrayList positions) {
-    long storedThrough;
-    synchronized (batchLock) {
-      storedThrough = Math.min(through, blockThrough);
-      if (after >= storedThrough) {
-        for (PlanBatch batch : listBatches()) {
-          long examined = batch.addCandidates(signatures, after, positions);
-          if (examined > after) {
-            return examined;
-          }
-        }
-        return through;
-      }
-    }
-    NavigableSet<Long> stored =
-        readChecked(() -> index.listCandidates(terms, after, storedThrough, CANDIDATES_PER_LOOKUP));
-    stored.forEach(positions::addLong);
-    return stored.size() < CANDIDATES_PER_LOOKUP ? storedThrough : stored.last();
-  }
-
-  /** Runs on the store thread. */
-  private Postings collectPostings(PlanBatch batch) {
-    Map<PlanId, Long> positionByTarget = new HashMap<>();
-    batch
-        .getReplacements()
-        .visitReplacements((target, position, _) -> positionByTarget.put(target, position));
-    Postings postings =
-        new Postings(
-            target ->
-                recentOperators.findKey(
-                    positionByTarget.getOrDefault(target, PlanIndex.NO_POSITION)),
-            target -> {
-              long position = positionByTarget.getOrDefault(target, PlanIndex.NO_POSITION);
-              return position == PlanIndex.NO_POSITION
-                  ? findPlanById(target)
-                  : findPlanAtPosition(position);
-            });
-    batch.scanLivePlans(
-        Long.MIN_VALUE, plan -> recentOperators.addPlan(plan.position(), postings.addPlan(plan)));
-    return postings;
-  }
-
-  /** Indexes a store of format 1. After a crash it starts again. */
-  private void addMissingTerms() throws IOException {
-    long blockCount = blocks.getBlockCount();
-    for (long start = 0; start < blockCount; start += BLOCKS_PER_MIGRATION_TABLE) {
-      LoggerFactory.getLogger(DiskPlanStore.class)
-          .info("Indexing the plans in {}: block {} of {}", directory, start, blockCount);
-      long end = Math.min(blockCount, start + BLOCKS_PER_MIGRATION_TABLE);
-      Postings postings = new Postings(_ -> 0, this::findPlanById);
-      for (long blockIndex = start; blockIndex < end; blockIndex++) {
-        blocks
-            .readBlock(blockIndex)
-            .listPlans(Long.MIN_VALUE, Long.MAX_VALUE)
-            .forEach(postings::addPlan);
-      }
-      index.addTerms(postings, end == blockCount);
-    }
-  }
-
-  private @Nullable DecidedPlan findPlanInBlocks(long position) {
-    long blockIndex = blocks.findBlockIndex(position);
-    if (blockIndex == blocks.getBlockCount()) {
-      return null;
-    }
-    return blocks.readBlock(blockIndex).findPlan(position);
-  }
-
-  private boolean scanBlocks(
-      long endSeconds, long after, long through, Predicate<DecidedPlan> visitor) {
-    for (long blockIndex = blocks.findBlockIndex(after + 1);
-        blockIndex < blocks.getBlockCount();
-        blockIndex++) {
-      BlockDescriptor descriptor = blocks.readDescriptor(blockIndex);
-      boolean isRead =
-          descriptor.latestEndSeconds() > endSeconds || blockIndex % MAX_BLOCKS_PER_VISIT == 0;
-      if (isRead && !blocks.readBlock(descriptor).scanPlans(after, through, visitor)) {
-        return false;
-      }
-      if (descriptor.lastPosition() >= through) {
-        break;
-      }
-    }
-    return true;
-  }
-
-  private StateSummary readBlockSummary(long position, long blockCount, StateSummary lastSummary) {
-    long blockIndex = blocks.findBlockIndex(position);
-    if (blockIndex >= blockCount) {
-      return lastSummary;
-    }
-    return blocks
-        .readBlock(blockIndex)
-        .getSummary(position, id -> shardMap.getHomePartition(id) == partition);
-  }
-
-  private <T extends @Nullable Object> T readChecked(Supplier<T> read) {
-    try {
-      return read.get();
-    } catch (CorruptDataException exception) {
-      throw markers.recordCorruption(exception);
     }
   }
 }

@@ -1,7 +1,9 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.ShardMap;
@@ -9,6 +11,8 @@ import com.nightjar.skyway.model.StateSummary;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -24,6 +28,7 @@ public final class MemoryPlanStore implements PlanStore {
   private final int shard;
   private final PlanBatch plans;
   private final LatePlans latePlans;
+  private final NavigableMap<Long, PlanRecord> stubByPosition = new TreeMap<>();
   private final FilingTimes filingTimes = new FilingTimes();
   private final DeferredAttemptSet deferredAttempts = new DeferredAttemptSet();
   private List<DeferredAttempt> requestedAttempts = List.of();
@@ -60,6 +65,7 @@ public final class MemoryPlanStore implements PlanStore {
   public MemoryPlanStore copyDurableState() {
     MemoryPlanStore copy = new MemoryPlanStore(shardMap, shard);
     copy.setBase(durableBase);
+    copy.stubByPosition.putAll(stubByPosition.headMap(durableAppendPosition, true));
     copy.divergence = divergence;
     copy.replacementPosition = replacementPosition;
     scanAppendedPlans(
@@ -195,6 +201,35 @@ public final class MemoryPlanStore implements PlanStore {
   @Override
   public StoreBase getBase() {
     return base;
+  }
+
+  @Override
+  public boolean prepareRemoval(ArchivedRange range) {
+    StubScanner scanner = new StubScanner(this, range, shardMap, shard);
+    while (!scanner.isFinished()) {
+      scanner.readPage().forEach(this::addStub);
+    }
+    return true;
+  }
+
+  @Override
+  public void addStub(PlanRecord stub) {
+    stubByPosition.put(stub.getPosition(), stub);
+  }
+
+  @Override
+  public @Nullable PlanRecord findStub(PlanId id) {
+    return stubByPosition.values().stream()
+        .filter(stub -> stub.decided().getId().equals(id))
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Override
+  public void scanStubs(long after, long through, Predicate<PlanRecord> visitor) {
+    var _ =
+        stubByPosition.tailMap(after, false).values().stream()
+            .allMatch(stub -> stub.getPosition() <= through && visitor.test(stub));
   }
 
   @Override

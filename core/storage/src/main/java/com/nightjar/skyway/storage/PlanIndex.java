@@ -1,5 +1,9 @@
 package com.nightjar.skyway.storage;
 
+import static com.nightjar.skyway.storage.IndexDatabase.createKey;
+import static com.nightjar.skyway.storage.IndexDatabase.encodeValue;
+import static com.nightjar.skyway.storage.IndexDatabase.findKey;
+
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
@@ -8,12 +12,8 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InterruptedIOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,34 +22,19 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
-import org.rocksdb.EnvOptions;
-import org.rocksdb.IndexType;
-import org.rocksdb.InfoLogLevel;
-import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileWriter;
 import org.slf4j.LoggerFactory;
 
 /**
- * The RocksDB database of a {@link DiskPlanStore}. Any thread may read, and one writes.
+ * The index of a {@link DiskPlanStore}. Any thread may read, and one writes.
  *
  * <p>Keys: {@code b} holds the {@link StoreBase}, and {@code p} the position through which it is
  * freed; {@code c} holds the {@link Checkpoint} and the {@link StateIdentity}; {@code f} holds the
@@ -88,46 +73,19 @@ final class PlanIndex implements AutoCloseable {
   private static final int ID_BYTES = 3 * Long.BYTES;
   private static final long CACHE_BYTES = 64 << 20;
 
-  /** An unlimited compaction takes a whole core. This is ten times what 40,000 plans/s add. */
-  private static final long COMPACTION_BYTES_PER_SECOND = 16 << 20;
-
-  private static final long RATE_INTERVAL_MICROS = 10_000;
-
-  /** Lookups by id are rare, so they may probe the filters of this many files. */
-  private static final int COMPACTION_FILE_COUNT = 16;
-
-  private interface TableWriter {
-    void writeKeys(SstFileWriter table) throws RocksDBException;
-  }
-
   private final Path directory;
   private final StateIdentity identity;
-  private final LRUCache cache;
-  private final BloomFilter filter;
-  private final RateLimiter rateLimiter;
-  private final Options options;
-  private final RocksDB database;
+  private final IndexDatabase database;
 
   PlanIndex(Path directory, StateIdentity identity) throws IOException {
-    DurableFiles.createDirectory(directory);
-    loadNativeLibrary(directory);
     this.directory = directory;
     this.identity = identity;
-    this.cache = new LRUCache(CACHE_BYTES);
-    this.filter = new BloomFilter(10);
-    this.rateLimiter = new RateLimiter(COMPACTION_BYTES_PER_SECOND, RATE_INTERVAL_MICROS);
-    this.options = createOptions(cache, filter).setRateLimiter(rateLimiter);
-    try {
-      this.database = RocksDB.open(options, directory.toString());
-    } catch (RocksDBException exception) {
-      closeOptions();
-      throw convertException(exception);
-    }
+    database = new IndexDatabase(directory, CACHE_BYTES, CompressionType.NO_COMPRESSION);
   }
 
   /** Raises {@link IOException} if the checkpoint has another identity. */
   Checkpoint readCheckpoint() throws IOException {
-    byte[] value = findValue(CHECKPOINT_KEY);
+    byte[] value = database.findValue(CHECKPOINT_KEY);
     if (value == null) {
       return Checkpoint.EMPTY;
     }
@@ -138,7 +96,7 @@ final class PlanIndex implements AutoCloseable {
   }
 
   StoreBase readBase() {
-    byte[] value = findValue(BASE_KEY);
+    byte[] value = database.findValue(BASE_KEY);
     return value == null ? StoreBase.NONE : StoreBase.readFrom(new BinaryReader(value));
   }
 
@@ -147,7 +105,7 @@ final class PlanIndex implements AutoCloseable {
   }
 
   long readFreedThrough() {
-    byte[] value = findValue(FREED_KEY);
+    byte[] value = database.findValue(FREED_KEY);
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();
   }
 
@@ -159,28 +117,18 @@ final class PlanIndex implements AutoCloseable {
         if (isCancelled.getAsBoolean()) {
           throw new InterruptedIOException("the store is closed");
         }
-        ingestTable(DELETIONS_FILE_NAME, table -> sweeper.writeDeletions(iterator, table));
+        database.ingestTable(DELETIONS_FILE_NAME, table -> sweeper.writeDeletions(iterator, table));
       }
     }
-    try (CompactRangeOptions compaction =
-        new CompactRangeOptions().setExclusiveManualCompaction(false)) {
-      database.compactRange(database.getDefaultColumnFamily(), null, null, compaction);
-    } catch (RocksDBException exception) {
-      throw convertException(exception);
-    }
-    ingestTable(
+    database.compactFiles();
+    database.ingestTable(
         DELETIONS_FILE_NAME,
         table -> table.put(FREED_KEY, encodeValue(writer -> writer.writeLong(range.through()))));
   }
 
-  /** Ends the running compactions, and starts no more. */
-  void cancelCompactions() {
-    database.cancelAllBackgroundWork(/* wait= */ false);
-  }
-
   FilingTimes readFilingTimes() {
     FilingTimes filingTimes = new FilingTimes();
-    byte[] value = findValue(FILING_TIMES_KEY);
+    byte[] value = database.findValue(FILING_TIMES_KEY);
     if (value != null) {
       filingTimes.addEntries(new BinaryReader(value));
     }
@@ -189,7 +137,7 @@ final class PlanIndex implements AutoCloseable {
 
   List<DeferredAttempt> readDeferredAttempts() {
     List<DeferredAttempt> attempts = new ArrayList<>();
-    scanRange(
+    database.scanRange(
         DEFERRED_TAG,
         0,
         Long.MAX_VALUE,
@@ -199,7 +147,7 @@ final class PlanIndex implements AutoCloseable {
 
   Map<Long, StateSummary> readLateSummaries() {
     Map<Long, StateSummary> summaries = new HashMap<>();
-    scanRange(
+    database.scanRange(
         LATE_SUMMARY_TAG,
         0,
         Long.MAX_VALUE,
@@ -210,7 +158,7 @@ final class PlanIndex implements AutoCloseable {
 
   List<DecidedPlan> listLatePlans(long after, long through, int limit) {
     List<DecidedPlan> plans = new ArrayList<>();
-    scanRange(
+    database.scanRange(
         LATE_PLAN_TAG,
         Math.max(0, after + 1),
         through,
@@ -220,19 +168,19 @@ final class PlanIndex implements AutoCloseable {
   }
 
   long findPosition(PlanId id) {
-    byte[] value = findValue(createIdKey(id));
+    byte[] value = database.findValue(createIdKey(id));
     return value == null ? NO_POSITION : ByteBuffer.wrap(value).getLong();
   }
 
   @Nullable Replacement findReplacement(long targetPosition) {
-    byte[] value = findValue(createKey(REPLACEMENT_TAG, targetPosition));
+    byte[] value = database.findValue(createKey(REPLACEMENT_TAG, targetPosition));
     return value == null ? null : decodeReplacement(value);
   }
 
   /** Returns up to {@link #MAX_LABEL_ID_COUNT} positions of ids with {@code referenceHash}. */
   private List<Long> listPositions(long referenceHash) {
     List<Long> positions = new ArrayList<>();
-    scanRange(
+    database.scanRange(
         ID_TAG,
         referenceHash,
         referenceHash | ~PlanId.REFERENCE_MASK,
@@ -262,7 +210,7 @@ final class PlanIndex implements AutoCloseable {
         }
       }
     } catch (RocksDBException exception) {
-      throw convertException(exception);
+      throw database.convertException(exception);
     }
     return replacementByPosition;
   }
@@ -291,19 +239,19 @@ final class PlanIndex implements AutoCloseable {
           labelPositions.forEach(addPosition::accept);
         } else {
           long key = term.isLabel() ? IndexTerm.getLabelGroupKey(term.key()) : term.key();
-          iterator.seek(createTermKey(key, after & Postings.BUCKET_MASK));
+          iterator.seek(createKey(TERM_TAG, key, after & Postings.BUCKET_MASK));
           visitPostings(iterator, key, getBound, addPosition);
         }
       }
     } catch (RocksDBException exception) {
-      throw convertException(exception);
+      throw database.convertException(exception);
     }
     return positions;
   }
 
   /** Returns false for a store of format 1, until its terms are added and a checkpoint follows. */
   boolean hasAllTerms() {
-    return findValue(TERMS_COMPLETE_KEY) != null;
+    return database.findValue(TERMS_COMPLETE_KEY) != null;
   }
 
   /** Durably adds the terms of plans that are already stored. A repetition changes nothing. */
@@ -313,7 +261,7 @@ final class PlanIndex implements AutoCloseable {
 
   /** Adds the groups of labels to a store of format 2. After a crash it starts again. */
   void addMissingLabelTerms() throws IOException {
-    byte[] version = findValue(TERMS_COMPLETE_KEY);
+    byte[] version = database.findValue(TERMS_COMPLETE_KEY);
     if (version == null || version[0] == TERMS_VERSION) {
       return;
     }
@@ -336,7 +284,7 @@ final class PlanIndex implements AutoCloseable {
         addTerms(postings, key == null);
       } while (key != null);
     } catch (RocksDBException exception) {
-      throw convertException(exception);
+      throw database.convertException(exception);
     }
   }
 
@@ -362,86 +310,24 @@ final class PlanIndex implements AutoCloseable {
     });
   }
 
-  private void ingestTable(TableWriter writer) throws IOException {
-    ingestTable(INCOMING_FILE_NAME, writer);
-  }
-
-  private void ingestTable(String fileName, TableWriter writer) throws IOException {
-    Path file = directory.resolve(fileName);
-    // After a crash the name may still be a link to a file of the database.
-    Files.deleteIfExists(file);
-    try (EnvOptions environmentOptions = new EnvOptions();
-        SstFileWriter table = new SstFileWriter(environmentOptions, options);
-        IngestExternalFileOptions ingestOptions =
-            new IngestExternalFileOptions().setMoveFiles(true)) {
-      table.open(file.toString());
-      writer.writeKeys(table);
-      table.finish();
-      // The writer evicts its file from the page cache; lookups must not wait for the disk.
-      try (InputStream input = Files.newInputStream(file)) {
-        input.transferTo(OutputStream.nullOutputStream());
-      }
-      database.ingestExternalFile(List.of(file.toString()), ingestOptions);
-    } catch (RocksDBException exception) {
-      throw convertException(exception);
-    }
+  /** See {@link IndexDatabase#cancelCompactions}. */
+  void cancelCompactions() {
+    database.cancelCompactions();
   }
 
   @Override
   public void close() {
     database.close();
-    closeOptions();
   }
 
-  /** Extracts the library under a fixed name, so that killed processes leave no pile of copies. */
-  private static void loadNativeLibrary(Path directory) throws IOException {
-    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
-    RocksDB.loadLibrary();
-    Files.deleteIfExists(
-        directory.resolve(org.rocksdb.util.Environment.getJniLibraryFileName("rocksdb")));
-  }
-
-  private static Options createOptions(LRUCache cache, BloomFilter filter) {
-    // Partitioned filters and indexes in the cache bound the memory, however long the history is.
-    BlockBasedTableConfig tableConfig =
-        new BlockBasedTableConfig()
-            .setBlockCache(cache)
-            .setFilterPolicy(filter)
-            .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setPartitionFilters(true)
-            .setCacheIndexAndFilterBlocks(true)
-            .setPinTopLevelIndexAndFilter(true);
-    return new Options()
-        .setCreateIfMissing(true)
-        .setTableFormatConfig(tableConfig)
-        .setCompressionType(CompressionType.NO_COMPRESSION)
-        .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setLevel0FileNumCompactionTrigger(COMPACTION_FILE_COUNT)
-        .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
-        .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
-        .setMaxBackgroundJobs(2)
-        .setBytesPerSync(1 << 20)
-        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-        .setStatsDumpPeriodSec(0)
-        .setKeepLogFileNum(2);
-  }
-
-  private static byte[] createKey(byte tag, long value) {
-    return ByteBuffer.allocate(1 + Long.BYTES).put(tag).putLong(value).array();
-  }
-
-  private static byte[] createTermKey(long key, long position) {
-    return ByteBuffer.allocate(1 + 2 * Long.BYTES)
-        .put(TERM_TAG)
-        .putLong(key)
-        .putLong(position)
-        .array();
+  private void ingestTable(IndexDatabase.TableWriter writer) throws IOException {
+    database.ingestTable(INCOMING_FILE_NAME, writer);
   }
 
   private static void writeTerms(Postings postings, boolean isComplete, SstFileWriter table)
       throws RocksDBException {
     for (Postings.PostingList list : postings.encodeLists()) {
-      table.put(createTermKey(list.key(), list.firstPosition()), list.differences());
+      table.put(createKey(TERM_TAG, list.key(), list.firstPosition()), list.differences());
     }
     if (isComplete) {
       table.put(TERMS_COMPLETE_KEY, new byte[] {TERMS_VERSION});
@@ -471,14 +357,6 @@ final class PlanIndex implements AutoCloseable {
   private static long getReplacedPosition(RocksIterator iterator) throws RocksDBException {
     ByteBuffer key = findKey(iterator, REPLACEMENT_TAG);
     return key == null ? Long.MAX_VALUE : key.getLong();
-  }
-
-  /** Returns the iterator's key after its tag, or null unless that is {@code tag}. */
-  private static @Nullable ByteBuffer findKey(RocksIterator iterator, byte tag)
-      throws RocksDBException {
-    iterator.status();
-    ByteBuffer key = iterator.isValid() ? ByteBuffer.wrap(iterator.key()) : null;
-    return key != null && key.get() == tag ? key : null;
   }
 
   private static byte[] createIdKey(PlanId id) {
@@ -538,17 +416,11 @@ final class PlanIndex implements AutoCloseable {
     }
     for (Map.Entry<Long, StateSummary> entry : changes.addedSummaries().entrySet()) {
       byte[] key = createKey(LATE_SUMMARY_TAG, entry.getKey());
-      byte[] value = findValue(key);
+      byte[] value = database.findValue(key);
       StateSummary stored =
           value == null ? StateSummary.EMPTY : StateSummary.readFrom(new BinaryReader(value));
       table.put(key, encodeValue(stored.addSummary(entry.getValue())::writeTo));
     }
-  }
-
-  private static byte[] encodeValue(Consumer<BinaryWriter> writeValue) {
-    BinaryWriter writer = new BinaryWriter(256);
-    writeValue.accept(writer);
-    return writer.toByteArray();
   }
 
   private void writeReplacements(PlanBatch batch, List<DecidedPlan> latePlans, SstFileWriter table)
@@ -575,54 +447,5 @@ final class PlanIndex implements AutoCloseable {
     for (Map.Entry<Long, Replacement> entry : replacementByPosition.entrySet()) {
       table.put(createKey(REPLACEMENT_TAG, entry.getKey()), encodeReplacement(entry.getValue()));
     }
-  }
-
-  /** Visits the keys whose first long after {@code tag} is in an inclusive, unsigned range. */
-  private void scanRange(byte tag, long minValue, long maxValue, BiConsumer<Long, byte[]> visitor) {
-    scanRange(tag, minValue, maxValue, Integer.MAX_VALUE, visitor);
-  }
-
-  private void scanRange(
-      byte tag, long minValue, long maxValue, int limit, BiConsumer<Long, byte[]> visitor) {
-    try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
-        RocksIterator iterator = database.newIterator(readOptions)) {
-      iterator.seek(createKey(tag, minValue));
-      for (int count = 0; count < limit && iterator.isValid(); count++, iterator.next()) {
-        ByteBuffer key = ByteBuffer.wrap(iterator.key());
-        if (key.get() != tag || Long.compareUnsigned(key.getLong(1), maxValue) > 0) {
-          break;
-        }
-        visitor.accept(key.getLong(1), iterator.value());
-      }
-      iterator.status();
-    } catch (RocksDBException exception) {
-      throw convertException(exception);
-    }
-  }
-
-  private byte @Nullable [] findValue(byte[] key) {
-    try {
-      // The binding's get raises and catches a C++ exception for an absent key, which is slow.
-      return database.keyMayExist(key, null) ? database.get(key) : null;
-    } catch (RocksDBException exception) {
-      throw convertException(exception);
-    }
-  }
-
-  /** A file that the manifest names but that does not exist counts as corruption too. */
-  private RuntimeException convertException(RocksDBException exception) {
-    String message = String.valueOf(exception.getMessage());
-    org.rocksdb.Status status = exception.getStatus();
-    return (status != null && status.getCode() == org.rocksdb.Status.Code.Corruption)
-            || message.contains("No such file or directory")
-        ? new CorruptDataException(directory, message)
-        : new UncheckedIOException(new IOException(directory + ": " + message, exception));
-  }
-
-  private void closeOptions() {
-    options.close();
-    rateLimiter.close();
-    filter.close();
-    cache.close();
   }
 }

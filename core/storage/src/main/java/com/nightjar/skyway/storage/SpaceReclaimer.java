@@ -7,8 +7,9 @@ import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the disk space of a store's removed plans, on its own thread. Every step can be repeated,
- * so a restart resumes the work. A failure loses nothing, and is only logged.
+ * Writes the stubs of a store's archived plans, and frees their disk space, on its own thread.
+ * Every step can be repeated, so a restart resumes the work. A failure loses nothing, and is only
+ * logged.
  */
 final class SpaceReclaimer implements AutoCloseable {
   /** The file system locks a file while it punches a hole, so that is done in small steps. */
@@ -20,15 +21,19 @@ final class SpaceReclaimer implements AutoCloseable {
   private final Path dataFile;
   private final BlockReader blocks;
   private final PlanIndex index;
+  private final StubTable stubs;
   private final BackgroundWorker worker;
+  private long requestedStubsThrough;
+  private volatile long writtenStubsThrough;
   private long requestedThrough;
   private volatile long freedThrough;
   private volatile boolean isClosed;
 
-  SpaceReclaimer(Path directory, BlockReader blocks, PlanIndex index) {
+  SpaceReclaimer(Path directory, BlockReader blocks, PlanIndex index, StubTable stubs) {
     dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
     this.blocks = blocks;
     this.index = index;
+    this.stubs = stubs;
     freedThrough = index.readFreedThrough();
     requestedThrough = freedThrough;
     worker = new BackgroundWorker("store-reclaim", this::logFailure);
@@ -44,6 +49,16 @@ final class SpaceReclaimer implements AutoCloseable {
     }
   }
 
+  /** Implements {@link PlanStore#prepareRemoval}. The thread that writes the store calls it. */
+  boolean requestStubs(long through, StubScanner scanner) {
+    // Of the ranges that arrive during a scan, only the last needs one.
+    if (through > requestedStubsThrough && writtenStubsThrough == requestedStubsThrough) {
+      requestedStubsThrough = through;
+      var _ = worker.submitTask(() -> writeStubs(scanner, through));
+    }
+    return writtenStubsThrough >= through;
+  }
+
   long getFreedThrough() {
     return freedThrough;
   }
@@ -55,6 +70,22 @@ final class SpaceReclaimer implements AutoCloseable {
       isClosed = true;
       index.cancelCompactions();
       worker.close();
+    }
+  }
+
+  private long writeStubs(StubScanner scanner, long through) throws IOException {
+    while (!scanner.isFinished()) {
+      requireOpen();
+      scanner.readPage().forEach(stubs::addStub);
+    }
+    stubs.flushStubs();
+    writtenStubsThrough = through;
+    return through;
+  }
+
+  private void requireOpen() throws InterruptedIOException {
+    if (isClosed) {
+      throw new InterruptedIOException("the store is closed");
     }
   }
 
@@ -81,9 +112,7 @@ final class SpaceReclaimer implements AutoCloseable {
 
   private void punchRun(SparseFile file, long startOffset, long endOffset) throws IOException {
     for (long offset = startOffset; offset < endOffset; offset += MAX_HOLE_BYTES) {
-      if (isClosed) {
-        throw new InterruptedIOException("the store is closed");
-      }
+      requireOpen();
       file.punchHole(offset, Math.min(MAX_HOLE_BYTES + OVERLAP_BYTES, endOffset - offset));
     }
   }

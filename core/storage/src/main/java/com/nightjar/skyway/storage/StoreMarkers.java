@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The files in a store's directory that record a fault for later processes. */
 record StoreMarkers(Path directory) {
@@ -46,5 +48,14 @@ record StoreMarkers(Path directory) {
   private void writeMarker(String fileName, String text) throws IOException {
     DurableFiles.replaceFile(
         directory.resolve(fileName), (text + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Runs {@code read}, and records any corruption that it finds. */
+  <T extends @Nullable Object> T readChecked(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (CorruptDataException exception) {
+      throw recordCorruption(exception);
+    }
   }
 }

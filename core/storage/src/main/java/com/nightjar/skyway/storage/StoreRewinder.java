@@ -72,6 +72,13 @@ public final class StoreRewinder {
     if (lastPosition > Positions.ORIGIN) {
       target.setBase(source.getBase());
     }
+    source.scanStubs(
+        Positions.ORIGIN,
+        Math.min(lastPosition, source.getBase().range().through()),
+        stub -> {
+          target.addStub(stub);
+          return true;
+        });
     source.scanPlans(
         Positions.ORIGIN,
         lastPosition,

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
@@ -61,6 +63,8 @@ class StorePruningTest {
 
     assertThat(measureKibibytes("store/plans.blocks")).isLessThan(blockKibibytes / 5);
     assertThat(measureKibibytes("store/index")).isLessThan(indexKibibytes / 5);
+
+    assertThat(measureKibibytes("store/stubs")).isLessThan(blockKibibytes / 3);
     try (DiskPlanStore store = openStore("store");
         DiskPlanStore copy = openStore("copy")) {
       assertContent(store, summaries, replacements);
@@ -68,9 +72,11 @@ class StorePruningTest {
               (Files.size(root.resolve("store/plans.blocks")) - store.estimateFreedBytes()) / 1024)
           .isCloseTo(measureKibibytes("store/plans.blocks"), Percentage.withPercentage(50));
       copy.setBase(store.getBase());
+      listStubs(store).forEach(copy::addStub);
       TestPlans.appendPlans(copy, TestPlans.listPlans(store, Positions.ORIGIN, Long.MAX_VALUE));
       pruneStore(copy, store.getBase());
       assertThat(listLastSummaries(copy)).isEqualTo(summaries);
+      assertThat(listStubs(copy)).isEqualTo(listStubs(store));
     }
   }
 
@@ -138,6 +144,11 @@ class StorePruningTest {
       assertThat(store.findPlanById(plan.getId())).isEqualTo(isRemoved ? null : plan);
       assertThat(store.findReplacement(plan.getId()))
           .isEqualTo(isRemoved ? null : replacements.get(plan.position()));
+      assertThat(store.findStub(plan.getId()))
+          .isEqualTo(
+              isRemoved && TestPlans.SHARD_MAP.getHomePartition(plan.getId()) == TestPlans.SHARD
+                  ? PlanStubs.createStub(new PlanRecord(plan, replacements.get(plan.position())))
+                  : null);
     }
     assertThat(listLastSummaries(store)).isEqualTo(summaries);
     assertThatThrownBy(() -> store.getSummary(range.through() - 1)).hasMessageContaining("archive");
@@ -159,7 +170,16 @@ class StorePruningTest {
         new ArchivedRange(through, 0, keptPositions), through, store.getSummary(through));
   }
 
+  private static List<PlanRecord> listStubs(PlanStore store) {
+    List<PlanRecord> stubs = new ArrayList<>();
+    store.scanStubs(Positions.ORIGIN, Long.MAX_VALUE, stubs::add);
+    return stubs;
+  }
+
   private void pruneStore(DiskPlanStore store, StoreBase base) {
+    while (!store.prepareRemoval(base.range()) && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(1_000_000);
+    }
     store.setBase(base);
     store.advanceThrough(store.getAppendPosition() + 1);
     store.requestCheckpoint();

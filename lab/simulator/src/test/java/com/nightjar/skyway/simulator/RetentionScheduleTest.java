@@ -15,7 +15,10 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
@@ -25,6 +28,8 @@ import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -228,6 +233,7 @@ final class RetentionScheduleTest {
       readListing(node, new Query.Listing(range.through(), 10_000))
           .forEach(plan -> plans.put(plan.position(), plan));
     }
+    script.cluster.getNodes().forEach(node -> checkStubs(node, plans.values()));
     Set<PlanId> removedIds =
         plans.values().stream()
             .filter(plan -> range.isRemoved(plan.position()))
@@ -248,13 +254,45 @@ final class RetentionScheduleTest {
     new QueryChecker(history, airspace, listing).checkQueries();
   }
 
+  /** Checks that {@code node} has the verdict and the replacement of each removed plan. */
+  private void checkStubs(SimulatedNode node, Collection<DecidedPlan> plans) {
+    Map<PlanId, Replacement> replacements = new HashMap<>();
+    for (DecidedPlan plan : plans) {
+      if (plan.verdict().status() == Status.ADMITTED) {
+        plan.plan()
+            .decodePlan()
+            .replaces()
+            .forEach(target -> replacements.put(target, Replacement.of(plan)));
+      }
+    }
+    Query.Listing listing =
+        new Query.Listing(
+            PlanFilter.WithStubs.ALL_PLANS,
+            Positions.ORIGIN,
+            Long.MAX_VALUE,
+            10_000,
+            /* omitsArchived= */ true);
+    assertThat(readRecords(node, listing))
+        .filteredOn(record -> range.isRemoved(record.getPosition()))
+        .isEqualTo(
+            plans.stream()
+                .filter(plan -> range.isRemoved(plan.position()))
+                .map(plan ->
+                    PlanStubs.createStub(new PlanRecord(plan, replacements.get(plan.getId()))))
+                .toList());
+  }
+
   private List<DecidedPlan> readListing(SimulatedNode node, Query.Listing listing) {
-    List<DecidedPlan> plans = new ArrayList<>();
+    return readRecords(node, listing).stream().map(PlanRecord::decided).toList();
+  }
+
+  private List<PlanRecord> readRecords(SimulatedNode node, Query.Listing listing) {
+    List<PlanRecord> plans = new ArrayList<>();
     ReadResult<PlanPage> page;
     long after = listing.after();
     do {
       page = script.awaitResult(script.sendQuery(node, listing.selectPage(after, listing.limit())));
-      page.value().records().forEach(record -> plans.add(record.decided()));
+      plans.addAll(page.value().records());
       after = page.value().completeThrough();
     } while (after < page.through());
     return plans;

@@ -4,10 +4,12 @@ import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ResponseHandler;
@@ -101,10 +103,27 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
                 readMember(
                     id, ReadBound.ofSession(excludedPosition), excludedPosition, memberHandler);
               } else {
-                // The member is archived, so its operator is unknown.
-                memberHandler.onResult(Optional.of(id));
+                readArchivedMember(id, memberHandler);
               }
             },
+            memberHandler::onError));
+  }
+
+  private void readArchivedMember(PlanId id, ResponseHandler<Optional<PlanId>> memberHandler) {
+    Query.Listing listing =
+        new Query.Listing(
+            new PlanFilter.WithStubs(List.of(id)), Positions.ORIGIN, Long.MAX_VALUE, 1);
+    calls.callPartition(
+        shardMap.getHomePartition(id),
+        new PartitionRequest.Read<>(listing, ReadBound.NONE),
+        ResponseHandlers.createHandler(
+            result ->
+                memberHandler.onResult(
+                    Optional.of(id)
+                        .filter(_ ->
+                            result.value().records().stream()
+                                .map(PlanRecord::decided)
+                                .allMatch(this::isRivalFlight))),
             memberHandler::onError));
   }
 

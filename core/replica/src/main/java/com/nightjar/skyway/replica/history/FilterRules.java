@@ -51,6 +51,8 @@ public final class FilterRules {
               || (verdict.status() == Status.ADMITTED && mayAffectOthers(plan.plan().decodePlan()));
       case PlanFilter.EndingAfter end ->
           PlanCodec.decodeLatestEndSeconds(plan.plan().content()) > end.unixSeconds();
+      case PlanFilter.WithStubs plans ->
+          plans.ids().isEmpty() || plans.ids().contains(plan.getId());
       case PlanFilter.ByIds plans -> plans.ids().contains(plan.getId());
       case PlanFilter.ByInactiveTarget plans ->
           verdict.conflict() != null
@@ -87,7 +89,11 @@ public final class FilterRules {
       case PlanFilter.OnCorridors corridors -> isEarly.test(corridors.window());
       case PlanFilter.EndingAfter end -> end.unixSeconds() < archived.cutoffSeconds();
       case PlanFilter.ByLabel _, PlanFilter.Notices _ -> true;
-      case PlanFilter.ByIds _, PlanFilter.ByInactiveTarget _, PlanFilter.AtPositions _ -> false;
+      case PlanFilter.ByIds _,
+          PlanFilter.WithStubs _,
+          PlanFilter.ByInactiveTarget _,
+          PlanFilter.AtPositions _ ->
+          false;
     };
   }
 
@@ -108,7 +114,11 @@ public final class FilterRules {
               IndexTerm.ofOperator(operator), IndexTerm.ofWithdrawal(operator), IndexTerm.CLOSURES);
       case PlanFilter.ByInactiveTarget plans ->
           plans.targets().stream().map(IndexTerm::ofInactiveTarget).toList();
-      case PlanFilter.ByIds _, PlanFilter.AtPositions _, PlanFilter.EndingAfter _ -> List.of();
+      case PlanFilter.ByIds _,
+          PlanFilter.WithStubs _,
+          PlanFilter.AtPositions _,
+          PlanFilter.EndingAfter _ ->
+          List.of();
     };
   }
 

@@ -2,7 +2,6 @@ package com.nightjar.skyway.replica.history;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
-import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
@@ -31,7 +30,6 @@ final class PageScanner {
   private static final int MAX_CANDIDATE_COUNT = 2048;
   private static final int MAX_CANDIDATE_BYTES = 1 << 20;
   private static final long MAX_MATCHING_MICROS = 50_000;
-  private static final long ID_BYTES = 3L * Long.BYTES;
 
   private final ShardMap shardMap;
   private final Airspace airspace;
@@ -70,11 +68,36 @@ final class PageScanner {
       throw archived.createError("the listing reaches into the archive");
     }
     replacements.values().removeIf(replacement -> replacement.position() > position);
-    return new PlanPage(
-        collector.plans.stream()
-            .map(plan -> new PlanRecord(plan, replacements.get(plan.position())))
-            .toList(),
-        collector.completeThrough);
+    PlanPage page =
+        new PlanPage(
+            collector.plans.stream()
+                .map(plan -> new PlanRecord(plan, replacements.get(plan.position())))
+                .toList(),
+            collector.completeThrough);
+    // A stub exists before its plan is removed, so it is read second.
+    return listing.filter() instanceof PlanFilter.WithStubs(List<PlanId> ids)
+        ? PlanPage.mergePages(
+            List.of(page, scanStubs(ids, listing, page.completeThrough())), listing.limit())
+        : page;
+  }
+
+  private PlanPage scanStubs(List<PlanId> ids, Query.Listing listing, long through) {
+    Collector collector = new Collector(listing, through);
+    List<PlanRecord> stubs = new ArrayList<>();
+    Predicate<PlanRecord> visitor =
+        stub -> stubs.add(stub) && collector.addCandidate(stub.decided());
+    if (ids.isEmpty()) {
+      store.scanStubs(listing.after(), through, visitor);
+    } else {
+      var _ =
+          ids.stream()
+              .map(store::findStub)
+              .filter(Objects::nonNull)
+              .filter(stub -> stub.getPosition() > listing.after() && stub.getPosition() <= through)
+              .sorted(Comparator.comparingLong(PlanRecord::getPosition))
+              .allMatch(visitor);
+    }
+    return new PlanPage(stubs, collector.completeThrough);
   }
 
   private List<FilingTimes.Range> listRanges(PlanFilter filter) {
@@ -86,6 +109,8 @@ final class PageScanner {
   private void visitCandidates(
       PlanFilter filter, long after, long through, Predicate<DecidedPlan> visitor) {
     switch (filter) {
+      case PlanFilter.WithStubs(List<PlanId> ids) when !ids.isEmpty() ->
+          visitCandidates(new PlanFilter.ByIds(ids), after, through, visitor);
       case PlanFilter.ByIds(List<PlanId> ids) ->
           visitPlans(
               ids.stream().filter(this::isHomePlan).map(store::findPlanById),
@@ -154,17 +179,16 @@ final class PageScanner {
       this.listing = listing;
       requiresHome =
           listing.filter() instanceof PlanFilter.ByFields
-              || listing.filter() instanceof PlanFilter.ByLabel;
+              || listing.filter() instanceof PlanFilter.ByLabel
+              || listing.filter() instanceof PlanFilter.WithStubs;
       completeThrough = through;
     }
 
     boolean addCandidate(DecidedPlan plan) {
-      Conflict conflict = plan.verdict().conflict();
       if (candidateCount++ == 0) {
         deadlineMicros = clock.getAsLong() + MAX_MATCHING_MICROS;
       }
-      byteCount +=
-          plan.plan().content().length + (conflict == null ? 0 : ID_BYTES * conflict.core().size());
+      byteCount += plan.estimateBytes();
       if ((!requiresHome || isHomePlan(plan.getId()))
           && FilterRules.matchesPlan(listing.filter(), plan, airspace)) {
         plans.add(plan);

@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.GenerationStatus;
@@ -144,10 +145,19 @@ public final class PredecessorFollower {
     storesByPartition
         .keySet()
         .forEach(partition -> plansByPartition.put(partition, new BinaryWriter(1024)));
+    Map<Integer, List<PlanRecord>> stubsByPartition = new TreeMap<>();
     Map<PlanId, DecidedPlan> pagePlansById = HashMap.newHashMap(page.records().size());
     for (PlanRecord record : page.records()) {
       DecidedPlan plan = record.decided();
-      if (plan.position() > postedPosition) {
+      if (plan.position() <= postedPosition) {
+        continue;
+      }
+      if (plan.position() <= nextBase.range().through() && PlanStubs.isStub(plan)) {
+        stubsByPartition
+            .computeIfAbsent(
+                config.shardMap().getHomePartition(plan.getId()), _ -> new ArrayList<>())
+            .add(record);
+      } else {
         pagePlansById.put(plan.getId(), plan);
         for (int partition : listPartitions(plan, pagePlansById)) {
           BinaryWriter plans = plansByPartition.get(partition);
@@ -166,6 +176,7 @@ public final class PredecessorFollower {
                 page.completeThrough(),
                 true,
                 nextBase.selectShare(partition),
+                stubsByPartition.getOrDefault(partition, List.of()),
                 plans.toByteArray()),
             Urgency.IMMEDIATE));
     postedPosition = page.completeThrough();

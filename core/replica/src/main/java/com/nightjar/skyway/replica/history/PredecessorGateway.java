@@ -1,6 +1,8 @@
 package com.nightjar.skyway.replica.history;
 
+import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.NodeStatus;
@@ -17,6 +19,7 @@ import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.storage.StoreBase;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Reads pages of the predecessor's history from its replica in this process. */
@@ -61,14 +64,23 @@ public final class PredecessorGateway {
       return;
     }
     boolean isArchived = after < base.range().through();
+    // A stub is final at the removal position. A predecessor that has handed over never gets there.
+    long session =
+        isArchived
+                && LayoutEdit.findHandover(
+                        predecessor.getConfiguration(),
+                        Objects.requireNonNull(generation.predecessorId()))
+                    == null
+            ? base.range().getRemovalPosition(base.removalPosition())
+            : after + 1;
     predecessor.runQuery(
         new Query.Listing(
-            PlanFilter.ALL,
+            isArchived ? PlanFilter.WithStubs.ALL_PLANS : PlanFilter.ALL,
             after,
             isArchived ? base.range().through() : Long.MAX_VALUE,
             PAGE_PLAN_COUNT,
             isArchived),
-        after + 1,
+        session,
         ResponseHandlers.createHandler(
             result ->
                 environment.postToWorker(
@@ -81,13 +93,16 @@ public final class PredecessorGateway {
     predecessor.flushRequests();
   }
 
-  /** Drops the archived plans, whether or not this replica has removed them yet. */
+  /** Gives stubs for the archived plans, whether or not this replica has removed them yet. */
   private static PeerMessage.HistoryResponse createResponse(
       long after, ReadResult<PlanPage> result, StoreBase base) {
     PlanPage page = result.value();
     List<PlanRecord> records =
         page.records().stream()
-            .filter(record -> !base.range().isRemoved(record.getPosition()))
+            .map(record ->
+                base.range().isRemoved(record.getPosition())
+                    ? PlanStubs.createStub(record)
+                    : record)
             .toList();
     return new PeerMessage.HistoryResponse(
         after,

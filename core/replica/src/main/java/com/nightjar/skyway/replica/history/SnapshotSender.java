@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.history;
 
 import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.PartitionProgress;
@@ -9,6 +10,8 @@ import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.PlanStore;
 import com.nightjar.skyway.storage.StoreBase;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -84,18 +87,21 @@ public final class SnapshotSender {
     // The first chunk is always sent, so that a peer also recovers in an overloaded group.
     boolean isBusy = progress.queueDelayMicros() > MAX_QUEUE_DELAY_MICROS;
     if (appendPosition <= after || (isBusy && cursor.hasSentChunk)) {
-      sendChunk(node, after, after, true, base, new BinaryWriter(1));
+      sendChunk(node, after, after, true, base, List.of(), new BinaryWriter(1));
       return false;
     }
     BinaryWriter plans = new BinaryWriter(CHUNK_BYTES + (CHUNK_BYTES >> 3));
-    long lastPosition = writeElements(after, appendPosition, plans);
+    List<PlanRecord> stubs = new ArrayList<>();
+    long lastPosition =
+        writeElements(after, collectStubs(after, appendPosition, base, stubs), plans);
+    stubs.removeIf(stub -> stub.getPosition() > lastPosition);
     if (store.getBase().range().through() != base.range().through()) {
       // Plans were removed during the scan, so it matches neither base.
       return true;
     }
     cursor.position = lastPosition;
     boolean hasMore = cursor.position < appendPosition;
-    sendChunk(node, after, cursor.position, hasMore, base, plans);
+    sendChunk(node, after, cursor.position, hasMore, base, stubs, plans);
     cursor.creditCount--;
     cursor.hasSentChunk = true;
     return hasMore;
@@ -125,6 +131,22 @@ public final class SnapshotSender {
         });
     writeAttempts(attempts, lastPosition[0], output);
     return lastPosition[0];
+  }
+
+  /** Collects about one chunk of stubs, and returns the position through which it has all. */
+  private long collectStubs(long after, long maxPosition, StoreBase base, List<PlanRecord> output) {
+    long[] byteCount = {0};
+    if (after < base.range().through()) {
+      store.scanStubs(
+          after,
+          Math.min(maxPosition, base.range().through()),
+          stub -> {
+            output.add(stub);
+            byteCount[0] += stub.decided().estimateBytes();
+            return byteCount[0] < CHUNK_BYTES;
+          });
+    }
+    return byteCount[0] < CHUNK_BYTES ? maxPosition : output.getLast().getPosition();
   }
 
   /** Collects about one chunk of attempts, and returns the position through which it has all. */
@@ -157,11 +179,12 @@ public final class SnapshotSender {
       long lastPosition,
       boolean hasMore,
       StoreBase base,
+      List<PlanRecord> stubs,
       BinaryWriter plans) {
     outbox.sendSnapshotMessage(
         node,
         partition,
         new PartitionMessage.SnapshotChunk(
-            after, lastPosition, hasMore, base.abridgeAfter(after), plans.toByteArray()));
+            after, lastPosition, hasMore, base.abridgeAfter(after), stubs, plans.toByteArray()));
   }
 }

@@ -21,6 +21,7 @@ final class FilterCodec {
   private static final int AT_POSITIONS = 6;
   private static final int ON_CORRIDORS = 7;
   private static final int ENDING_AFTER = 8;
+  private static final int WITH_STUBS = 9;
   private static final List<Status> STATUSES = List.of(Status.values());
 
   private FilterCodec() {}
@@ -49,6 +50,8 @@ final class FilterCodec {
           writer.writeVarint(ENDING_AFTER).writeLong(end.unixSeconds());
       case PlanFilter.Notices notices ->
           writer.writeVarint(NOTICES).writeString(notices.operator());
+      case PlanFilter.WithStubs plans ->
+          writer.writeVarint(WITH_STUBS).writeList(plans.ids(), PlanId::writeTo);
       case PlanFilter.ByIds plans ->
           writer.writeVarint(BY_IDS).writeList(plans.ids(), PlanId::writeTo);
       case PlanFilter.ByInactiveTarget plans ->
@@ -63,7 +66,7 @@ final class FilterCodec {
   }
 
   static PlanFilter readFilter(BinaryReader reader) {
-    return switch (reader.readInt(ENDING_AFTER)) {
+    return switch (reader.readInt(WITH_STUBS)) {
       case BY_FIELDS ->
           new PlanFilter.ByFields(
               reader.readOptional(BinaryReader::readString),
@@ -76,6 +79,7 @@ final class FilterCodec {
           new PlanFilter.OnCorridors(reader.readList(BinaryReader::readString), readWindow(reader));
       case ENDING_AFTER -> new PlanFilter.EndingAfter(reader.readLong());
       case NOTICES -> new PlanFilter.Notices(reader.readString());
+      case WITH_STUBS -> new PlanFilter.WithStubs(reader.readList(PlanId::readFrom));
       case BY_IDS -> new PlanFilter.ByIds(reader.readList(PlanId::readFrom));
       case BY_INACTIVE_TARGET -> new PlanFilter.ByInactiveTarget(reader.readList(PlanId::readFrom));
       default ->

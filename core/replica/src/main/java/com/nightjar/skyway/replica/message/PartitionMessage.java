@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica.message;
 
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.storage.StoreBase;
 import java.util.List;
@@ -39,6 +40,7 @@ public sealed interface PartitionMessage extends WireMessage
                           reader.readLong(),
                           reader.readBoolean(),
                           StoreBase.readFrom(reader),
+                          reader.readList(PlanRecord::readFrom),
                           reader.readBytes())),
               new MessageCodec.Type<>(
                   ChunkAcknowledgement.class, _ -> new ChunkAcknowledgement())));
@@ -60,12 +62,18 @@ public sealed interface PartitionMessage extends WireMessage
   }
 
   /**
-   * All plans and deferred attempts in (after, lastPosition] that {@code base} has not removed, and
-   * whether the sender has more. In {@code plans}, each follows a boolean that is true for an
-   * attempt.
+   * All plans and deferred attempts in (after, lastPosition] that {@code base} has not removed, the
+   * stubs of the home plans that it has, and whether the sender has more. In {@code plans}, each
+   * follows a boolean that is true for an attempt.
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
-  record SnapshotChunk(long after, long lastPosition, boolean hasMore, StoreBase base, byte[] plans)
+  record SnapshotChunk(
+      long after,
+      long lastPosition,
+      boolean hasMore,
+      StoreBase base,
+      List<PlanRecord> stubs,
+      byte[] plans)
       implements PartitionMessage {
     public static void writePlan(DecidedPlan plan, BinaryWriter plans) {
       plan.writeTo(plans.writeBoolean(false));
@@ -74,7 +82,7 @@ public sealed interface PartitionMessage extends WireMessage
     @Override
     public void writeTo(BinaryWriter writer) {
       base.writeTo(writer.writeLong(after).writeLong(lastPosition).writeBoolean(hasMore));
-      writer.writeBytes(plans);
+      writer.writeList(stubs, PlanRecord::writeTo).writeBytes(plans);
     }
   }
 

@@ -218,6 +218,7 @@ final class SnapshotReceiver {
     if (lastPosition <= engine.getAppendPosition()) {
       return;
     }
+    chunk.stubs().forEach(store::addStub);
     if (restoreElements(new BinaryReader(chunk.plans()))) {
       engine.skipThrough(lastPosition);
       // The log waits for the transfer's last checkpoint, which the earlier ones keep small.

@@ -38,8 +38,10 @@ final class StorePruner {
     if (range.through() > store.getBase().range().through()) {
       long removalPosition = range.getRemovalPosition(archive.changePosition());
       if (Math.min(
-              store.getDurableThrough(), registry.getMinimum(PartitionProgress::durablePosition))
-          >= removalPosition) {
+                  store.getDurableThrough(),
+                  registry.getMinimum(PartitionProgress::durablePosition))
+              >= removalPosition
+          && store.prepareRemoval(range)) {
         store.setBase(new StoreBase(range, removalPosition, store.getSummary(range.through())));
         store.requestCheckpoint();
       }

@@ -141,6 +141,7 @@ final class Endpoints {
               .quarantine()
               .listQueue(context, request.getPage())
               .thenApply(answer -> createListingResponse(context, answer));
+      case LIST_STUBS -> listStubs(request, context);
       case GET_FEED -> openFeed(request, context);
       case GET_STATE -> services.reads().getState(context).thenApply(Endpoints::createSuccess);
       case GET_AIRSPACE -> getAirspace(request, context).thenCompose(Endpoints::returnJson);
@@ -200,6 +201,13 @@ final class Endpoints {
             answer ->
                 Response.createFormattedJson(
                     getHttpStatus(answer.status()), AnswerWriter.formatSubmitAnswer(answer)));
+  }
+
+  private CompletableFuture<Response> listStubs(Request request, RequestContext context) {
+    return services
+        .listings()
+        .listStubs(context, request.getPage().after())
+        .thenApply(Endpoints::createSuccess);
   }
 
   private Response scrapeMetrics() {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.StubPageAnswer;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ enum Route {
   CONVERT_FLIGHT("POST", "/v1/flights/convert"),
   LIST_AREA_HISTORY("POST", "/v1/inquiry", "after", "limit", "held", "retained", "consistency"),
   LIST_QUARANTINE("GET", "/v1/quarantine", "after", "limit", "consistency"),
+  LIST_STUBS("GET", StubPageAnswer.PATH, "after"),
   GET_FEED("GET", "/v1/feed", "after", "consistency"),
   GET_STATE("GET", "/v1/state", "consistency"),
   GET_AIRSPACE("GET", "/v1/airspace", "version", "time", "consistency"),

@@ -106,6 +106,18 @@ public final class BackupChain implements History {
     return true;
   }
 
+  /** Only a full backup has stubs, and it may follow archive files. */
+  @Override
+  public void scanStubs(RecordVisitor visitor) throws IOException {
+    for (BackupFile file : files) {
+      file.scanStubs(stub -> {
+        if (getBase().range().isRemoved(stub.getPosition())) {
+          visitor.visitRecord(stub);
+        }
+      });
+    }
+  }
+
   @Override
   public StateSummary scanPlans(Visitor visitor) throws IOException {
     StateSummary summary = files.getFirst().scanPlans(visitor);

@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * A {@link History} in one file, independent of regions and shards.
  *
  * <p>Layout: magic number (8 bytes), version (4), then chunks of length (4), CRC32C (4) and
- * content. The first chunk holds the position, the airspace as JSON and the base. Chunks of plans
- * with their replacements follow, then an empty chunk, then the {@link StateSummary}.
+ * content. The first chunk holds the position, the airspace as JSON and the base. If it says so,
+ * chunks of stubs and an empty chunk follow. Chunks of plans with their replacements follow, then
+ * an empty chunk, then the {@link StateSummary}.
  */
 public final class BackupFile implements History {
   static final String PARTIAL_SUFFIX = ".partial";
@@ -44,6 +45,7 @@ public final class BackupFile implements History {
   private final @Nullable Lineage lineage;
   private final StoreBase base;
   private final boolean isIncremental;
+  private final boolean hasStubChunks;
 
   /** Reads the header of {@code file}. */
   public BackupFile(Path file) throws IOException {
@@ -56,6 +58,7 @@ public final class BackupFile implements History {
       base = version == 1 ? StoreBase.NONE : StoreBase.readFrom(header);
       isIncremental = version > 1 && header.readBoolean();
       lineage = version > 2 ? header.readOptional(Lineage::readFrom) : null;
+      hasStubChunks = header.hasRemaining() && header.readBoolean();
     }
   }
 
@@ -114,11 +117,31 @@ public final class BackupFile implements History {
   }
 
   @Override
+  public void scanStubs(RecordVisitor visitor) throws IOException {
+    if (!hasStubChunks) {
+      return;
+    }
+    try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
+      readVersion(input);
+      readChunk(input);
+      for (BinaryReader stubs = readChunk(input); stubs.hasRemaining(); stubs = readChunk(input)) {
+        while (stubs.hasRemaining()) {
+          visitor.visitRecord(PlanRecord.readFrom(stubs));
+        }
+      }
+    }
+  }
+
+  @Override
   public StateSummary scanPlans(Visitor visitor) throws IOException {
     DigestCheck check = new DigestCheck(visitor, base);
     try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
       readVersion(input);
       readChunk(input);
+      boolean isInStubs = hasStubChunks;
+      while (isInStubs) {
+        isInStubs = readChunk(input).hasRemaining();
+      }
       for (BinaryReader plans = readChunk(input); plans.hasRemaining(); plans = readChunk(input)) {
         while (plans.hasRemaining()) {
           check.visitRecord(
@@ -142,23 +165,29 @@ public final class BackupFile implements History {
     history.getBase().writeTo(chunk);
     chunk.writeBoolean(history.isIncremental());
     chunk.writeOptional(history.findLineage(), Lineage::writeTo);
+    writeChunk(output, chunk.writeBoolean(true));
+    RecordVisitor writeRecord =
+        record -> {
+          record.writeTo(chunk);
+          if (chunk.getByteCount() >= CHUNK_BYTES) {
+            writeChunk(output, chunk);
+          }
+        };
+    history.scanStubs(writeRecord);
+    endSection(output, chunk);
+    StateSummary summary = history.scanPlans(writeRecord);
+    endSection(output, chunk);
+    summary.writeTo(chunk);
     writeChunk(output, chunk);
-    StateSummary summary =
-        history.scanPlans(
-            (RecordVisitor)
-                record -> {
-                  record.writeTo(chunk);
-                  if (chunk.getByteCount() >= CHUNK_BYTES) {
-                    writeChunk(output, chunk);
-                  }
-                });
+    return summary;
+  }
+
+  /** Writes the rest of {@code chunk}, and an empty chunk. */
+  private static void endSection(DataOutputStream output, BinaryWriter chunk) throws IOException {
     if (chunk.getByteCount() > 0) {
       writeChunk(output, chunk);
     }
     writeChunk(output, chunk);
-    summary.writeTo(chunk);
-    writeChunk(output, chunk);
-    return summary;
   }
 
   /** Writes and clears {@code chunk}. */

@@ -196,6 +196,8 @@ public record ClusterBuilder(
         stores.add(resources.addResource(directory.openStore(stores.size(), _ -> {})));
         stores.getLast().setBase(history.getBase().selectShare(stores.size() - 1));
       }
+      history.scanStubs(stub ->
+          stores.get(cluster.getShardMap().getHomePartition(stub.decided().getId())).addStub(stub));
       long[] planCount = {0};
       StateSummary summary =
           history.scanPlans(plan -> {

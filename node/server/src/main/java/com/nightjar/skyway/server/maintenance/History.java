@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.maintenance;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.storage.StoreBase;
@@ -50,6 +51,12 @@ public interface History {
   default long getAfter() {
     return getBase().range().through();
   }
+
+  /**
+   * Visits, in any order and at least once, the {@link PlanStubs stubs} that the source has of the
+   * plans that the base removes.
+   */
+  default void scanStubs(RecordVisitor visitor) throws IOException {}
 
   /** Returns null if the source does not record it, as a backup before format 3. */
   default @Nullable Lineage findLineage() {

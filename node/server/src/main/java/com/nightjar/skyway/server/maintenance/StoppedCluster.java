@@ -1,8 +1,10 @@
 package com.nightjar.skyway.server.maintenance;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Topology;
@@ -17,6 +19,7 @@ import com.nightjar.skyway.storage.LogReader;
 import com.nightjar.skyway.storage.MergedPlanIterator;
 import com.nightjar.skyway.storage.Resources;
 import com.nightjar.skyway.storage.StoreBase;
+import com.nightjar.skyway.storage.StubScanner;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +38,8 @@ import java.util.stream.LongStream;
  * every acknowledged plan. Otherwise the data is refused.
  */
 public final class StoppedCluster implements History, Closeable {
+
+  private static final int STUB_PAGE_SIZE = 1000;
 
   private final ClusterDirectory cluster;
   private final Path dataRoot;
@@ -95,6 +100,32 @@ public final class StoppedCluster implements History, Closeable {
         new Configuration(
                 stores.getFirst().listChanges().stream().map(Configuration.Version::of).toList())
             .getArchive());
+  }
+
+  /** A store may have stopped before it wrote the last archive's stubs. */
+  @Override
+  public void scanStubs(RecordVisitor visitor) throws IOException {
+    ArchivedRange range = getBase().range();
+    for (int partition = 0; partition < stores.size(); partition++) {
+      DiskPlanStore store = stores.get(partition);
+      List<PlanRecord> page = new ArrayList<>();
+      long after = Positions.ORIGIN;
+      do {
+        page.clear();
+        store.scanStubs(
+            after, range.through(), stub -> page.add(stub) && page.size() < STUB_PAGE_SIZE);
+        for (PlanRecord stub : page) {
+          visitor.visitRecord(stub);
+          after = stub.getPosition();
+        }
+      } while (!page.isEmpty());
+      for (StubScanner scanner = new StubScanner(store, range, cluster.getShardMap(), partition);
+          !scanner.isFinished(); ) {
+        for (PlanRecord stub : scanner.readPage()) {
+          visitor.visitRecord(stub);
+        }
+      }
+    }
   }
 
   @Override

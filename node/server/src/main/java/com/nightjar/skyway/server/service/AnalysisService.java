@@ -103,29 +103,31 @@ public final class AnalysisService {
       BiFunction<DecidedPlan, List<DecidedPlan>, T> createAnswer) {
     context.caller().authorizeReading();
     refuseChange(id);
-    return replica
-        .runQuery(context, new Query.PlanById(id))
-        .thenCompose(result -> {
-          DecidedPlan plan = result.value().decided();
-          if (plan == null) {
-            context.requireCurrent(result.isStale());
-            throw new UnknownPlanException(
-                "no decided plan has id " + id, AppliedSet.of(result.through()));
-          }
-          context.caller().authorizeReading(plan);
-          return analyses.runAnalysis(
-              context,
-              () ->
-                  RelatedPlans.collectPlans(
-                          plan, airspace.get(), new StoreSource(context, plan.position()))
-                      .thenCombineAsync(
-                          configurations.awaitConfiguration(plan.position()),
-                          (related, configuration) ->
-                              RelatedPlans.addRuleChanges(
-                                  plan, related, configuration, airspace.get()),
-                          analyses.getExecutor()),
-              related -> createAnswer.apply(plan, related));
-        });
+    CompletableFuture<T> answer =
+        replica
+            .runQuery(context, new Query.PlanById(id))
+            .thenCompose(result -> {
+              DecidedPlan plan = result.value().decided();
+              if (plan == null) {
+                context.requireCurrent(result.isStale());
+                throw new UnknownPlanException(
+                    "no decided plan has id " + id, AppliedSet.of(result.through()));
+              }
+              context.caller().authorizeReading(plan);
+              return analyses.runAnalysis(
+                  context,
+                  () ->
+                      RelatedPlans.collectPlans(
+                              plan, airspace.get(), new StoreSource(context, plan.position()))
+                          .thenCombineAsync(
+                              configurations.awaitConfiguration(plan.position()),
+                              (related, configuration) ->
+                                  RelatedPlans.addRuleChanges(
+                                      plan, related, configuration, airspace.get()),
+                              analyses.getExecutor()),
+                  related -> createAnswer.apply(plan, related));
+            });
+    return RemovedPlans.reportRemoval(replica, context, id, answer);
   }
 
   /** Reads the stores at one position, within the limits of one request. Its scans run in turn. */

@@ -4,10 +4,12 @@ import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanIdentity;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -105,18 +107,32 @@ final class DelayCandidates {
             context,
             ids.stream().map(candidate -> new Query.PlanById(candidate.id())).toList(),
             ReadBound.ofSession(lookup.through()))
-        .thenApply(results -> {
+        .thenCompose(results -> {
           for (int offset = 0; offset < ids.size(); offset++) {
-            DecidedPlan saved = results.get(offset).value().decided();
-            CandidateId candidate = ids.get(offset);
-            if (saved != null
-                && PlanIdentity.isSamePlan(
-                    candidate.plan(), saved.plan(), saved.position(), airspace)) {
-              lookup.planByIndex().putIfAbsent(candidate.index(), saved);
+            addIfSaved(ids.get(offset), results.get(offset).value().decided(), lookup);
+          }
+          boolean mayBeArchived =
+              replica.getArchivedRange().mayIncludePlan(FilingDeadline.of(flight));
+          return RemovedPlans.readStubs(
+              replica,
+              context,
+              mayBeArchived ? ids.stream().map(CandidateId::id).toList() : List.of());
+        })
+        .thenApply(stubs -> {
+          for (CandidateId candidate : ids) {
+            if (stubs.get(candidate.id()) instanceof PlanRecord stub) {
+              addIfSaved(candidate, stub.decided(), lookup);
             }
           }
           return true;
         });
+  }
+
+  private void addIfSaved(CandidateId candidate, @Nullable DecidedPlan saved, Lookup lookup) {
+    if (saved != null
+        && PlanIdentity.isSamePlan(candidate.plan(), saved.plan(), saved.position(), airspace)) {
+      lookup.planByIndex().putIfAbsent(candidate.index(), saved);
+    }
   }
 
   /** Returns the ids under which a candidate may be saved. */

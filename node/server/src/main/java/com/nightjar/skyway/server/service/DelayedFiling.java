@@ -198,8 +198,8 @@ final class DelayedFiling {
     long position = Positions.parsePosition("position", Objects.requireNonNull(verdict.position()));
     mayHaveSavedPlan |= position > lookupPosition;
     context = context.withSession(Math.max(context.session(), position));
-    return replica
-        .readDecidedPlans(context, List.of(verdict.id()), ReadBound.ofSession(position))
+    return RemovedPlans.readPlansOrStubs(
+            replica, context, List.of(verdict.id()), ReadBound.ofSession(position))
         .thenApply(planById -> {
           DecidedPlan saved = planById.get(verdict.id());
           if (saved == null) {

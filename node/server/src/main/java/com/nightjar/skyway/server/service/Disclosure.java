@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -89,17 +90,20 @@ final class Disclosure {
             .distinct()
             .toList();
     Set<PlanId> visibleIds = ConcurrentHashMap.newKeySet();
+    Set<PlanId> missingIds = ConcurrentHashMap.newKeySet();
+    missingIds.addAll(ids);
+    Consumer<DecidedPlan> visitor =
+        member -> {
+          missingIds.remove(member.getId());
+          if (isIdVisible(context.caller(), member)) {
+            visibleIds.add(member.getId());
+          }
+        };
     return replica
         .visitDecidedPlans(
-            context,
-            ids,
-            ReadBound.ofSession(position),
-            /* isContinuation= */ true,
-            member -> {
-              if (isIdVisible(context.caller(), member)) {
-                visibleIds.add(member.getId());
-              }
-            })
+            context, ids, ReadBound.ofSession(position), /* isContinuation= */ true, visitor)
+        .thenCompose(_ -> RemovedPlans.readStubs(replica, context, List.copyOf(missingIds)))
+        .thenAccept(stubs -> stubs.values().forEach(stub -> visitor.accept(stub.decided())))
         .thenApply(_ -> visibleIds::contains);
   }
 

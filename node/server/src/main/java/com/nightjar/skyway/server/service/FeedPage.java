@@ -83,7 +83,7 @@ final class FeedPage {
     List<PlanRecord> records = result.value().records();
     List<PlanId> targetIds =
         records.stream().flatMap(record -> listReplaced(record.decided()).stream()).toList();
-    // An archived target had ended before the cutoff, and no feed starts before that.
+    // A target that 0.2.0 archived has no stub.
     boolean mayLackTargets =
         bound.mode() != ReadBound.Mode.UNORDERED && !replica.getArchivedRange().isEmpty();
     Iterator<PlanRecord> activeRecords =
@@ -96,6 +96,13 @@ final class FeedPage {
             bound,
             /* isContinuation= */ true,
             target -> ownerByTarget.put(target.getId(), getOwner(target)))
+        .thenCompose(_ ->
+            RemovedPlans.readStubs(
+                replica,
+                context,
+                targetIds.stream().filter(id -> !ownerByTarget.containsKey(id)).toList()))
+        .thenAccept(
+            stubs -> stubs.forEach((id, stub) -> ownerByTarget.put(id, getOwner(stub.decided()))))
         .thenAccept(
             _ -> records.forEach(record -> addVerdict(record, ownerByTarget, mayLackTargets)))
         .thenCompose(_ ->

@@ -160,18 +160,20 @@ public final class FlightService {
   public CompletableFuture<ClearanceAnswer> confirmFlight(RequestContext context, PlanId id) {
     context.caller().authorizeReading();
     ReadBound latest = context.withConsistency(Consistency.LATEST).getBound();
-    return replica
-        .readDecidedPlans(context, List.of(id), latest)
-        .thenCompose(found -> {
-          DecidedPlan decided = found.get(id);
-          if (decided == null) {
-            throw new RequestException(ErrorCode.NOT_FOUND, "no decided plan has id " + id);
-          }
-          context.caller().authorizeReading(decided);
-          Plan flight = decided.plan().decodePlan();
-          return confirmPlan(context, decided, flight)
-              .thenCompose(answer -> confirmOtherParts(context, flight, answer));
-        });
+    CompletableFuture<ClearanceAnswer> clearance =
+        replica
+            .readDecidedPlans(context, List.of(id), latest)
+            .thenCompose(found -> {
+              DecidedPlan decided = found.get(id);
+              if (decided == null) {
+                throw new RequestException(ErrorCode.NOT_FOUND, "no decided plan has id " + id);
+              }
+              context.caller().authorizeReading(decided);
+              Plan flight = decided.plan().decodePlan();
+              return confirmPlan(context, decided, flight)
+                  .thenCompose(answer -> confirmOtherParts(context, flight, answer));
+            });
+    return RemovedPlans.reportRemoval(replica, context, id, clearance);
   }
 
   /** Yields {@code answer}, unless it is a clearance that another part of {@code flight} denies. */

@@ -4,13 +4,16 @@ import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.StubPageAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -34,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  * through}, unless it includes the plans' content and has {@code next_after}.
  */
 public final class ListingService {
+  /**
+   * A page of the history with content ends here, so that its JSON, up to 18 times as large,
+   * arrives within a client's timeout.
+   */
+  private static final long MAX_HISTORY_BYTES = 2 << 20;
+
   /** A page that holds this many bytes of plans and cores ends, or fails. */
   private static final long MAX_RETAINED_BYTES = 32 << 20;
 
@@ -102,6 +111,7 @@ public final class ListingService {
             context,
             page.limit(),
             includesPlan,
+            includesPlan ? MAX_HISTORY_BYTES : MAX_RETAINED_BYTES,
             record ->
                 caller.mayRead(record.decided())
                     && (request.includesChanges() || !record.decided().getId().isChange())
@@ -122,9 +132,37 @@ public final class ListingService {
             context,
             page.limit(),
             includesPlan,
+            MAX_RETAINED_BYTES,
             record ->
                 context.caller().mayRead(record.decided()) && !record.decided().getId().isChange()),
         /* requiresCurrent= */ true);
+  }
+
+  /**
+   * Lists the stubs of the next plans above {@code after}, whether or not this replica has removed
+   * them.
+   */
+  public CompletableFuture<StubPageAnswer> listStubs(RequestContext context, long after) {
+    if (!context.caller().mayReadAll()) {
+      throw new RequestException(
+          ErrorCode.FORBIDDEN, "the stubs of archived plans need scope authority or read");
+    }
+    Query.Listing listing =
+        new Query.Listing(
+            PlanFilter.WithStubs.ALL_PLANS,
+            after,
+            Long.MAX_VALUE,
+            PageRequest.MAX_LIMIT,
+            /* omitsArchived= */ true);
+    return replica
+        .runQuery(context, listing)
+        .thenApply(result -> {
+          List<PlanRecord> stubs =
+              result.value().records().stream().map(PlanStubs::createStub).toList();
+          StubPageAnswer answer = StubPageAnswer.of(stubs, result.value().completeThrough());
+          context.reserveAnswer(answer.stubs().length());
+          return answer;
+        });
   }
 
   /** Lists the active plans that reserve or constrain {@code area}, apart from rivals' flights. */
@@ -177,6 +215,7 @@ public final class ListingService {
         context,
         request.limit(),
         /* includesPlan= */ true,
+        MAX_RETAINED_BYTES,
         isSelected.and(record ->
             context.caller().mayRead(record.decided())
                 || filter.isConstrainedBy(record.decided().plan().decodePlan(), airspace.get())));
@@ -230,13 +269,19 @@ public final class ListingService {
     private final RequestContext context;
     private final int limit;
     private final boolean includesPlan;
+    private final long maxBytes;
     private final Predicate<PlanRecord> isSelected;
     private final List<PlanRecord> records = new ArrayList<>();
     private long retainedBytes;
     private long maxRecordBytes;
 
     Page(
-        RequestContext context, int limit, boolean includesPlan, Predicate<PlanRecord> isSelected) {
+        RequestContext context,
+        int limit,
+        boolean includesPlan,
+        long maxBytes,
+        Predicate<PlanRecord> isSelected) {
+      this.maxBytes = maxBytes;
       this.context = context;
       this.limit = limit;
       this.includesPlan = includesPlan;
@@ -261,7 +306,7 @@ public final class ListingService {
             "limit is %d, but the conflict cores of %d plans exceed a page of %d bytes",
             limit, records.size(), MAX_RETAINED_BYTES);
       }
-      return records.size() < limit && retainedBytes < MAX_RETAINED_BYTES;
+      return records.size() < limit && retainedBytes < maxBytes;
     }
 
     CompletableFuture<ListingAnswer> createAnswer(

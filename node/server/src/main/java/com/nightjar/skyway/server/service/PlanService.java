@@ -105,11 +105,18 @@ public final class PlanService {
       long until,
       Function<SubmitAnswer, R> formatter) {
 
-    return plan.options().exit() instanceof FreezeExit exit
-        ? resolveExit(context, context.caller(), plan, exit)
-            .thenCompose(resolved ->
-                flushAfter(submitResolvedPlan(context, resolved, waitMillis, until, formatter)))
-        : submitResolvedPlan(context, plan, waitMillis, until, formatter);
+    CompletableFuture<R> answer =
+        plan.options().exit() instanceof FreezeExit exit
+            ? resolveExit(context, context.caller(), plan, exit)
+                .thenCompose(resolved ->
+                    flushAfter(submitResolvedPlan(context, resolved, waitMillis, until, formatter)))
+            : submitResolvedPlan(context, plan, waitMillis, until, formatter);
+    return RemovedPlans.recoverFrom(
+        ErrorCode.ARCHIVED,
+        answer,
+        refusal ->
+            RemovedPlans.repeatVerdict(replica, context, plan, airspace.get(), refusal)
+                .thenApply(result -> formatter.apply(createAnswer(context.caller(), result))));
   }
 
   private CompletableFuture<Plan> resolveExit(

@@ -93,21 +93,24 @@ public final class QuarantineService {
     if (revision != null) {
       PlanValidator.validatePlan(revision, airspace.get());
     }
-    return replica
-        .runQuery(context.withConsistency(Consistency.LATEST), new Query.PlanById(id))
-        .thenCompose(result -> {
-          DecidedPlan entry = requireQuarantined(context.caller(), id, result);
-          return new ReviewFiling(
-                  replica,
-                  plans,
-                  context,
-                  id,
-                  revision == null
-                      ? null
-                      : new ReviewFiling.Revision(
-                          revision, delegateToOwner(context, entry, revision, result.through())))
-              .submitReview(result.through());
-        });
+    CompletableFuture<ReviewAnswer> answer =
+        replica
+            .runQuery(context.withConsistency(Consistency.LATEST), new Query.PlanById(id))
+            .thenCompose(result -> {
+              DecidedPlan entry = requireQuarantined(context.caller(), id, result);
+              return new ReviewFiling(
+                      replica,
+                      plans,
+                      context,
+                      id,
+                      revision == null
+                          ? null
+                          : new ReviewFiling.Revision(
+                              revision,
+                              delegateToOwner(context, entry, revision, result.through())))
+                  .submitReview(result.through());
+            });
+    return RemovedPlans.reportRemoval(replica, context, id, answer);
   }
 
   private static DecidedPlan requireQuarantined(

@@ -70,12 +70,20 @@ public final class ReadService {
   }
 
   public CompletableFuture<PlanAnswer> getPlan(RequestContext context, PlanId id) {
-    return readPlanState(context, id).thenCompose(result -> createPlanAnswer(context, id, result));
+    return RemovedPlans.reportRemoval(
+        replica,
+        context,
+        id,
+        readPlanState(context, id).thenCompose(result -> createPlanAnswer(context, id, result)));
   }
 
   /** Explains a decided plan's verdict. Other operators' flights are redacted. */
   public CompletableFuture<ExplainedPlan> explainPlan(RequestContext context, PlanId id) {
     AnalysisService.refuseChange(id);
+    return RemovedPlans.reportRemoval(replica, context, id, explainStoredPlan(context, id));
+  }
+
+  private CompletableFuture<ExplainedPlan> explainStoredPlan(RequestContext context, PlanId id) {
     return readPlanState(context, id)
         .thenCompose(result -> {
           DecidedPlan decided = result.value().decided();
@@ -177,7 +185,9 @@ public final class ReadService {
   private String describeUnknownPlan(PlanId id) {
     return "no plan has id "
         + id
-        + (replica.getArchivedRange().isEmpty() ? "" : ", unless it is in the archive");
+        + (replica.getArchive().stubsAfter() == Positions.ORIGIN
+            ? ""
+            : ", unless it is in an archive of 0.2.0");
   }
 
   private Map<PlanId, PlanState> requireRelatedPlans(

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Archive;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -86,8 +87,12 @@ final class ReplicaCalls {
     return replica.hasStableMajority();
   }
 
+  Archive getArchive() {
+    return replica.getConfiguration().getArchive();
+  }
+
   ArchivedRange getArchivedRange() {
-    return replica.getConfiguration().getArchive().range();
+    return getArchive().range();
   }
 
   long getConfigurationThrough() {

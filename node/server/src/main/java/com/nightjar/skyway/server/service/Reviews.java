@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.Review;
-import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
@@ -130,7 +129,8 @@ final class Reviews {
               return true;
             })
         .thenCompose(_ ->
-            replica.readDecidedPlans(
+            RemovedPlans.readPlansOrStubs(
+                replica,
                 context,
                 recordsById.values().stream()
                     .flatMap(List::stream)
@@ -142,7 +142,8 @@ final class Reviews {
           Map<PlanId, State> states = new HashMap<>();
           recordsById.forEach((id, records) ->
               states.put(
-                  id, judgeRecords(records, revisions, position, replica.getArchivedRange())));
+                  id,
+                  judgeRecords(records, revisions, position, replica.getArchive().stubsAfter())));
           return states;
         });
   }
@@ -151,16 +152,16 @@ final class Reviews {
       List<SavedRecord> records,
       Map<PlanId, DecidedPlan> revisions,
       long position,
-      ArchivedRange archived) {
+      long stubsAfter) {
     SavedRecord holder = records.getFirst();
     for (SavedRecord record : records) {
       if (getStatus(holder, revisions, record.position()) == RecordStatus.VOID
           && (holder.position() <= record.voidThrough()
-              || !mayBeArchived(holder, revisions, archived))) {
+              || !mayBeArchived(holder, revisions, stubsAfter))) {
         holder = record;
       }
     }
-    boolean mayBeArchived = mayBeArchived(holder, revisions, archived);
+    boolean mayBeArchived = mayBeArchived(holder, revisions, stubsAfter);
     long lastPosition = records.getLast().position();
     return switch (mayBeArchived ? RecordStatus.COUNTED : getStatus(holder, revisions, position)) {
       case COUNTED -> new State(holder.review(), null, lastPosition);
@@ -169,10 +170,10 @@ final class Reviews {
     };
   }
 
-  /** An archive removes a revision that has ended, even if it keeps the entry. */
+  /** An archive of 0.2.0 left no stub of a revision, even if it kept the entry. */
   private static boolean mayBeArchived(
-      SavedRecord record, Map<PlanId, DecidedPlan> revisions, ArchivedRange archived) {
-    return record.position() <= archived.through()
+      SavedRecord record, Map<PlanId, DecidedPlan> revisions, long stubsAfter) {
+    return record.position() <= stubsAfter
         && record.review().revision() instanceof PlanId id
         && !revisions.containsKey(id);
   }

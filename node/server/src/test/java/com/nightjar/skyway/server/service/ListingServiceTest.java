@@ -53,7 +53,7 @@ class ListingServiceTest {
     addPlans(
         new EncodedPlan(PLAN.id(), Arrays.copyOf(PLAN.content(), 1 << 20)), Verdict.ADMITTED, 100);
 
-    assertThat(listPlans(100, true).nextAfter()).isEqualTo(Positions.formatPosition(32));
+    assertThat(listPlans(100, true).nextAfter()).isEqualTo(Positions.formatPosition(2));
     assertThat(listPlans(100, false).plans())
         .hasSize(100)
         .allMatch(plan -> plan.reference().equals("a"));

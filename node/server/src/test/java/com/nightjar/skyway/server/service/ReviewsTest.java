@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
@@ -17,10 +16,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The review that counts, before and after an archive. */
+/** The review that counts, before and after an archive that left no stubs. */
 class ReviewsTest {
   private static final long READ_POSITION = createPosition(100);
-  private static final ArchivedRange ARCHIVED = new ArchivedRange(createPosition(90), 0, List.of());
+  private static final long ARCHIVED = createPosition(90);
 
   private final PlanId entryId = admitPlan(TestServer.createFlight("city", "entry", 1), 1).getId();
   private final DecidedPlan revision = admitPlan(TestServer.createFlight("city", "revision", 1), 3);
@@ -33,7 +32,7 @@ class ReviewsTest {
   void archivedRevisionDoesNotYieldToLaterCancellation() {
     Plan cancellation = TestServer.createCancellation("city", entryId);
 
-    assertThat(findReviewer(cancellation, Map.of(revision.getId(), revision), ArchivedRange.NONE))
+    assertThat(findReviewer(cancellation, Map.of(revision.getId(), revision), Positions.ORIGIN))
         .isEqualTo("authority");
     assertThat(findReviewer(cancellation, Map.of(), ARCHIVED)).isEqualTo("authority");
   }
@@ -44,18 +43,18 @@ class ReviewsTest {
         Reviews.createRecord(
             "city", entryId, null, new Reviews.State(null, null, firstRecord.position()));
 
-    assertThat(findReviewer(dismissal, Map.of(), ArchivedRange.NONE)).isEqualTo("city");
+    assertThat(findReviewer(dismissal, Map.of(), Positions.ORIGIN)).isEqualTo("city");
     assertThat(findReviewer(dismissal, Map.of(), ARCHIVED)).isEqualTo("city");
   }
 
   private String findReviewer(
-      Plan secondRecord, Map<PlanId, DecidedPlan> revisions, ArchivedRange archived) {
+      Plan secondRecord, Map<PlanId, DecidedPlan> revisions, long stubsAfter) {
     List<Reviews.SavedRecord> records =
         Stream.of(firstRecord, admitPlan(secondRecord, 60))
             .map(record ->
                 Reviews.parseRecord(record, PlanCodec.decodeHeader(record.plan().content())))
             .toList();
-    return Reviews.judgeRecords(records, revisions, READ_POSITION, archived).review().reviewer();
+    return Reviews.judgeRecords(records, revisions, READ_POSITION, stubsAfter).review().reviewer();
   }
 
   /** Only a revision's verdict is read. */

@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli.maintenance;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Archive;
 import com.nightjar.skyway.model.ArchivePlanner;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Configuration;
@@ -15,11 +16,13 @@ import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RetentionEdit;
+import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.maintenance.History;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +46,10 @@ final class Archiver {
   private final PrintWriter output;
   private final RunningCluster cluster;
   private final Path file;
+
+  /** Names the file whose plans may have been replaced since it was written. */
+  private final Path pendingMarker;
+
   private final String operator;
   private final long cutoffSeconds;
 
@@ -53,6 +60,7 @@ final class Archiver {
     this.output = output;
     cluster = new RunningCluster(client, null);
     file = findFile(directory, cluster.getAfter());
+    pendingMarker = directory.resolve(".pending");
     // An engine evicts plans by the position clock, which may lag.
     long nowSeconds =
         Math.min(
@@ -87,7 +95,10 @@ final class Archiver {
   }
 
   /** Returns the position through which the cluster's plans are then archived. */
-  long archivePlans() throws IOException {
+  long archivePlans() throws IOException, InterruptedException {
+    if (Files.exists(pendingMarker)) {
+      completePendingFile();
+    }
     if (Files.notExists(file)) {
       ArchivePlanner planner = selectPlans();
       if (planner.getPlanCount() == 0) {
@@ -96,20 +107,44 @@ final class Archiver {
       }
       writePlans(file, planner);
     } else {
-      // An earlier run's file lacks the replacements since then. Readers ignore a hidden file.
-      Path newFile = file.resolveSibling("." + file.getFileName());
-      Files.deleteIfExists(newFile);
       ArchivePlanner _ = verifyFile(file);
-      output.printf("Writing %s.%n", newFile);
-      BackupFile.writeFile(newFile, new RefreshedArchive(new BackupFile(file), cluster));
-      ArchivePlanner _ = verifyFile(newFile);
-      DurableFiles.renameFile(newFile, file);
+      rewriteFile(file, new RefreshedArchive(new BackupFile(file), cluster));
     }
     ArchivePlanner planner = verifyFile(file);
-    ArchivedRange range = planner.createRange();
+    DurableFiles.replaceFile(
+        pendingMarker, file.getFileName().toString().getBytes(StandardCharsets.UTF_8));
     commitEdits(planner);
+    completePendingFile();
     reportRange("Archived", planner);
-    return range.through();
+    return planner.createRange().through();
+  }
+
+  /**
+   * Adds the replacements that were filed between the writing of a file and the removal of its
+   * plans.
+   */
+  private void completePendingFile() throws IOException, InterruptedException {
+    Path path = pendingMarker.resolveSibling(Files.readString(pendingMarker));
+    if (Files.exists(path)) {
+      RefreshedArchive refreshed =
+          new RefreshedArchive(new BackupFile(path), RunningCluster.awaitFinalArchive(client));
+      if (refreshed.file().getAfter() < refreshed.cluster().getAfter()
+          && refreshed.differsFromFile()) {
+        rewriteFile(path, refreshed);
+      }
+    }
+    Files.delete(pendingMarker);
+  }
+
+  private void rewriteFile(Path path, RefreshedArchive refreshed) throws IOException {
+    // Readers ignore a hidden file.
+    Path newFile = path.resolveSibling("." + path.getFileName());
+    Files.deleteIfExists(newFile);
+    output.printf("Writing %s.%n", newFile);
+    BackupFile.writeFile(newFile, refreshed);
+    output.printf("Verifying %s.%n", newFile);
+    StateSummary _ = new BackupFile(newFile).scanPlans(_ -> {});
+    DurableFiles.renameFile(newFile, path);
   }
 
   private void writePlans(Path path, ArchivePlanner planner) throws IOException {
@@ -163,7 +198,8 @@ final class Archiver {
   private void commitEdit(long after, RetentionEdit edit) throws IOException {
     Configuration configuration = client.readConfiguration().toConfiguration();
     Plan change =
-        new ConfigurationChange(configuration.getVersion(), edit).toPlan(operator, "archive");
+        new ConfigurationChange(configuration.getVersion(), edit)
+            .toPlan(operator, Archive.CHANGE_REFERENCE);
     PlanStatus status =
         configuration.getArchive().range().through() == after
             ? client.submitPlan(change).status()
@@ -222,7 +258,9 @@ final class Archiver {
   }
 
   private void reportRange(String verb, ArchivePlanner planner) {
-    ArchivedRange range = planner.createRange();
+    // Without a new plan there is no change, so no kept plan is released.
+    ArchivedRange range =
+        planner.getPlanCount() == 0 ? cluster.getBase().range() : planner.createRange();
     output.printf(
         "%s %d plans from before %s, through position %s; %d archived plans stay in the cluster.%n",
         verb,

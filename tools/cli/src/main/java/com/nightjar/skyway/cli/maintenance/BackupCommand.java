@@ -45,13 +45,15 @@ public final class BackupCommand implements Callable<Integer> {
   private @Nullable Path previousFile;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     if (dataRoot == null) {
       connection.requireReadingAll();
       try (SkywayClient client =
           SkywayClient.connect(connection.createConfig().withSessionFile(null))) {
         writeBackup(
-            new RunningCluster(client, previousFile == null ? null : new BackupFile(previousFile)));
+            previousFile == null
+                ? RunningCluster.awaitFinalArchive(client)
+                : new RunningCluster(client, new BackupFile(previousFile)));
       }
       return 0;
     }

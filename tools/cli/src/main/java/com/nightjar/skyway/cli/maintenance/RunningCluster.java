@@ -2,18 +2,21 @@ package com.nightjar.skyway.cli.maintenance;
 
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.StateAnswer;
+import com.nightjar.skyway.api.StubPageAnswer;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.maintenance.DigestCheck;
 import com.nightjar.skyway.server.maintenance.History;
 import com.nightjar.skyway.storage.StoreBase;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link History} of a running cluster, read through the listing. */
 final class RunningCluster implements History {
   private static final int PAGE_SIZE = 5000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private final SkywayClient client;
   private final long through;
@@ -30,12 +34,16 @@ final class RunningCluster implements History {
   private final StoreBase base;
   private final @Nullable BackupFile previous;
 
+  /** Whether this is the content of an archive file, which needs no stubs. */
+  private final boolean isPrefix;
+
   /**
    * Fixes the end of the history above every plan that has been acknowledged until now. It starts
    * at the end of {@code previous}, if there is one.
    */
   RunningCluster(SkywayClient client, @Nullable BackupFile previous) throws IOException {
     this.previous = previous;
+    isPrefix = false;
     this.client = client;
     airspace = client.readAirspace(0);
     StateAnswer state = client.readJson("/v1/state?consistency=latest", StateAnswer.class);
@@ -51,8 +59,48 @@ final class RunningCluster implements History {
     airspace = whole.airspace;
     base = whole.base;
     previous = whole.previous;
+    isPrefix = true;
     this.through = through;
     digest = summary.formatDigest();
+  }
+
+  /**
+   * Like the constructor, but waits until no plan that the cluster has archived can still be
+   * replaced.
+   */
+  static RunningCluster awaitFinalArchive(SkywayClient client)
+      throws IOException, InterruptedException {
+    RunningCluster cluster = new RunningCluster(client, null);
+    while (!cluster.base.range().isEmpty()
+        && cluster.through
+            < cluster.base.range().getRemovalPosition(cluster.base.removalPosition())) {
+      Thread.sleep(POLL_INTERVAL);
+      cluster = new RunningCluster(client, null);
+    }
+    return cluster;
+  }
+
+  /** Reads the stubs of the next plans above {@code after}, removed or not. */
+  PlanPage readStubPage(long after) {
+    StubPageAnswer page =
+        client.readJson(
+            StubPageAnswer.PATH + "?after=" + Positions.formatPosition(after),
+            StubPageAnswer.class);
+    return new PlanPage(
+        page.decodeStubs(), Positions.parsePosition("next_after", page.nextAfter()));
+  }
+
+  @Override
+  public void scanStubs(RecordVisitor visitor) throws IOException {
+    for (long after = Positions.ORIGIN; !isPrefix && !isIncremental() && after < getAfter(); ) {
+      PlanPage page = readStubPage(after);
+      for (PlanRecord stub : page.records()) {
+        if (base.range().isRemoved(stub.getPosition())) {
+          visitor.visitRecord(stub);
+        }
+      }
+      after = page.completeThrough();
+    }
   }
 
   /** Reads the plans page by page, as far as the caller consumes them. Some may be removed ones. */

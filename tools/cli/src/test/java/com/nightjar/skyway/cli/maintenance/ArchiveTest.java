@@ -2,8 +2,6 @@ package com.nightjar.skyway.cli.maintenance;
 
 import static com.nightjar.skyway.cli.maintenance.TestCluster.createCancellation;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.createFlight;
-import static com.nightjar.skyway.cli.maintenance.TestCluster.runCommand;
-import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,10 +14,11 @@ import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.StubPageAnswer;
+import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
-import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -32,62 +31,25 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.StateSummary;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.security.Scope;
-import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Archives the plans of secure clusters that were restored from a history of 100 days. */
 @Execution(ExecutionMode.CONCURRENT)
 @Timeout(300)
-class ArchiveTest {
-
-  private final OldHistory history = new OldHistory();
-  private final DecidedPlan closure = history.addPlan(100, createClosure());
-  private final DecidedPlan flown = history.addPlan(99, createFlight("flown", 0, createWindow(98)));
-  private final DecidedPlan booking =
-      history.addPlan(70, createFlight("booking", 0, createWindow(60)));
-
-  /** Its flight ends an archive with an age of 50 days. */
-  private final DecidedPlan boundary =
-      history.addPlan(69, createFlight("boundary", 0, createWindow(45)));
-
-  private final DecidedPlan excluded =
-      history.addPlan(68, createFlight("excluded", 0, createWindow(60)));
-  private final DecidedPlan cancellation = history.addPlan(67, createCancellation(booking.getId()));
-  @TempDir private Path directory;
-  private Path archive;
-  private String token;
-
-  @BeforeEach
-  void writeHistory() throws IOException {
-    archive = directory.resolve("archive");
-    runCommand(
-        0,
-        "init",
-        "--topology=" + writeTopology(directory.resolve("topology.json"), 1, 1),
-        "--airspace=" + Files.writeString(directory.resolve("airspace.json"), "{}"),
-        "--output=" + directory.resolve("cluster"));
-    token = signToken(Scope.values());
-    BackupFile.writeFile(directory.resolve("old"), history);
-  }
+class ArchiveTest extends ArchiveFixture {
 
   @Test
   void removesOnlyVerifiedPlansAndAnswersInquiriesFromFiles() throws Exception {
@@ -411,16 +373,31 @@ class ArchiveTest {
   private void assertAnswersAfterFirstArchive(TestCluster cluster) throws IOException {
     SkywayClient client = cluster.client;
     String through = Positions.formatPosition(booking.position());
-    assertArchived(() -> client.submitPlan(flown.plan().decodePlan()));
+    assertThat(client.submitPlan(flown.plan().decodePlan()))
+        .extracting(
+            SubmitAnswer::id, SubmitAnswer::status, SubmitAnswer::position, SubmitAnswer::active)
+        .containsExactly(
+            flown.getId(), PlanStatus.ADMITTED, Positions.formatPosition(flown.position()), true);
+    assertThatThrownBy(() -> client.submitPlan(booking.plan().decodePlan()))
+        .hasMessageContaining("replaced by " + cancellation.getId());
+    Plan unsaved = flown.plan().decodePlan().withReference("unsaved");
+    assertArchived(() -> client.submitPlan(unsaved));
+    assertThatThrownBy(() -> client.readPlan(client.computePlanId(unsaved)))
+        .extracting("code")
+        .isEqualTo(ErrorCode.NOT_FOUND);
     assertArchived(() -> client.submitPlan(createCancellation(flown.getId())));
-    assertArchived(() -> client.submitFlight(flown.plan().decodePlan(), Duration.ofMinutes(10)));
+    assertThat(
+            client.submitFlight(flown.plan().decodePlan(), Duration.ofMinutes(10)).verdict().id())
+        .isEqualTo(flown.getId());
     assertArchived(cluster::listPlans);
     assertArchived(() -> client.readJson("/v1/feed?after=" + through, Object.class));
     assertArchived(
         () -> client.readJson("/v1/plans/" + excluded.getId() + "/explanation", Object.class));
     assertArchived(
         () -> client.readJson("/v1/plans/" + cancellation.getId() + "/order", Object.class));
-    assertThatThrownBy(() -> client.readPlan(flown.getId())).hasMessageContaining("archive");
+    for (String suffix : List.of("", "/explanation", "/certificate", "/order", "/clearance")) {
+      assertArchived(() -> client.readJson("/v1/plans/" + flown.getId() + suffix, Object.class));
+    }
     assertThat(client.listPlans(through, 1, false).plans())
         .extracting(ListedPlan::id)
         .containsExactly(boundary.getId());
@@ -439,72 +416,16 @@ class ArchiveTest {
     try (SkywayClient operator =
         SkywayClient.connect(cluster.clientConfig.withToken(() -> operatorToken))) {
       assertThat(operator.submitPlan(excluded.plan().decodePlan()).conflict().core())
-          .containsExactly(PlanId.REDACTED);
+          .containsExactly(booking.getId());
+      assertThat(operator.readPlan(excluded.getId()).conflict().core())
+          .containsExactly(booking.getId());
+      assertThatThrownBy(() -> operator.readJson(StubPageAnswer.PATH, Object.class))
+          .extracting("code")
+          .isEqualTo(ErrorCode.FORBIDDEN);
     }
   }
 
   private static void assertArchived(Runnable request) {
     assertThatThrownBy(request::run).extracting("code").isEqualTo(ErrorCode.ARCHIVED);
-  }
-
-  private TestCluster restoreCluster(
-      String name, String backupName, int regionCount, int shardCount) throws Exception {
-    runCommand(
-        0,
-        "restore",
-        "--backup=" + directory.resolve(backupName),
-        "--cluster=" + directory.resolve("cluster"),
-        "--topology=" + writeTopology(directory.resolve(name + ".json"), regionCount, shardCount),
-        "--output=" + directory.resolve(name).resolve("cluster"),
-        "--output-data-root=" + directory.resolve(name).resolve("data"));
-    return new TestCluster(directory.resolve(name), token);
-  }
-
-  private String runArchive(int expectedExitCode, int ageDays, Object... options) {
-    return runOnSource(
-        expectedExitCode,
-        Stream.concat(
-                Stream.of("archive", "--directory=" + archive, "--older-than-days=" + ageDays),
-                Stream.of(options))
-            .toArray());
-  }
-
-  private String runInquiry(int expectedExitCode, int ageDays, Object... options) {
-    Stream<String> arguments =
-        Stream.of(
-            "inquiry",
-            "--cells=" + Long.toHexString(getCells(0).getCell(0)),
-            "--start=" + Instant.ofEpochSecond(createWindow(ageDays).getStartSeconds()));
-    return runOnSource(expectedExitCode, Stream.concat(arguments, Stream.of(options)).toArray());
-  }
-
-  private String runOnSource(int expectedExitCode, Object... arguments) {
-    return runCommand(
-        expectedExitCode,
-        Stream.concat(
-                Stream.of(arguments),
-                Stream.of("--cluster=" + directory.resolve("source/cluster"), "--token=" + token))
-            .toArray());
-  }
-
-  private String signToken(Scope... scopes) throws IOException {
-    return new TokenSigner(new SecurityFiles(directory.resolve("cluster")).getTokenSigningKey())
-        .signToken("acme", Set.of(scopes), Instant.now().plusSeconds(3600));
-  }
-
-  private Plan createClosure() {
-    Constraint cap =
-        new Constraint.CapacityCap(
-            Window.createOpenEnded(createWindow(100).startNanos()), getCells(1), 1, 0);
-    return createFlight("closure", 1, createWindow(100))
-        .withEffects(List.of(), List.of(cap), List.of());
-  }
-
-  private CellSet getCells(int index) {
-    return createFlight("any", index, createWindow(0)).reservations().getFirst().cells();
-  }
-
-  private Window createWindow(int ageDays) {
-    return history.createWindow(ageDays);
   }
 }

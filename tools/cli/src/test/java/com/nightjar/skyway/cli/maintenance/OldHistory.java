@@ -19,13 +19,22 @@ import java.util.List;
 
 /** A history that ends now, and whose plans were filed days ago. */
 public final class OldHistory implements History {
-  private static final Airspace AIRSPACE = new Airspace(AirspaceConfig.DEFAULT);
+  private final Airspace airspace;
 
   private final long nowSeconds = Instant.now().getEpochSecond();
   private final List<DecidedPlan> plans = new ArrayList<>();
-  private final SerialRule rule = new SerialRule(AIRSPACE);
+  private final SerialRule rule;
 
   private int endAgeDays;
+
+  public OldHistory() {
+    this(new Airspace(AirspaceConfig.DEFAULT));
+  }
+
+  OldHistory(Airspace airspace) {
+    this.airspace = airspace;
+    rule = new SerialRule(airspace);
+  }
 
   /** Makes the history end this long ago. */
   public void setAgeDays(int ageDays) {
@@ -33,7 +42,7 @@ public final class OldHistory implements History {
   }
 
   public DecidedPlan addPlan(int ageDays, Plan plan) {
-    return addPlan(ageDays, PlanCodec.encodePlan(plan, AIRSPACE));
+    return addPlan(ageDays, PlanCodec.encodePlan(plan, airspace));
   }
 
   DecidedPlan addPlan(int ageDays, EncodedPlan encoded) {
@@ -52,7 +61,7 @@ public final class OldHistory implements History {
 
   @Override
   public Airspace getAirspace() {
-    return AIRSPACE;
+    return airspace;
   }
 
   @Override

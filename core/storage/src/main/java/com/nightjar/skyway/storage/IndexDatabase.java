@@ -1,0 +1,250 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.BinaryWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A RocksDB database with bounded memory. It is thread-safe. A key is a tag byte and big-endian
+ * longs.
+ */
+final class IndexDatabase implements AutoCloseable {
+  private static final long WRITE_BUFFER_BYTES = 4 << 20;
+
+  /** An unlimited compaction takes a whole core. This is ten times what 40,000 plans/s add. */
+  private static final long COMPACTION_BYTES_PER_SECOND = 16 << 20;
+
+  private static final long RATE_INTERVAL_MICROS = 10_000;
+
+  /** Lookups by id are rare, so they may probe the filters of this many files. */
+  private static final int COMPACTION_FILE_COUNT = 16;
+
+  interface TableWriter {
+    void writeKeys(SstFileWriter table) throws RocksDBException;
+  }
+
+  private final Path directory;
+  private final LRUCache cache;
+  private final BloomFilter filter;
+  private final RateLimiter rateLimiter;
+  private final Options options;
+  private final WriteOptions writeOptions;
+  private final RocksDB database;
+
+  IndexDatabase(Path directory, long cacheBytes, CompressionType compression) throws IOException {
+    DurableFiles.createDirectory(directory);
+    loadNativeLibrary(directory);
+    this.directory = directory;
+    cache = new LRUCache(cacheBytes);
+    filter = new BloomFilter(10);
+    rateLimiter = new RateLimiter(COMPACTION_BYTES_PER_SECOND, RATE_INTERVAL_MICROS);
+    options =
+        createOptions(cache, filter).setRateLimiter(rateLimiter).setCompressionType(compression);
+    writeOptions = new WriteOptions().setDisableWAL(true);
+    try {
+      database = RocksDB.open(options, directory.toString());
+    } catch (RocksDBException exception) {
+      closeOptions();
+      throw convertException(exception);
+    }
+  }
+
+  RocksIterator newIterator(ReadOptions readOptions) {
+    return database.newIterator(readOptions);
+  }
+
+  /** Makes {@code value} readable at once, and durable at the next {@link #flushValues}. */
+  void putValue(byte[] key, byte[] value) {
+    try {
+      database.put(writeOptions, key, value);
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  void flushValues() {
+    try (FlushOptions flushOptions = new FlushOptions().setWaitForFlush(true)) {
+      database.flush(flushOptions);
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  void compactFiles() {
+    try (CompactRangeOptions compaction =
+        new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+      database.compactRange(database.getDefaultColumnFamily(), null, null, compaction);
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  void ingestTable(String fileName, TableWriter writer) throws IOException {
+    Path file = directory.resolve(fileName);
+    // After a crash the name may still be a link to a file of the database.
+    Files.deleteIfExists(file);
+    try (EnvOptions environmentOptions = new EnvOptions();
+        SstFileWriter table = new SstFileWriter(environmentOptions, options);
+        IngestExternalFileOptions ingestOptions =
+            new IngestExternalFileOptions().setMoveFiles(true)) {
+      table.open(file.toString());
+      writer.writeKeys(table);
+      table.finish();
+      // The writer evicts its file from the page cache; lookups must not wait for the disk.
+      try (InputStream input = Files.newInputStream(file)) {
+        input.transferTo(OutputStream.nullOutputStream());
+      }
+      database.ingestExternalFile(List.of(file.toString()), ingestOptions);
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  byte @Nullable [] findValue(byte[] key) {
+    try {
+      // The binding's get raises and catches a C++ exception for an absent key, which is slow.
+      return database.keyMayExist(key, null) ? database.get(key) : null;
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  /** Visits the keys whose first long after {@code tag} is in an inclusive, unsigned range. */
+  void scanRange(byte tag, long minValue, long maxValue, BiConsumer<Long, byte[]> visitor) {
+    scanRange(tag, minValue, maxValue, Integer.MAX_VALUE, visitor);
+  }
+
+  void scanRange(
+      byte tag, long minValue, long maxValue, int limit, BiConsumer<Long, byte[]> visitor) {
+    try (ReadOptions readOptions = new ReadOptions().setFillCache(false);
+        RocksIterator iterator = database.newIterator(readOptions)) {
+      iterator.seek(createKey(tag, minValue));
+      for (int count = 0; count < limit && iterator.isValid(); count++, iterator.next()) {
+        ByteBuffer key = ByteBuffer.wrap(iterator.key());
+        if (key.get() != tag || Long.compareUnsigned(key.getLong(1), maxValue) > 0) {
+          break;
+        }
+        visitor.accept(key.getLong(1), iterator.value());
+      }
+      iterator.status();
+    } catch (RocksDBException exception) {
+      throw convertException(exception);
+    }
+  }
+
+  static byte[] createKey(byte tag, long value, long position) {
+    return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+        .put(tag)
+        .putLong(value)
+        .putLong(position)
+        .array();
+  }
+
+  static byte[] createKey(byte tag, long value) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(tag).putLong(value).array();
+  }
+
+  /** Returns the iterator's key after its tag, or null unless that is {@code tag}. */
+  static @Nullable ByteBuffer findKey(RocksIterator iterator, byte tag) throws RocksDBException {
+    iterator.status();
+    ByteBuffer key = iterator.isValid() ? ByteBuffer.wrap(iterator.key()) : null;
+    return key != null && key.get() == tag ? key : null;
+  }
+
+  static byte[] encodeValue(Consumer<BinaryWriter> writeValue) {
+    BinaryWriter writer = new BinaryWriter(256);
+    writeValue.accept(writer);
+    return writer.toByteArray();
+  }
+
+  /** Ends the running compactions, and starts no more. */
+  void cancelCompactions() {
+    database.cancelAllBackgroundWork(/* wait= */ false);
+  }
+
+  @Override
+  public void close() {
+    database.close();
+    closeOptions();
+  }
+
+  /** Extracts the library under a fixed name, so that killed processes leave no pile of copies. */
+  private static void loadNativeLibrary(Path directory) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    RocksDB.loadLibrary();
+    Files.deleteIfExists(
+        directory.resolve(org.rocksdb.util.Environment.getJniLibraryFileName("rocksdb")));
+  }
+
+  private static Options createOptions(LRUCache cache, BloomFilter filter) {
+    // Partitioned filters and indexes in the cache bound the memory, however long the history is.
+    BlockBasedTableConfig tableConfig =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(filter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinTopLevelIndexAndFilter(true);
+    return new Options()
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(tableConfig)
+        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(COMPACTION_FILE_COUNT)
+        .setLevel0SlowdownWritesTrigger(Integer.MAX_VALUE)
+        .setLevel0StopWritesTrigger(Integer.MAX_VALUE)
+        .setMaxBackgroundJobs(2)
+        .setBytesPerSync(1 << 20)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setStatsDumpPeriodSec(0)
+        .setKeepLogFileNum(2);
+  }
+
+  /** A file that the manifest names but that does not exist counts as corruption too. */
+  RuntimeException convertException(RocksDBException exception) {
+    String message = String.valueOf(exception.getMessage());
+    org.rocksdb.Status status = exception.getStatus();
+    return (status != null && status.getCode() == org.rocksdb.Status.Code.Corruption)
+            || message.contains("No such file or directory")
+        ? new CorruptDataException(directory, message)
+        : new UncheckedIOException(new IOException(directory + ": " + message, exception));
+  }
+
+  private void closeOptions() {
+    writeOptions.close();
+    options.close();
+    rateLimiter.close();
+    filter.close();
+    cache.close();
+  }
+}

@@ -1,0 +1,132 @@
+package com.nightjar.skyway.storage;
+
+import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanStubs;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompressionType;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * The {@link PlanStubs stubs} of a store's removed home plans, in a database that the first stub
+ * creates. It is thread-safe.
+ *
+ * <p>Keys: {@code s} and a position hold the stub; {@code h}, {@link PlanId#hashHigh} and that
+ * position hold nothing. A stub is valid whatever the store's checkpoint is, so the table only has
+ * to be durable before it.
+ */
+final class StubTable implements AutoCloseable {
+  private static final byte HASH_TAG = 'h';
+  private static final byte STUB_TAG = 's';
+  private static final long CACHE_BYTES = 4 << 20;
+
+  private final Path directory;
+  private volatile @Nullable IndexDatabase database;
+
+  StubTable(Path storeDirectory) {
+    directory = storeDirectory.resolve("stubs");
+  }
+
+  /** It precedes every read. */
+  void openIfPresent() {
+    if (Files.exists(directory)) {
+      var _ = openDatabase();
+    }
+  }
+
+  /** Makes {@code stub} readable at once, and durable at the next {@link #flushStubs}. */
+  void addStub(PlanRecord stub) {
+    IndexDatabase opened = openDatabase();
+    opened.putValue(
+        IndexDatabase.createKey(STUB_TAG, stub.getPosition()),
+        IndexDatabase.encodeValue(stub::writeTo));
+    opened.putValue(
+        IndexDatabase.createKey(HASH_TAG, stub.decided().getId().hashHigh(), stub.getPosition()),
+        new byte[0]);
+  }
+
+  void flushStubs() {
+    if (database instanceof IndexDatabase opened) {
+      opened.flushValues();
+    }
+  }
+
+  @Nullable PlanRecord findStub(PlanId id) {
+    List<PlanRecord> stubs = new ArrayList<>();
+    scanKeys(
+        HASH_TAG,
+        id.hashHigh(),
+        (key, _) -> {
+          if (key.getLong() != id.hashHigh()) {
+            return false;
+          }
+          long position = key.getLong();
+          scanStubs(position - 1, position, stubs::add);
+          return true;
+        });
+    return stubs.stream()
+        .filter(stub -> stub.decided().getId().equals(id))
+        .findFirst()
+        .orElse(null);
+  }
+
+  void scanStubs(long after, long through, Predicate<PlanRecord> visitor) {
+    scanKeys(
+        STUB_TAG,
+        after + 1,
+        (key, value) ->
+            key.getLong() <= through && visitor.test(PlanRecord.readFrom(new BinaryReader(value))));
+  }
+
+  @Override
+  public void close() {
+    if (database instanceof IndexDatabase opened) {
+      opened.close();
+    }
+  }
+
+  /**
+   * Visits each key after {@code tag}, from {@code minValue} on, with its value, until {@code
+   * visitor} returns false.
+   */
+  private void scanKeys(byte tag, long minValue, BiPredicate<ByteBuffer, byte[]> visitor) {
+    if (!(database instanceof IndexDatabase opened)) {
+      return;
+    }
+    try (ReadOptions readOptions = new ReadOptions();
+        RocksIterator iterator = opened.newIterator(readOptions)) {
+      iterator.seek(IndexDatabase.createKey(tag, minValue));
+      while (IndexDatabase.findKey(iterator, tag) instanceof ByteBuffer key
+          && visitor.test(key, iterator.value())) {
+        iterator.next();
+      }
+    } catch (RocksDBException exception) {
+      throw opened.convertException(exception);
+    }
+  }
+
+  private synchronized IndexDatabase openDatabase() {
+    IndexDatabase opened = database;
+    if (opened == null) {
+      try {
+        opened = new IndexDatabase(directory, CACHE_BYTES, CompressionType.ZSTD_COMPRESSION);
+      } catch (IOException exception) {
+        throw new UncheckedIOException("cannot open " + directory, exception);
+      }
+      database = opened;
+    }
+    return opened;
+  }
+}

@@ -4,12 +4,15 @@ import com.nightjar.skyway.engine.index.TileTable;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.RuleChange;
 import com.nightjar.skyway.model.RuleEdit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeLog {
   /** A change that may be admitted. {@code ruleChange} is null if no verdict can depend on it. */
-  record PendingChange(TrackedAttempt attempt, @Nullable RuleChange ruleChange) {}
+  record PendingChange(
+      TrackedAttempt attempt, ConfigurationEdit edit, @Nullable RuleChange ruleChange) {}
 
   private final Airspace airspace;
   private final TileTable tileTable;
@@ -41,11 +45,12 @@ final class ChangeLog {
   }
 
   void addAttempt(TrackedAttempt attempt) {
+    Plan.Options options = PlanCodec.decodeOptions(attempt.plan.content());
     pendingChanges.add(
         new PendingChange(
             attempt,
-            RuleChange.findChange(
-                PlanCodec.decodeOptions(attempt.plan.content()), attempt.position, airspace)));
+            Objects.requireNonNull(options.change()).edit(),
+            RuleChange.findChange(options, attempt.position, airspace)));
     updateBounds();
   }
 

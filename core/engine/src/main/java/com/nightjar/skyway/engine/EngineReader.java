@@ -2,6 +2,7 @@ package com.nightjar.skyway.engine;
 
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.OccupancyEntry;
@@ -14,6 +15,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,9 @@ public interface EngineReader {
 
   /** Returns the position through which the outcome of every change is known. */
   long getConfigurationThrough();
+
+  /** Returns whether a matching change above {@code position} may still be admitted. */
+  boolean hasPendingChange(long position, Predicate<ConfigurationEdit> filter);
 
   /** Finds a decided plan, even if it is not applied. It reads the history only for an old plan. */
   @Nullable DecidedPlan findDecidedPlan(EncodedPlan plan);

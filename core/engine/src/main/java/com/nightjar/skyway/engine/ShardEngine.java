@@ -8,6 +8,7 @@ import com.nightjar.skyway.engine.index.WordArena;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Engine}. It connects the parts, and divides their work into steps. */
@@ -233,6 +235,16 @@ final class ShardEngine implements Engine {
   @Override
   public Configuration getConfiguration() {
     return changes.getConfiguration();
+  }
+
+  @Override
+  public boolean hasPendingChange(long position, Predicate<ConfigurationEdit> filter) {
+    for (ChangeLog.PendingChange change : changes.listPendingChanges()) {
+      if (change.attempt().position > position && filter.test(change.edit())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

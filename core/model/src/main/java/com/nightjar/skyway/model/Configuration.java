@@ -111,6 +111,13 @@ public final class Configuration {
     return settingsByOperator.isEmpty() ? null : settingsByOperator.get(operator);
   }
 
+  /** Returns whether {@link ConfigurationEdit#mayWithdrawAccess} holds after {@code version}. */
+  public boolean mayWithdrawAccess(String operator, long version) {
+    return version < getVersion()
+        && versions.subList((int) version, versions.size()).stream()
+            .anyMatch(later -> later.edit().mayWithdrawAccess(operator));
+  }
+
   /** Returns the settings that differ from the defaults. */
   public Map<String, OperatorSettings> getSettingsByOperator() {
     return Collections.unmodifiableMap(settingsByOperator);

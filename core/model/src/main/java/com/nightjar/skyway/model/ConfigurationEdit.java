@@ -50,4 +50,15 @@ public sealed interface ConfigurationEdit
 
   /** Raises {@link RequestException} for a field that is invalid whatever the plans are. */
   void validateEdit(Airspace airspace);
+
+  /**
+   * Returns whether a request of {@code operator} that was authorized before may now be refused.
+   */
+  default boolean mayWithdrawAccess(String operator) {
+    return this instanceof TokenKeySet
+        || this instanceof TokenIssuers
+        || (this instanceof OperatorSettings settings
+            && settings.operator().equals(operator)
+            && (settings.suspended() || settings.tokensRevokedBefore() != null));
+  }
 }

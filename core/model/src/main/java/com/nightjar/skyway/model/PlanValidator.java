@@ -24,6 +24,19 @@ public final class PlanValidator {
 
   /** Checks everything that does not depend on the time. */
   public static void validatePlan(Plan plan, Airspace airspace) {
+    try {
+      validateFields(plan, airspace);
+    } catch (RequestException exception) {
+      // Of a running cluster's airspace, only the corridors change.
+      throw plan.options().change() != null
+              || plan.constraints().stream()
+                  .anyMatch(Constraint.CorridorConstraint.class::isInstance)
+          ? exception
+          : exception.toStateIndependent();
+    }
+  }
+
+  private static void validateFields(Plan plan, Airspace airspace) {
     validateText("operator", plan.operator(), 1, MAX_LABEL_LENGTH);
     validateText("reference", plan.reference(), 1, MAX_LABEL_LENGTH);
     requireRange("units", plan.units(), 1, MAX_UNITS);

@@ -100,6 +100,21 @@ public final class GenerationRouter implements ReplicaService {
   }
 
   @Override
+  public long getSettledPosition() {
+    return getCurrent().getSettledPosition();
+  }
+
+  @Override
+  public long getClockPosition() {
+    return getCurrent().getClockPosition();
+  }
+
+  @Override
+  public TimeAgreement getTimeAgreement() {
+    return getCurrent().getTimeAgreement();
+  }
+
+  @Override
   public long getServiceMicros() {
     return getCurrent().getServiceMicros();
   }

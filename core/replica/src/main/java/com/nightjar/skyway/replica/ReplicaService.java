@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replication.OperatorStatement;
 
 /** What the APIs call. The runtime implements it, thread-safely and without blocking. */
@@ -40,6 +41,20 @@ public interface ReplicaService {
 
   /** Returns the position through which this node knows the outcome of every change. */
   long getConfigurationThrough();
+
+  /** Returns {@link #getConfigurationThrough}, but passes a change that stays undecided. */
+  default long getSettledPosition() {
+    return getConfigurationThrough();
+  }
+
+  /** Returns the position of the present moment. */
+  default long getClockPosition() {
+    return Positions.ORIGIN;
+  }
+
+  default TimeAgreement getTimeAgreement() {
+    return TimeAgreement.UNKNOWN;
+  }
 
   /** Returns a report that is at most about 100 ms old. */
   NodeStatus getStatus();

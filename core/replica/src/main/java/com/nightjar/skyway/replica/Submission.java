@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param until the highest position that the plan may get. With {@link Positions#ORIGIN} nothing is
  *     saved: the answer is the stored verdict, the refusal that an attempt would get, or else an
  *     acknowledgement without a verdict
+ * @param authorizedVersion the version of the configuration that authorized the request, or {@link
+ *     #ANY_VERSION}
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
 public record Submission(
@@ -40,7 +42,10 @@ public record Submission(
     long session,
     long waitMillis,
     boolean mayReplaceAnyPlan,
-    long until) {
+    long until,
+    long authorizedVersion) {
+  /** The request needs no authorization. */
+  public static final long ANY_VERSION = Long.MAX_VALUE;
 
   /** Derives the window and zones on the caller's thread, whose cache still holds the plan. */
   public static Submission create(
@@ -62,11 +67,20 @@ public record Submission(
         session,
         waitMillis,
         mayReplaceAnyPlan,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        ANY_VERSION);
   }
 
   public Submission withUntil(long newUntil) {
-    return newUntil == until
+    return withLimits(newUntil, authorizedVersion);
+  }
+
+  public Submission withAuthorizedVersion(long version) {
+    return withLimits(until, version);
+  }
+
+  private Submission withLimits(long newUntil, long version) {
+    return newUntil == until && version == authorizedVersion
         ? this
         : new Submission(
             encodedPlan,
@@ -80,7 +94,8 @@ public record Submission(
             session,
             waitMillis,
             mayReplaceAnyPlan,
-            newUntil);
+            newUntil,
+            version);
   }
 
   /**
@@ -98,6 +113,6 @@ public record Submission(
       return null;
     }
     return create(plan, encodedPlan, airspace, session, waitMillis, mayReplaceAnyPlan)
-        .withUntil(until);
+        .withLimits(until, authorizedVersion);
   }
 }

@@ -51,6 +51,14 @@ public final class JsonInput {
    * them.
    */
   public static <T> T parseDocument(byte[] bytes, int length, ValueReader<T> reader) {
+    try {
+      return readDocument(bytes, length, reader);
+    } catch (RequestException exception) {
+      throw exception.toStateIndependent();
+    }
+  }
+
+  private static <T> T readDocument(byte[] bytes, int length, ValueReader<T> reader) {
     try (JsonParser parser = JsonOutput.FACTORY.createParser(bytes, 0, length)) {
       if (parser.nextToken() == null) {
         throw RequestException.createInvalid("the document is empty, expected JSON");

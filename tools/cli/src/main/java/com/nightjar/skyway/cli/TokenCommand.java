@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli;
 
+import com.nightjar.skyway.cli.user.TokenClock;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.security.Scope;
@@ -68,10 +69,13 @@ final class TokenCommand implements Callable<Integer> {
           signingKeyPath
               + " does not exist; --cluster must be a secure cluster's directory that still has its private directory");
     }
+    TokenSigner signer = new TokenSigner(signingKeyPath);
     Instant expiry = Instant.now().plus(Duration.ofHours(lifetimeHours));
     spec.commandLine()
         .getOut()
-        .println(new TokenSigner(signingKeyPath).signToken(operator, scopes, expiry));
+        .println(
+            signer.signToken(
+                operator, scopes, TokenClock.readIssueTime(clusterDirectory, signer), expiry));
     return 0;
   }
 }

@@ -106,7 +106,8 @@ final class PlanRouter {
             submission.session(),
             Positions.ORIGIN,
             SubmissionChecker.REFUSAL_MICROS,
-            0),
+            0,
+            submission.authorizedVersion()),
         () -> refuseUnlessSaved(submission, refusal, handler),
         handler);
   }
@@ -150,7 +151,8 @@ final class PlanRouter {
                     minPosition,
                     maxPosition,
                     deadline.unixMicros(),
-                    Math.min(submission.waitMillis(), MAX_WAIT_MILLIS)),
+                    Math.min(submission.waitMillis(), MAX_WAIT_MILLIS),
+                    submission.authorizedVersion()),
                 () -> handleExpiry(submission, targets, deadline, handler),
                 ResponseHandlers.createHandler(
                     answer -> confirmAtSession(answer, submission.session(), handler),

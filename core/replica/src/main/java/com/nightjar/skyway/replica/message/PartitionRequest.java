@@ -8,6 +8,7 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.WorkerLayout;
 
 /** A request that one partition answers with a {@code T}, on this node or another. */
@@ -31,7 +32,8 @@ public sealed interface PartitionRequest<T> {
           reader.readLong(),
           reader.readLong(),
           reader.readLong(),
-          reader.readVarint());
+          reader.readVarint(),
+          reader.readLong());
     }
     return new Read<>(QueryCodec.readQuery(reader), ReadBound.readFrom(reader));
   }
@@ -42,23 +44,36 @@ public sealed interface PartitionRequest<T> {
    * @param after its position must be above this
    * @param until see {@link Proposal#until}
    * @param expiryMicros the plan's filing deadline
+   * @param authorizedVersion see {@link Submission#authorizedVersion}
    */
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
   record Submit(
-      EncodedPlan plan, int[] zones, long after, long until, long expiryMicros, long waitMillis)
+      EncodedPlan plan,
+      int[] zones,
+      long after,
+      long until,
+      long expiryMicros,
+      long waitMillis,
+      long authorizedVersion)
       implements PartitionRequest<Acknowledgement> {
     /** Returns the request for a position that is also above {@code position}. */
     public Submit raiseBound(long position) {
       return position <= after
           ? this
-          : new Submit(plan, zones, position, until, expiryMicros, waitMillis);
+          : new Submit(plan, zones, position, until, expiryMicros, waitMillis, authorizedVersion);
     }
 
     public Submit withPlanId(PlanId id) {
       return id.equals(plan.id())
           ? this
           : new Submit(
-              new EncodedPlan(id, plan.content()), zones, after, until, expiryMicros, waitMillis);
+              new EncodedPlan(id, plan.content()),
+              zones,
+              after,
+              until,
+              expiryMicros,
+              waitMillis,
+              authorizedVersion);
     }
 
     @Override
@@ -69,7 +84,8 @@ public sealed interface PartitionRequest<T> {
           .writeLong(after)
           .writeLong(until)
           .writeLong(expiryMicros)
-          .writeVarint(waitMillis);
+          .writeVarint(waitMillis)
+          .writeLong(authorizedVersion);
     }
 
     @Override

@@ -33,11 +33,15 @@ final class PendingSubmissions {
   private final PartitionHealth health;
   private final SubmissionGate gate;
   private final ProposalRetrier retrier;
+  private final AccessCheck access;
   private final Counters counters;
   private final Map<PlanId, PendingPlan> plansById = new LinkedHashMap<>();
 
   /** Plans with a new commit or a dropped attempt, which are examined after the evaluation. */
   private final ArrayDeque<PendingPlan> changedPlans = new ArrayDeque<>();
+
+  /** Plans that wait for {@link AccessCheck#mayPropose}. */
+  private final ArrayDeque<PendingPlan> unproposedPlans = new ArrayDeque<>();
 
   /** Responses wait until the engine returns, because a handler may call it. */
   private final ArrayDeque<DecidedPlan> decidedPlans = new ArrayDeque<>();
@@ -61,6 +65,7 @@ final class PendingSubmissions {
     this.gate = gate;
     this.retrier = retrier;
     this.counters = counters;
+    access = new AccessCheck(engine, health);
   }
 
   void submitPlan(PartitionRequest.Submit submit, ResponseHandler<Acknowledgement> handler) {
@@ -72,6 +77,7 @@ final class PendingSubmissions {
     try {
       if (plan == null) {
         retrier.requireAvailableShards(submit);
+        boolean mayPropose = access.mayPropose(submit);
         // The gate finds a deferred attempt of this plan, so those of others must not delay a
         // refusal.
         plan = gate.admitPlan(submit, engine.getAppendPosition(), nowMicros);
@@ -80,7 +86,11 @@ final class PendingSubmissions {
           plan = null;
         } else {
           plansById.put(id, plan);
-          retrier.proposePlan(plan, nowMicros);
+          if (mayPropose) {
+            retrier.proposePlan(plan, nowMicros);
+          } else {
+            unproposedPlans.add(plan);
+          }
         }
       } else if (plan.requests.size() >= MAX_REQUESTS_PER_PLAN) {
         throw new RequestException(ErrorCode.OVERLOADED, "too many requests wait for plan " + id);
@@ -162,6 +172,7 @@ final class PendingSubmissions {
     if (health.hasMajority()) {
       lastMajorityMicros = nowMicros;
     }
+    unproposedPlans.removeIf(plan -> plan.isRemoved || proposeOrRefuse(plan, nowMicros));
     if (nowMicros >= nextScanMicros) {
       // A long backlog is scanned less often, so that the scan takes a bounded share of the thread.
       nextScanMicros = nowMicros + Math.max(TIMER_INTERVAL_MICROS, 2L * plansById.size());
@@ -176,7 +187,7 @@ final class PendingSubmissions {
     }
     while (!changedPlans.isEmpty()) {
       PendingPlan plan = changedPlans.removeFirst();
-      if (!plan.isRemoved) {
+      if (!plan.isRemoved && (plan.proposalCount > 0 || plan.isAcknowledged())) {
         examinePlan(plan, nowMicros);
       }
     }
@@ -192,6 +203,28 @@ final class PendingSubmissions {
     return plansById.size();
   }
 
+  /** Returns false if {@code plan} must still wait. */
+  private boolean proposeOrRefuse(PendingPlan plan, long nowMicros) {
+    if (plan.isAcknowledged()) {
+      return true;
+    }
+    try {
+      if (!health.isHealthy()
+          || nowMicros - plan.startMicros > MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS) {
+        throw SubmissionGate.createUnavailableError();
+      }
+      if (!access.mayPropose(plan.submit)) {
+        return false;
+      }
+    } catch (RequestException error) {
+      counters.incrementCounter(Counter.REFUSED_PLANS);
+      failPlan(plan, error);
+      return true;
+    }
+    retrier.proposePlan(plan, nowMicros);
+    return true;
+  }
+
   private void examinePlan(PendingPlan plan, long nowMicros) {
     boolean hasLostQuorum = nowMicros - lastMajorityMicros > MINORITY_TIMEOUT_MICROS;
     if (plan.isAcknowledged()) {
@@ -203,7 +236,7 @@ final class PendingSubmissions {
           new RequestException(
               ErrorCode.OUTCOME_UNKNOWN,
               "no majority confirmed the plan in time; send the same plan again, to any node"));
-    } else {
+    } else if (!access.isOutdated(plan.submit)) {
       retrier.retryIfLost(plan, nowMicros, health.getQueueDelayMicros());
     }
   }

@@ -69,7 +69,7 @@ final class MessageFuzzTest {
   @Test
   void decodesOrRefusesRequestsAndTheirResults() {
     fuzzRequest(
-        new PartitionRequest.Submit(PLAN, new int[] {7}, 5, 8, 6, 7),
+        new PartitionRequest.Submit(PLAN, new int[] {7}, 5, 8, 6, 7, 9),
         new Acknowledgement(ID, 99, 99, VERDICT));
     fuzzRead(new Query.PlanById(ID), new PlanState(DECIDED, false, ID));
     fuzzRead(

@@ -6,20 +6,27 @@ import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.ConfigurationEdit;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.TokenKeySet;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.message.EntryPayload;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
@@ -45,10 +52,13 @@ import org.junit.jupiter.api.Test;
 final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknowledgement> {
   private static final long START_SECONDS = 1_799_258_400;
   private static final long START_MICROS = START_SECONDS * 1_000_000;
+  private static final long CHANGE_POSITION = Positions.createPosition(START_MICROS + 50_000, 0);
 
   private final Airspace airspace = new Airspace(AirspaceConfig.DEFAULT);
   private final Submission submission = createSubmission("a");
   private final List<WorkerMessage> postedMessages = new ArrayList<>();
+  private final List<ErrorCode> errorCodes = new ArrayList<>();
+  private final List<PlanId> proposedIds = new ArrayList<>();
   private long nowMicros = START_MICROS;
   private final ReplicaConfig config = createConfig();
   private final StatusRegistry registry =
@@ -118,11 +128,96 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
     assertThat(submitExpiredPlan(repeated)).isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 
+  @Test
+  void refusesPlanThatWasAuthorizedBeforeSuspension() {
+    deliverSuspension("operator");
+    commitSuspension();
+
+    assertThat(proposedIds).doesNotContain(submitAuthorizedPlan("b", Positions.ORIGIN, 0));
+    assertThat(errorCodes).containsExactly(ErrorCode.UNAVAILABLE);
+    assertThat(proposedIds).contains(submitAuthorizedPlan("c", Positions.ORIGIN, 1));
+  }
+
+  @Test
+  void refusesPlanWhoseSessionCoversUnseenSuspension() {
+    PlanId id = submitAuthorizedPlan("b", CHANGE_POSITION, 0);
+    deliverSuspension("operator");
+    commitSuspension();
+
+    assertThat(proposedIds).doesNotContain(id);
+    assertThat(errorCodes).containsExactly(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void proposesPlanAfterSuspensionOfAnotherOperator() {
+    PlanId id = submitAuthorizedPlan("b", CHANGE_POSITION, 0);
+    deliverSuspension("other");
+    commitSuspension();
+
+    assertThat(proposedIds).contains(id);
+    assertThat(errorCodes).isEmpty();
+  }
+
+  @Test
+  void waitsOnlyBrieflyForUndecidedChangeOfKeys() {
+    deliverChange(new TokenKeySet("{}"));
+    PlanId id = submitAuthorizedPlan("b", Positions.ORIGIN, 0);
+    advanceTime(1_000_000);
+    assertThat(proposedIds).doesNotContain(id);
+
+    advanceTime(1_200_000);
+    assertThat(proposedIds).contains(id);
+  }
+
+  private void deliverSuspension(String operator) {
+    deliverChange(OperatorSettings.createDefault(operator).withAccess(true, null));
+  }
+
+  private void deliverChange(ConfigurationEdit edit) {
+    Plan plan = new ConfigurationChange(0, edit).toPlan("admin", "change");
+    Submission change =
+        Submission.create(
+            plan, PlanCodec.encodePlan(plan, airspace), airspace, Positions.ORIGIN, 0, true);
+    EntryPayload payload = new EntryPayload(change.encodedPlan(), change.zones(), new int[0]);
+    deliverEvents(List.of(new StreamEvent.EntrySeen(1, CHANGE_POSITION, payload)), nowMicros);
+  }
+
+  private void commitSuspension() {
+    deliverEvents(List.of(new StreamEvent.EntryCommitted(1)), nowMicros);
+    advanceTime(100_000);
+  }
+
+  private void advanceTime(long micros) {
+    nowMicros += micros;
+    deliverEvents(
+        List.of(new StreamEvent.WatermarkAdvanced(0, Positions.createPosition(nowMicros, 0))),
+        nowMicros);
+    worker.decidePlans();
+    worker.flushOutput();
+  }
+
+  private PlanId submitAuthorizedPlan(String reference, long session, long version) {
+    EncodedPlan plan = createSubmission(reference).encodedPlan();
+    worker.handleMessage(
+        new WorkerMessage.SubmitPlan(
+            Submission.create(plan.decodePlan(), plan, airspace, session, 10_000, false)
+                .withAuthorizedVersion(version),
+            ResponseHandlers.createHandler(
+                this::onResult, error -> errorCodes.add(error.getCode()))));
+    return plan.id();
+  }
+
   private ErrorCode submitExpiredPlan(Submission expired) {
     worker.decidePlans();
     PartitionRequest.Submit submit =
         new PartitionRequest.Submit(
-            expired.encodedPlan(), expired.zones(), Positions.ORIGIN, Long.MAX_VALUE, 0, 0);
+            expired.encodedPlan(),
+            expired.zones(),
+            Positions.ORIGIN,
+            Long.MAX_VALUE,
+            0,
+            0,
+            Submission.ANY_VERSION);
     worker.handleMessage(new WorkerMessage.Call<>(0, submit, 0, this));
     return ((WorkerMessage.CallFailed) postedMessages.getLast()).error().getCode();
   }
@@ -182,7 +277,11 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
   public void sendMessage(int nodeIndex, MessageCategory category, ByteBuffer message) {}
 
   @Override
-  public void postToSequencer(SequencerMessage message) {}
+  public void postToSequencer(SequencerMessage message) {
+    if (message instanceof SequencerMessage.Propose propose) {
+      proposedIds.add(propose.proposal().payload().plan().id());
+    }
+  }
 
   @Override
   public void postToWorker(int index, WorkerMessage message) {

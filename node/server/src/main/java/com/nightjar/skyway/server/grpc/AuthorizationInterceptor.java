@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.BufferBudget;
 import io.grpc.Context;
@@ -56,7 +57,8 @@ final class AuthorizationInterceptor implements ServerInterceptor {
     GuardedCall<Q, R> guarded =
         new GuardedCall<>(call, services, connection, estimateBytes(headers));
     InboundTracer.setListener(guarded::recordInput);
-    guarded.startAuthentication(services.authenticator().authenticateCaller(authorization));
+    guarded.startAuthentication(
+        services.refusals().authenticateCaller(authorization, Positions.ORIGIN));
     return guarded.guardListener(
         Contexts.interceptCall(
             Context.current()

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.grpc;
 
 import com.google.protobuf.Message;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
@@ -31,7 +32,7 @@ final class CallStarter {
   }
 
   CompletableFuture<Caller> authenticateCaller() {
-    return services.authenticator().authenticateCaller(authorization);
+    return services.refusals().authenticateCaller(authorization, Positions.ORIGIN);
   }
 
   /**
@@ -75,9 +76,14 @@ final class CallStarter {
                       ? operation.apply(context)
                       : services.startLargeRequest(
                           caller, byteCount, () -> operation.apply(context));
-          return services.admission().tryStartRequest(caller, byteCount)
-              ? call.get()
-              : services.admission().queueRequest(caller, byteCount, executor, call);
+          return services
+              .refusals()
+              .runOperation(
+                  context,
+                  () ->
+                      services.admission().tryStartRequest(caller, byteCount)
+                          ? call.get()
+                          : services.admission().queueRequest(caller, byteCount, executor, call));
         };
     if (isInline) {
       return authenticateCaller().thenCompose(admitter);

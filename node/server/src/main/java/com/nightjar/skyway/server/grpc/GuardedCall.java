@@ -41,6 +41,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private final BufferBudget.Lease answerLease;
   private final BufferBudget.Lease outputLease;
   private String account = BufferBudget.UNVERIFIED_ACCOUNT;
+  private Runnable accessCheck = () -> {};
   private boolean isAuthenticated;
   private boolean isClosed;
   private int withheldRequestCount;
@@ -163,6 +164,15 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     if (isClosed) {
       return;
     }
+    if (!isWrite()) {
+      try {
+        // A read may have waited for a session that covers its caller's suspension or revocation.
+        accessCheck.run();
+      } catch (RequestException exception) {
+        refuseCall(exception);
+        return;
+      }
+    }
     unsentBytes += ((Message) message).getSerializedSize();
     boolean hasOneResponse = getMethodDescriptor().getType().serverSendsOneMessage();
     if (hasOneResponse) {
@@ -209,6 +219,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       return false;
     }
     account = RequestContext.getAccount(caller);
+    accessCheck = caller.accessCheck();
     connection.setAccount(account, budget);
     isAuthenticated = true;
     if (!hasStartedOperation) {

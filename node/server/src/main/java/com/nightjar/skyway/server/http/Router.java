@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.Lineage;
@@ -70,9 +71,17 @@ final class Router {
   }
 
   CompletableFuture<Caller> authenticateCaller(RequestHead head) {
-    return services
-        .authenticator()
-        .authenticateCaller(head.getHeader(HttpHeaderNames.AUTHORIZATION));
+    try {
+      return services
+          .refusals()
+          .authenticateCaller(head.getHeader(HttpHeaderNames.AUTHORIZATION), parseSession(head));
+    } catch (RequestException exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+  }
+
+  private static long parseSession(RequestHead head) {
+    return RequestContext.parseSession("Skyway-Session", head.getHeader(SESSION_HEADER));
   }
 
   /**
@@ -169,7 +178,7 @@ final class Router {
     if (request.target().route() == Route.GET_LIVENESS) {
       return Endpoints.getLiveness();
     }
-    long session = RequestContext.parseSession("Skyway-Session", head.getHeader(SESSION_HEADER));
+    long session = parseSession(head);
     CompletableFuture<Caller> authentication =
         origin.rejection() == null
             ? authenticateCaller(head)
@@ -180,7 +189,7 @@ final class Router {
           trace.recordAuthentication(
               authenticated.target().route(), RequestContext.getAccount(caller));
           requireRetained(authenticated, session);
-          return admitRequest(
+          return guardRequest(
               authenticated,
               new RequestContext(
                   caller,
@@ -204,6 +213,33 @@ final class Router {
     lineage.requireRetained("Skyway-Session", session);
     lineage.requireRetained(
         "after", RequestContext.parseSession("after", Endpoints.findAfter(request)));
+  }
+
+  private CompletableFuture<Response> guardRequest(
+      Request request, RequestContext context, RequestTrace trace) {
+    Route route = request.target().route();
+    // Monitoring and control concern this node alone, and must work while it recovers.
+    if (!route.requiresAdmission() || route.getTemplate().startsWith(LayoutStep.PATH)) {
+      return admitRequest(request, context, trace);
+    }
+    CompletableFuture<Response> response =
+        services.refusals().runOperation(context, () -> admitRequest(request, context, trace));
+    return trace.isRefusable()
+        ? response.thenApply(result -> requireAccess(context.caller(), result))
+        : response;
+  }
+
+  /** A read may have waited for a session that covers its caller's suspension or revocation. */
+  private static Response requireAccess(Caller caller, Response response) {
+    try {
+      caller.accessCheck().run();
+      return response;
+    } catch (RequestException exception) {
+      if (response.stream() != null) {
+        response.stream().close();
+      }
+      throw exception;
+    }
   }
 
   private CompletableFuture<Response> admitRequest(

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.GenerationStatus;
@@ -13,13 +14,17 @@ import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
+import com.nightjar.skyway.replica.status.PartitionProgress;
+import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replication.OperatorStatement;
 
 /** Passes requests from the API threads to the workers. A refusal runs on the caller's. */
 final class QueuedReplicaService implements ReplicaService {
   private static final String SHUTDOWN_DETAIL = "the node is shutting down";
+  private static final long MAX_CLOCK_DIFFERENCE_MICROS = 5_000_000;
 
   private final WorkerThreads workers;
   private final SystemEnvironment environment;
@@ -60,6 +65,32 @@ final class QueuedReplicaService implements ReplicaService {
   @Override
   public long getConfigurationThrough() {
     return workers.getRegistry().getConfigurationThrough();
+  }
+
+  @Override
+  public long getSettledPosition() {
+    return Math.max(
+        workers.getRegistry().getMaximum(PartitionProgress::appendPosition),
+        getConfigurationThrough());
+  }
+
+  @Override
+  public long getClockPosition() {
+    return Positions.createPosition(workers.getRegistry().getClockMicros(), 0);
+  }
+
+  @Override
+  public TimeAgreement getTimeAgreement() {
+    SequencerReport report = workers.getRegistry().getReport();
+    if (!report.replication().isVoting()) {
+      return TimeAgreement.UNKNOWN;
+    }
+    return Math.abs(report.serviceOffsetMicros() - report.clockOffsetMicros())
+                > MAX_CLOCK_DIFFERENCE_MICROS
+            && Math.abs(getServiceMicros() - environment.getWallClockMicros())
+                > MAX_CLOCK_DIFFERENCE_MICROS
+        ? TimeAgreement.DISPUTED
+        : TimeAgreement.CONFIRMED;
   }
 
   @Override

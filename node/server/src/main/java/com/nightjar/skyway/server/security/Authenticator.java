@@ -29,18 +29,22 @@ public final class Authenticator {
       CompletableFuture.completedFuture(Caller.UNRESTRICTED);
 
   private record Verification(
-      TokenVerifier verifier, CompletableFuture<Caller> caller, Instant staleTime) {}
+      TokenVerifier verifier, CompletableFuture<Caller> caller, long startNanos) {}
 
   private final @Nullable ApiSecurity security;
   private final Supplier<Configuration> getConfiguration;
+  private final Supplier<@Nullable Instant> findServiceTime;
   private final Executor verificationExecutor;
+  private final IssueTimes issueTimes = new IssueTimes();
   private final Map<String, Verification> verificationByHeader = new ConcurrentHashMap<>();
 
   /** Without {@code security}, every caller is {@link Caller#UNRESTRICTED}. */
   public Authenticator(
       @Nullable ApiSecurity security,
       Supplier<Configuration> getConfiguration,
+      Supplier<@Nullable Instant> findServiceTime,
       Executor verificationExecutor) {
+    this.findServiceTime = findServiceTime;
     this.getConfiguration = getConfiguration;
     this.security = security;
     this.verificationExecutor = verificationExecutor;
@@ -55,31 +59,32 @@ public final class Authenticator {
         || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
       return CompletableFuture.failedFuture(
           new RequestException(
-              ErrorCode.UNAUTHENTICATED, "expected the header \"Authorization: Bearer JWT\""));
+                  ErrorCode.UNAUTHENTICATED, "expected the header \"Authorization: Bearer JWT\"")
+              .toStateIndependent());
     }
-    Instant now = Instant.now();
+
     TokenVerifier verifier = security.getVerifier(getConfiguration.get());
     Verification verification = verificationByHeader.get(header);
     if (verification == null
         || !verification.verifier().equals(verifier)
-        || now.isAfter(verification.staleTime())) {
-      verification = startVerification(verifier, header, now);
+        || System.nanoTime() - verification.startNanos() > MAX_CACHE_AGE.toNanos()) {
+      verification = startVerification(verifier, header);
     }
     return verification
         .caller()
         .thenApply(caller -> {
-          caller.requireAccess(now);
+          caller.accessCheck().run();
           return caller;
         });
   }
 
   /** Concurrent requests with one token share the verification. A failure is not cached. */
-  private Verification startVerification(TokenVerifier tokenVerifier, String header, Instant now) {
+  private Verification startVerification(TokenVerifier tokenVerifier, String header) {
     if (verificationByHeader.size() >= MAX_CACHED_TOKEN_COUNT) {
       verificationByHeader.clear();
     }
     Verification verification =
-        new Verification(tokenVerifier, new CompletableFuture<>(), now.plus(MAX_CACHE_AGE));
+        new Verification(tokenVerifier, new CompletableFuture<>(), System.nanoTime());
     verificationByHeader.put(header, verification);
     Consumer<RuntimeException> failVerification =
         exception -> {
@@ -90,7 +95,10 @@ public final class Authenticator {
       verificationExecutor.execute(() -> {
         try {
           String token = header.substring(BEARER_PREFIX.length()).strip();
-          Caller caller = tokenVerifier.verifyToken(token);
+
+          Caller caller =
+              issueTimes.limitIssueTime(
+                  token, tokenVerifier.verifyToken(token, getTime()), findServiceTime.get());
           TokenGrant grant =
               new TokenGrant(
                   token,
@@ -101,7 +109,11 @@ public final class Authenticator {
                   verificationExecutor);
           verification
               .caller()
-              .complete(caller.withAccessCheck(() -> grant.requireAccess(System.nanoTime())));
+              .complete(
+                  caller.withAccessCheck(() -> {
+                    caller.requireUnexpired(getTime());
+                    grant.requireAccess(System.nanoTime());
+                  }));
         } catch (RuntimeException exception) {
           failVerification.accept(exception);
         }
@@ -110,5 +122,12 @@ public final class Authenticator {
       failVerification.accept(exception);
     }
     return verification;
+  }
+
+  /**
+   * An unconfirmed service time must not lock out the administrator, so the wall clock replaces it.
+   */
+  private Instant getTime() {
+    return Objects.requireNonNullElseGet(findServiceTime.get(), Instant::now);
   }
 }

@@ -27,13 +27,17 @@ public record Caller(
   public static final Caller UNRESTRICTED =
       new Caller(null, EnumSet.allOf(Scope.class), Instant.MAX);
 
-  /** Creates a caller whose rights end only at {@code expiry}. */
+  /** Creates a caller whose rights are not checked again. */
   public Caller(@Nullable String operator, Set<Scope> scopes, Instant expiry) {
     this(operator, scopes, expiry, Instant.EPOCH, () -> {});
   }
 
   Caller withAccessCheck(Runnable check) {
     return new Caller(operator, scopes, expiry, issueTime, check);
+  }
+
+  Caller withIssueTime(Instant time) {
+    return new Caller(operator, scopes, expiry, time, accessCheck);
   }
 
   /** Returns the caller of a dry run. The authority may try whatever it can file as a revision. */
@@ -130,12 +134,10 @@ public record Caller(
     requireScope(isAuthority(), Scope.AUTHORITY, "an operator's statement");
   }
 
-  /** Checks that the token is neither expired nor revoked, and its operator not suspended. */
-  public void requireAccess(Instant now) {
+  void requireUnexpired(Instant now) {
     if (!now.isBefore(expiry)) {
       throw new RequestException(ErrorCode.UNAUTHENTICATED, "the token expired at " + expiry);
     }
-    accessCheck.run();
   }
 
   private boolean mayOwnPlans() {
@@ -174,6 +176,6 @@ public record Caller(
   }
 
   private static RequestException createForbidden(String message) {
-    return new RequestException(ErrorCode.FORBIDDEN, message);
+    return new RequestException(ErrorCode.FORBIDDEN, message).toStateIndependent();
   }
 }

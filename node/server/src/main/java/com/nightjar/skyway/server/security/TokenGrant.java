@@ -47,13 +47,16 @@ final class TokenGrant {
       if (revocationTime != null && issueTime.isBefore(revocationTime)) {
         throw new RequestException(
             ErrorCode.UNAUTHENTICATED,
-            "the token is revoked, expected one whose claim iat is %s or later"
+            "the token is revoked, expected one whose claim iat is %s or later, and not ahead of the cluster's time"
                 .formatted(revocationTime));
       }
       settings.requireNotSuspended();
     }
     TokenVerifier latestVerifier = security.getVerifier(configuration);
-    if (!latestVerifier.equals(verifier)
+    if (!latestVerifier.equals(verifier) && !latestVerifier.mayFetchKeys(token)) {
+      verifyAgain(latestVerifier);
+      verifier = latestVerifier;
+    } else if (!latestVerifier.equals(verifier)
         || nowNanos - verificationNanos >= Authenticator.MAX_CACHE_AGE.toNanos()) {
       verificationExecutor.execute(() -> verifyAgain(latestVerifier));
       verifier = latestVerifier;

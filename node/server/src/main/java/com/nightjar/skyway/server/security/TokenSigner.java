@@ -38,6 +38,10 @@ public final class TokenSigner {
   }
 
   public String signToken(String operator, Set<Scope> scopes, Instant expiry) {
+    return signToken(operator, scopes, Instant.now(), expiry);
+  }
+
+  public String signToken(String operator, Set<Scope> scopes, Instant issueTime, Instant expiry) {
     JWTClaimsSet claims =
         new JWTClaimsSet.Builder()
             .issuer(CLUSTER_ISSUER)
@@ -46,7 +50,7 @@ public final class TokenSigner {
             .claim(
                 "scope",
                 scopes.stream().sorted().map(Scope::getApiName).collect(Collectors.joining(" ")))
-            .issueTime(Date.from(Instant.now()))
+            .issueTime(Date.from(issueTime))
             .expirationTime(Date.from(expiry))
             .build();
     JWSHeader header =

@@ -6,6 +6,7 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
 import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
@@ -16,12 +17,16 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.JWTProcessor;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,21 +35,40 @@ public final class TokenVerifier {
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenVerifier.class);
   private static final Set<JWSAlgorithm> ALGORITHMS =
       Set.of(JWSAlgorithm.ES256, JWSAlgorithm.RS256);
+  private static final Duration MAX_NOT_BEFORE_LEAD = Duration.ofSeconds(60);
 
   private final Map<String, JWTProcessor<SecurityContext>> processorByIssuer = new HashMap<>();
+  private final Set<String> urlIssuers = new HashSet<>();
 
   TokenVerifier(List<TrustedIssuer> issuers) {
     for (TrustedIssuer issuer : issuers) {
+      if (!(issuer.keys() instanceof ImmutableJWKSet)) {
+        urlIssuers.add(issuer.issuer());
+      }
       if (processorByIssuer.put(issuer.issuer(), createProcessor(issuer)) != null) {
         throw RequestException.createInvalid("token issuer \"%s\" is repeated", issuer.issuer());
       }
     }
   }
 
-  /** Returns the token's caller, or raises {@link RequestException}. */
-  public Caller verifyToken(String token) {
+  /** Returns whether the verification of {@code token} may wait for its issuer's keys. */
+  boolean mayFetchKeys(String token) {
     try {
-      SignedJWT jwt = SignedJWT.parse(token);
+      return urlIssuers.contains(parseToken(token).getJWTClaimsSet().getIssuer());
+    } catch (ParseException _) {
+      return false;
+    }
+  }
+
+  /** Returns the token's caller without regard to the time, or raises {@link RequestException}. */
+  public Caller verifyToken(String token) {
+    return verifyToken(token, Instant.MAX);
+  }
+
+  /** Also refuses a token that is not yet valid at {@code now}. Its expiry is not checked here. */
+  Caller verifyToken(String token, Instant now) {
+    try {
+      SignedJWT jwt = parseToken(token);
       String issuer = jwt.getJWTClaimsSet().getIssuer();
       JWTProcessor<SecurityContext> processor = processorByIssuer.get(issuer);
       if (processor == null) {
@@ -53,6 +77,10 @@ public final class TokenVerifier {
       JWTClaimsSet claims = processor.process(jwt, null);
       if (claims.getSubject() == null || claims.getExpirationTime() == null) {
         throw createUnauthenticated("its claims sub and exp must have values");
+      }
+      if (claims.getNotBeforeTime() != null
+          && claims.getNotBeforeTime().toInstant().minus(MAX_NOT_BEFORE_LEAD).isAfter(now)) {
+        throw createUnauthenticated("its claim nbf is " + claims.getNotBeforeTime().toInstant());
       }
       return new Caller(
           claims.getSubject(),
@@ -69,8 +97,21 @@ public final class TokenVerifier {
       LOGGER.warn("Cannot fetch the keys of a token issuer: {}", exception.toString());
       throw new RequestException(
           ErrorCode.UNAVAILABLE, "the keys of the token's issuer are not available");
-    } catch (ParseException | BadJOSEException | JOSEException exception) {
+    } catch (ParseException exception) {
+      throw createUnauthenticated(String.valueOf(exception.getMessage())).toStateIndependent();
+    } catch (BadJOSEException | JOSEException exception) {
       throw createUnauthenticated(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private static SignedJWT parseToken(String token) throws ParseException {
+    try {
+      SignedJWT jwt = SignedJWT.parse(token);
+      var _ = jwt.getJWTClaimsSet();
+      return jwt;
+    } catch (RuntimeException _) {
+      // The library raises unchecked exceptions for some JSON values, such as a header of null.
+      throw new ParseException("its header or its claims are malformed", 0);
     }
   }
 
@@ -88,7 +129,13 @@ public final class TokenVerifier {
         new DefaultJWTClaimsVerifier<>(
             issuer.audience(),
             new JWTClaimsSet.Builder().issuer(issuer.issuer()).build(),
-            Set.of("sub", "exp")));
+            Set.of("sub", "exp")) {
+          /** Disables the library's checks by the wall clock. */
+          @Override
+          protected @Nullable Date currentTime() {
+            return null;
+          }
+        });
     return processor;
   }
 

@@ -2,23 +2,27 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.server.admission.AdmissionGate;
 import com.nightjar.skyway.server.admission.RequestCost;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.security.Authenticator;
 import com.nightjar.skyway.server.security.Caller;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The services of one node, and the threads that they use. */
 public record ApiServices(
     ApiConfig config,
     ReplicaService replica,
-    Authenticator authenticator,
+    RefusalGuard refusals,
     AdmissionGate admission,
     OpenRequests openRequests,
     PlanService plans,
@@ -78,7 +82,15 @@ public record ApiServices(
     return new ApiServices(
         config,
         replica,
-        new Authenticator(security, replica::getConfiguration, securityWorkers),
+        new RefusalGuard(
+            replica,
+            airspace,
+            new Authenticator(
+                security,
+                replica::getConfiguration,
+                () -> findConfirmedTime(replica),
+                securityWorkers),
+            schedulerThread),
         admission,
         new OpenRequests(),
         plans,
@@ -122,5 +134,11 @@ public record ApiServices(
     workers.close();
     analysisWorkers.close();
     securityWorkers.close();
+  }
+
+  private static @Nullable Instant findConfirmedTime(ReplicaService replica) {
+    return replica.getTimeAgreement() == TimeAgreement.CONFIRMED
+        ? Instant.EPOCH.plus(replica.getServiceMicros(), ChronoUnit.MICROS)
+        : null;
   }
 }

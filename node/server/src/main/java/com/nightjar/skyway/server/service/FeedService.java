@@ -11,7 +11,6 @@ import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.security.Caller;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -266,7 +265,7 @@ public final class FeedService {
     }
 
     private CompletableFuture<List<FeedEvent>> selectEvents(FeedPage page) {
-      caller.requireAccess(Instant.now());
+      caller.accessCheck().run();
       context.requireCurrent(page.isStale() && !replica.hasMajority());
       if (page.isStale() && page.getEnd() <= position && replica.hasStableMajority()) {
         return readUnorderedEvents();

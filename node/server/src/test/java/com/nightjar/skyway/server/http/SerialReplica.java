@@ -34,6 +34,7 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.replica.history.FilterRules;
 import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.replication.ReplicationStatus;
@@ -72,6 +73,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   private volatile long lastSession;
   private volatile long serviceSeconds = TestServer.WINDOW.getStartSeconds() - 600;
   private volatile boolean isStale;
+  private volatile TimeAgreement timeAgreement = TimeAgreement.UNKNOWN;
   private volatile boolean hasStableMajority = true;
 
   /** The position of a stale shard, or null without one. */
@@ -242,6 +244,20 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   @Override
   public long getConfigurationThrough() {
     return Positions.createPosition(getServiceMicros(), 0);
+  }
+
+  @Override
+  public long getClockPosition() {
+    return getConfigurationThrough() + (isStale ? 1 : 0);
+  }
+
+  @Override
+  public TimeAgreement getTimeAgreement() {
+    return timeAgreement;
+  }
+
+  void setTimeAgreement(TimeAgreement agreement) {
+    timeAgreement = agreement;
   }
 
   @Override

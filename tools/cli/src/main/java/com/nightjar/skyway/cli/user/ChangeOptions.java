@@ -131,6 +131,8 @@ public final class ChangeOptions {
           sendChange(
               client, new ConfigurationChange(version, edit).toPlan(operator, reference), version);
       if (report.outcome() == Outcome.APPLIED) {
+        // A command's next change continues from this one.
+        baseVersion = baseVersion == null ? null : report.version();
         awaitNodes(client, report.version());
       }
       if (report.outcome() != Outcome.SUPERSEDED) {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.cli.UsageException;
+import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.OperatorSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,14 +32,18 @@ public final class OperatorCommand {
     @Mixin private ChangeOptions change;
 
     private int changeSettings(UnaryOperator<OperatorSettings> update) throws IOException {
-      return change.runChange(configuration -> {
+      return change.runChange(createFactory(update));
+    }
+
+    private ChangeOptions.EditFactory createFactory(UnaryOperator<OperatorSettings> update) {
+      return configuration -> {
         OperatorSettings present =
             Objects.requireNonNullElse(
                 configuration.findOperatorSettings(operator),
                 OperatorSettings.createDefault(operator));
         OperatorSettings next = update.apply(present);
         return next.equals(present) ? null : next;
-      });
+      };
     }
   }
 
@@ -60,15 +65,24 @@ public final class OperatorCommand {
       name = "revoke-tokens",
       description = "Revokes all tokens that it has got so far, from any issuer.")
   int revokeTokens(@Mixin Target target) throws IOException, InterruptedException {
-    // A token states its time in whole seconds, so a new one is valid only from the next.
-    Instant time = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
-    int exitCode =
-        target.changeSettings(settings ->
-            settings.tokensRevokedBefore() != null && settings.tokensRevokedBefore().isAfter(time)
-                ? settings
-                : settings.withAccess(settings.suspended(), time));
-    Thread.sleep(Duration.between(Instant.now(), time));
-    return exitCode;
+    ChangeOptions change = target.change;
+    try (SkywayClient client = change.getConnection().openClient()) {
+      // A token states its time in whole seconds, so a new one is valid only from the next.
+      Instant time = TokenClock.readTime(client).truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+      Instant localTime = Instant.now().plusSeconds(1);
+      int exitCode =
+          change.printReport(
+              change.submitChange(
+                  client,
+                  change.getOperator(),
+                  target.createFactory(settings ->
+                      settings.tokensRevokedBefore() != null
+                              && settings.tokensRevokedBefore().isAfter(time)
+                          ? settings
+                          : settings.withAccess(settings.suspended(), time))));
+      Thread.sleep(Duration.between(Instant.now(), localTime));
+      return exitCode;
+    }
   }
 
   @Command(

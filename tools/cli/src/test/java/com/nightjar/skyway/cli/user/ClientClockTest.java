@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.nightjar.skyway.cli.SkywayCommand;
+import com.nimbusds.jwt.SignedJWT;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -65,6 +66,24 @@ class ClientClockTest {
     assertThat(listPlansIn(Duration.ofMinutes(5))).contains("acme/survey");
   }
 
+  @ParameterizedTest
+  @CsvSource({"+10m, +0", "+0, -10m", "-10m, +10m"})
+  void revokesExactlyTheEarlierTokensWhateverTheClocks(String issuerOffset, String revokerOffset)
+      throws Exception {
+    String earlier = runProgram(issuerOffset, "token --operator=acme");
+
+    runWithClock(revokerOffset, "authority", "operator revoke-tokens acme");
+
+    Instant issueTime = SignedJWT.parse(earlier).getJWTClaimsSet().getIssueTime().toInstant();
+    assertThat(issueTime).isBefore(Instant.now());
+    assertThat(cluster.runWithToken(earlier, "flights").errors()).contains("the token is revoked");
+    assertThat(
+            cluster
+                .runWithToken(runProgram(issuerOffset, "token --operator=acme"), "flights")
+                .exitCode())
+        .isZero();
+  }
+
   private void submitFlight(Duration startOffset) throws IOException {
     Instant start = Instant.now().plus(startOffset);
     String flight =
@@ -92,6 +111,16 @@ class ClientClockTest {
 
   private void runWithClock(String clockOffset, String operator, String arguments)
       throws Exception {
+    runProgram(
+        clockOffset,
+        arguments,
+        "--session-file=" + directory.resolve("sessions"),
+        "--token=" + cluster.signToken(operator));
+  }
+
+  /** Returns the last line of the output. */
+  private String runProgram(String clockOffset, String arguments, String... options)
+      throws Exception {
     ProcessBuilder command =
         new ProcessBuilder(
                 "faketime",
@@ -105,12 +134,12 @@ class ClientClockTest {
             .redirectErrorStream(true);
     command.command().addAll(List.of(arguments.split(" ")));
     command.command().add("--cluster=" + directory.resolve("cluster"));
-    command.command().add("--session-file=" + directory.resolve("sessions"));
-    command.command().add("--token=" + cluster.signToken(operator));
+    command.command().addAll(List.of(options));
     // Otherwise libfaketime ends each timed wait of the JVM at once.
     command.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
     Process process = command.start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
+    return output.lines().toList().getLast();
   }
 }

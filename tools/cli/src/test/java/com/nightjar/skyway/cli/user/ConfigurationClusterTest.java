@@ -307,7 +307,13 @@ class ConfigurationClusterTest {
       assertThat(cluster.runWithToken(oldToken, "flights").exitCode()).isZero();
       assertThat(
               CommandResult.runCommand(
-                      "config", "token-keys", "--cluster", copy, "--no-session", "--revoke-earlier")
+                      "config",
+                      "token-keys",
+                      "--cluster",
+                      copy,
+                      "--no-session",
+                      "--revoke-earlier",
+                      "--base-version=" + client.readConfiguration().version())
                   .output())
           .startsWith("applied");
 

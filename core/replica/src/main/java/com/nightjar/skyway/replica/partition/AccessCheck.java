@@ -1,0 +1,57 @@
+package com.nightjar.skyway.replica.partition;
+
+import com.nightjar.skyway.engine.EngineReader;
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.replica.message.PartitionRequest;
+
+/**
+ * Keeps a plan from being proposed after its operator's suspension or its token's revocation. The
+ * node that authorized the request may lag, or be cut off from its own shard.
+ */
+final class AccessCheck {
+  /** An older change waits for an unavailable shard, and must not stop the others. */
+  private static final long MAX_PENDING_CHANGE_AGE_MICROS = 2_000_000;
+
+  private final EngineReader engine;
+  private final PartitionHealth health;
+
+  AccessCheck(EngineReader engine, PartitionHealth health) {
+    this.engine = engine;
+    this.health = health;
+  }
+
+  /**
+   * Returns false while a change that concerns {@code submit} may be unknown or is being decided.
+   * Raises {@link RequestException} once its authorization is out of date.
+   */
+  boolean mayPropose(PartitionRequest.Submit submit) {
+    if (submit.authorizedVersion() == Submission.ANY_VERSION) {
+      return true;
+    }
+    if (isOutdated(submit)) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the operator's access has changed since configuration version %d, which authorized the request; this attempt is not saved"
+              .formatted(submit.authorizedVersion()));
+    }
+    return engine.getIndexedPosition() >= submit.after()
+        && !engine.hasPendingChange(
+            Positions.createPosition(health.getClockMicros() - MAX_PENDING_CHANGE_AGE_MICROS, 0),
+            edit -> edit.mayWithdrawAccess(decodeOperator(submit)));
+  }
+
+  boolean isOutdated(PartitionRequest.Submit submit) {
+    Configuration configuration = engine.getConfiguration();
+    return submit.authorizedVersion() < configuration.getVersion()
+        && configuration.mayWithdrawAccess(decodeOperator(submit), submit.authorizedVersion());
+  }
+
+  private static String decodeOperator(PartitionRequest.Submit submit) {
+    return PlanCodec.decodeOperator(submit.plan().content());
+  }
+}

@@ -1,0 +1,167 @@
+package com.nightjar.skyway.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.model.ConfigurationChange;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.OperatorSettings;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.TimeAgreement;
+import com.nightjar.skyway.server.cluster.SecurityFiles;
+import com.nightjar.skyway.server.cluster.TokenKeys;
+import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.security.TokenSigner;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A final refusal comes from current state and from the right time, or is 503. */
+@Timeout(60)
+final class FinalRefusalTest {
+  private static final Plan FLIGHT = TestServer.createFlight("acme", "a", 1);
+
+  @TempDir private Path directory;
+  private TestServer server;
+  private TestClient anonymous;
+  private TestClient acme;
+  private TestClient admin;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    server = TestServer.startSecure(directory);
+    anonymous = TestClient.connect(server, HttpClient.Version.HTTP_2);
+    acme = anonymous.withToken(server.signToken("acme", Scope.PLANS));
+    admin = anonymous.withToken(server.signToken("admin", Scope.values()));
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void refusesSuspendedOperatorFinallyOnlyWithMajority() throws Exception {
+    changeAccess(true, null);
+    acme.sendPost("/v1/plans", FLIGHT).assertError(403, "suspended");
+
+    server.getReplica().loseMajority();
+
+    acme.sendPost("/v1/plans", FLIGHT).assertError(503, "suspended");
+    acme.sendGet("/v1/cluster").assertError(503, "suspended");
+  }
+
+  @Test
+  void refusesUnknownKeyFinallyOnlyWithMajority(@TempDir Path otherDirectory) throws Exception {
+    SecurityFiles files = new SecurityFiles(otherDirectory);
+    TokenKeys.generateKeys(files);
+    TestClient client =
+        anonymous.withToken(
+            new TokenSigner(files.getTokenSigningKey())
+                .signToken("acme", Set.of(Scope.PLANS), Instant.now().plusSeconds(600)));
+    client.sendGet("/v1/state").assertError(401, "token");
+
+    server.getReplica().loseMajority();
+
+    client.sendGet("/v1/state").assertError(503, "token");
+  }
+
+  @Test
+  void refusesUnknownCorridorAndVersionFinallyOnlyAtSession() throws Exception {
+    Plan closure =
+        TestServer.createFlight("admin", "works", 1)
+            .withEffects(
+                List.of(),
+                List.of(
+                    new Constraint.CorridorConstraint(TestServer.WINDOW, true, List.of("new"), 1)),
+                List.of());
+    admin.sendPost("/v1/plans", closure).assertError(400, "new");
+    String session = Positions.formatPosition(server.getReplica().getSettledPosition() + 1);
+    admin
+        .withHeader("Skyway-Session", session)
+        .sendPost("/v1/plans", closure)
+        .assertError(503, "new");
+
+    server.getReplica().loseMajority();
+
+    admin.sendPost("/v1/plans", closure).assertError(503, "new");
+    admin.sendGet("/v1/airspace?version=1").assertError(503, "version");
+  }
+
+  @Test
+  void refusesWithoutMajorityWhatNoStateCanMakeValid() throws Exception {
+    server.getReplica().loseMajority();
+
+    anonymous.sendGet("/v1/state").assertError(401, "Authorization");
+    anonymous.withToken("bnVsbA.e30.AAAA").sendGet("/v1/state").assertError(401, "token");
+    acme.sendPost("/v1/plans", new byte[] {'{'}).assertError(400, "JSON");
+    acme.sendPost("/v1/plans", TestServer.createFlight("acme", "", 1))
+        .assertError(400, "reference");
+    acme.sendPost("/v1/plans", TestServer.createFlight("bolt", "a", 1)).assertError(403, "subject");
+  }
+
+  @Test
+  void judgesExpiryByConfirmedServiceTime() throws Exception {
+    TestClient expiredByWallClock = createClient(Instant.now().minusSeconds(7200));
+    server.getReplica().setTimeAgreement(TimeAgreement.CONFIRMED);
+    server.getReplica().setServiceSeconds(Instant.now().getEpochSecond() - 7000);
+    assertThat(expiredByWallClock.sendGet("/v1/state").getStatus()).isEqualTo(200);
+
+    server.getReplica().setServiceSeconds(Instant.now().getEpochSecond() + 7000);
+    acme.sendGet("/v1/state").assertError(401, "expired");
+
+    server.getReplica().setTimeAgreement(TimeAgreement.DISPUTED);
+    assertThat(acme.sendGet("/v1/state").getStatus()).isEqualTo(200);
+    expiredByWallClock.sendGet("/v1/state").assertError(503, "clocks");
+  }
+
+  @Test
+  void refusesNoWindowFinallyByDisputedServiceTime() throws Exception {
+    server.getReplica().setFailure(RequestException.createInvalid("the window is too old"));
+    acme.sendPost("/v1/plans", FLIGHT).assertError(400, "window");
+
+    server.getReplica().setTimeAgreement(TimeAgreement.DISPUTED);
+
+    acme.sendPost("/v1/plans", FLIGHT).assertError(503, "clocks");
+  }
+
+  @Test
+  void revokesTokenOfFastClock() throws Exception {
+    Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    server.getReplica().setTimeAgreement(TimeAgreement.CONFIRMED);
+    server.getReplica().setServiceSeconds(now.getEpochSecond());
+    TestClient used = createClient(now.plusSeconds(3));
+    TestClient unused = createClient(now.plusSeconds(300));
+    assertThat(used.sendGet("/v1/state").getStatus()).isEqualTo(200);
+
+    changeAccess(false, now.plusSeconds(1));
+
+    for (long elapsedSeconds : new long[] {1, 400}) {
+      server.getReplica().setServiceSeconds(now.getEpochSecond() + elapsedSeconds);
+      used.sendGet("/v1/state").assertError(401, "revoked");
+      unused.sendGet("/v1/state").assertError(401, "revoked");
+    }
+    assertThat(createClient(now.plusSeconds(402)).sendGet("/v1/state").getStatus()).isEqualTo(200);
+  }
+
+  private TestClient createClient(Instant issueTime) throws Exception {
+    return anonymous.withToken(
+        new TokenSigner(server.getSecurityFiles().getTokenSigningKey())
+            .signToken("acme", Set.of(Scope.PLANS), issueTime, issueTime.plusSeconds(3600)));
+  }
+
+  private void changeAccess(boolean isSuspended, Instant revocationTime) throws Exception {
+    OperatorSettings settings =
+        OperatorSettings.createDefault("acme").withAccess(isSuspended, revocationTime);
+    admin.submitPlan(new ConfigurationChange(0, settings).toPlan("admin", "access"));
+  }
+}

@@ -42,6 +42,11 @@ public final class DryRun {
     return evaluation.findVote();
   }
 
+  /** Makes {@link #runSlice} start again, without requiring that the targets are active. */
+  public void skipTargetRule() {
+    progress = new Evaluation.Progress(Rule.CAPACITY, Long.MIN_VALUE, 0, null, false);
+  }
+
   /** Starts to list the plans that conflict with {@code edit} at the dry run's position. */
   public ViolationScan startViolationScan(RuleEdit edit) {
     return evaluator.createViolationScan(edit, createView);

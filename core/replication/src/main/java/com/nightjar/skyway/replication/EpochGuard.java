@@ -19,17 +19,18 @@ final class EpochGuard {
   /** Returns whether the member may act on {@code frame}. */
   boolean acceptFrame(int peer, Frame frame) {
     long ownBallot = findOwnBallot();
-    long ownEpoch = Ballots.getEpoch(ownBallot);
-    long frameEpoch = findEpoch(frame);
-    if (frameEpoch < ownEpoch && frame.report().recovery().isWitness()) {
+    RecoveryReport report = frame.report().recovery();
+    ForcedRecovery own = member.forcedRecovery.includeBallot(ownBallot);
+    ForcedRecovery other = report.forcedRecovery().includeBallot(findHighestBallot(frame));
+    if (own.isAfter(other) && (report.isWitness() || own.epoch() == other.epoch())) {
       // The sender adopts the epoch from this member's frames, unless it is superseded.
       return false;
     }
-    if (frameEpoch > ownEpoch && ownBallot != 0) {
+    if (other.isAfter(own) && ownBallot != 0) {
       // Only the forced member's frames show an inclusion, so a later frame can reverse this.
       member.isSuperseded =
-          !isIncluded(frame) && !(frameEpoch == ownEpoch + 1 && endsAtOrigin(frame));
-    } else if (frameEpoch == ownEpoch && frame.report().isVoting()) {
+          !isIncluded(frame) && !(other.epoch() == own.epoch() + 1 && endsAtOrigin(frame));
+    } else if (!own.isAfter(other) && frame.report().isVoting()) {
       member.forcedMask = MemberMasks.removeMember(member.forcedMask, peer);
     }
     return !member.isSuperseded;
@@ -57,7 +58,7 @@ final class EpochGuard {
     return ballot;
   }
 
-  private static long findEpoch(Frame frame) {
+  private static long findHighestBallot(Frame frame) {
     long ballot = 0;
     for (StreamReport stream : frame.report().streams()) {
       ballot = Math.max(ballot, stream.promisedBallot());
@@ -68,6 +69,6 @@ final class EpochGuard {
     for (BaseOffer offer : frame.offers()) {
       ballot = Math.max(ballot, offer.base().ballot());
     }
-    return Ballots.getEpoch(ballot);
+    return ballot;
   }
 }

@@ -86,7 +86,6 @@ final class GroupReplicator implements Replicator {
 
   @Override
   public void markDataLost() {
-    requireStarted(false, "markDataLost");
     member.hasLostData = true;
   }
 
@@ -94,6 +93,26 @@ final class GroupReplicator implements Replicator {
   public void markSuccessor() {
     requireStarted(false, "markSuccessor");
     member.isSuccessor = true;
+  }
+
+  @Override
+  public void setFirstStartBlocked(boolean isBlocked) {
+    member.isFirstStartBlocked = isBlocked;
+  }
+
+  @Override
+  public void requireLossBound() {
+    recovery.requireLossBound();
+  }
+
+  @Override
+  public boolean isAwaitingLossBound() {
+    return recovery.isAwaitingLossBound();
+  }
+
+  @Override
+  public void setLossBound(long position) {
+    recovery.setLossBound(position);
   }
 
   @Override
@@ -364,6 +383,7 @@ final class GroupReplicator implements Replicator {
   private void applyFrame(PeerLink link, Frame frame) {
     PeerReport report = frame.report();
     member.originPosition = Math.max(member.originPosition, report.originPosition());
+    member.adoptForcedRecovery(report.recovery().forcedRecovery());
     frame.offers().forEach(catchUp::acceptOffer);
     if (!writer.isBacklogFull()) {
       for (Segment segment : frame.segments()) {

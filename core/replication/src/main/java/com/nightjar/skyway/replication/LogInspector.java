@@ -50,6 +50,7 @@ public final class LogInspector {
         hasWitnessMark = input.get() != 0;
         yield 0;
       }
+      case RecordFormat.FORCED_RECOVERY -> ForcedRecovery.readFrom(input).lossBound();
       case RecordFormat.PROMISE -> {
         fields.readStream(input);
         hasPromise |= fields.readBallot(input) != 0;

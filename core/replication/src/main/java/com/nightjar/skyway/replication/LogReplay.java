@@ -59,6 +59,10 @@ final class LogReplay {
     switch (code) {
       case RecordFormat.MEMBER -> replayMember(input);
       case RecordFormat.WITNESS -> member.isWitness = input.get() != 0;
+      case RecordFormat.FORCED_RECOVERY -> {
+        member.forcedRecovery = ForcedRecovery.readFrom(input);
+        member.reportedForcedRecovery = member.forcedRecovery;
+      }
       case RecordFormat.PROMISE -> readStream(input).raisePromise(fields.readBallot(input));
       case RecordFormat.FENCE -> readStream(input).setFences(fields.readFences(input));
       case RecordFormat.SEGMENT -> replaySegment(sequence, fields.readSegment(input));

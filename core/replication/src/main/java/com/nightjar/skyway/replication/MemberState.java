@@ -44,6 +44,17 @@ final class MemberState {
   /** See {@link RecoveryReport#forcedMask}. It is never stored. */
   int forcedMask;
 
+  ForcedRecovery forcedRecovery = ForcedRecovery.NONE;
+
+  /** Like a promise, this member's own forced recovery is reported only once it is durable. */
+  ForcedRecovery reportedForcedRecovery = ForcedRecovery.NONE;
+
+  /** This process has adopted a peer's forced recovery. */
+  boolean hasJoinedForcedRecovery;
+
+  /** See {@link Replicator#setFirstStartBlocked}. */
+  boolean isFirstStartBlocked;
+
   /** See {@link EpochGuard}. */
   boolean isSuperseded;
 
@@ -116,6 +127,14 @@ final class MemberState {
     changeCount++;
   }
 
+  void adoptForcedRecovery(ForcedRecovery recovery) {
+    if (recovery.isAfter(forcedRecovery)) {
+      forcedRecovery = recovery;
+      reportedForcedRecovery = recovery;
+      hasJoinedForcedRecovery = true;
+    }
+  }
+
   long getIncarnationCounter() {
     return ownIncarnation >>> NONCE_BITS;
   }
@@ -164,6 +183,8 @@ final class MemberState {
         getDurableSuspendedMask(),
         proxyMask,
         forcedMask,
-        !isForced && (isWitness || hasLostData) && highestStoredPosition > releasedPosition);
+        !isForced && (isWitness || hasLostData) && highestStoredPosition > releasedPosition,
+        isFirstStartBlocked,
+        reportedForcedRecovery);
   }
 }

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
  *   <li>BASE: a stream and the base through which its log has been dropped.
  *   <li>WITNESS: whether a recovery has ended with this log. Version 1 lacks this operation.
  *   <li>FENCE: a stream, its fence and its commit limit.
+ *   <li>FORCED_RECOVERY: the {@link ForcedRecovery}, if there was one.
  * </ul>
  */
 final class RecordFormat {
@@ -25,6 +26,7 @@ final class RecordFormat {
   static final byte BASE = 5;
   static final byte WITNESS = 6;
   static final byte FENCE = 7;
+  static final byte FORCED_RECOVERY = 8;
 
   private RecordFormat() {}
 

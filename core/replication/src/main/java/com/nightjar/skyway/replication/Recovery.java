@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ final class Recovery {
   private int survivorMask;
 
   private long startedAtMicros;
+
+  /** See {@link Replicator#setLossBound}. */
+  private OptionalLong lossBound = OptionalLong.of(0);
+
+  private boolean hasForcedQuorum;
 
   Recovery(
       MemberState member,
@@ -77,7 +83,20 @@ final class Recovery {
     }
   }
 
+  void requireLossBound() {
+    lossBound = OptionalLong.empty();
+  }
+
+  boolean isAwaitingLossBound() {
+    return hasForcedQuorum && lossBound.isEmpty();
+  }
+
+  void setLossBound(long position) {
+    lossBound = OptionalLong.of(position);
+  }
+
   void advanceRecovery() {
+    hasForcedQuorum = false;
     if (member.isVoting
         || member.isSuperseded
         || member.durableIncarnations[member.memberIndex] != member.ownIncarnation) {
@@ -147,7 +166,11 @@ final class Recovery {
       }
       return message.describeAnswers(quorum)
           + (member.isForced && quorum.hasMajority() && !quorum.isComplete(hasPromise())
-              ? findForcedObstacle(quorum).orElse(RecoveryMessage.CATCHING_UP)
+              ? findForcedObstacle(quorum)
+                  .orElse(
+                      isAwaitingLossBound()
+                          ? RecoveryMessage.MISSING_SHARD
+                          : RecoveryMessage.CATCHING_UP)
               : RecoveryMessage.selectAdvice(quorum, hasPromise(), member.isSuccessor));
     }
     return events.isStoreComplete()
@@ -198,6 +221,9 @@ final class Recovery {
     return first.report.isVoting() == second.report.isVoting()
         && first.report.recovery().isWitness() == second.report.recovery().isWitness()
         && first.report.recovery().isAttested() == second.report.recovery().isAttested()
+        && first.report.recovery().hasLostData() == second.report.recovery().hasLostData()
+        && first.report.recovery().isFirstStartBlocked()
+            == second.report.recovery().isFirstStartBlocked()
         && first.getProxyMask(member) == second.getProxyMask(member);
   }
 
@@ -214,21 +240,37 @@ final class Recovery {
       }
       return true;
     }
-    if (member.isForced
-        && quorum.hasMajority()
-        && findForcedObstacle(quorum).isEmpty()
-        && satisfied.containsAll(listReachableAnswers())
-        && !new RecoveryQuorum(member, listReachableAnswers()).isComplete(hasPromise())
-        && now - startedAtMicros >= FORCED_DELAY_MICROS) {
+    hasForcedQuorum =
+        member.isForced
+            && quorum.hasMajority()
+            && findForcedObstacle(quorum).isEmpty()
+            && satisfied.containsAll(listReachableAnswers())
+            && !new RecoveryQuorum(member, listReachableAnswers()).isComplete(hasPromise())
+            && now - startedAtMicros >= FORCED_DELAY_MICROS;
+    if (hasForcedQuorum && lossBound.isPresent()) {
       adoptHighestStore(satisfied);
       member.forcedMask = MemberMasks.removeMember(quorum.getAnswerMask(), member.memberIndex);
-      // The missing disks may hold any ballot of the current epoch.
-      for (StreamReplica stream : streams) {
-        stream.raisePromise(Ballots.createNextEpoch(stream.log.getLastBallot(), stream.stream));
-      }
+      startEpoch();
       return true;
     }
     return false;
+  }
+
+  /** The missing disks may hold any ballot of the current epoch. */
+  private void startEpoch() {
+    long epoch = 0;
+    for (StreamReplica stream : streams) {
+      stream.raisePromise(Ballots.createNextEpoch(stream.log.getLastBallot(), stream.stream));
+      epoch = Math.max(epoch, Ballots.getEpoch(stream.getPromisedBallot()));
+    }
+    ForcedRecovery previous = member.forcedRecovery;
+    if (!member.hasJoinedForcedRecovery || epoch > previous.epoch()) {
+      member.forcedRecovery =
+          new ForcedRecovery(
+              Math.max(epoch, previous.epoch()),
+              Math.max(clock.getServiceMicros(), previous.timeMicros() + 1),
+              Math.max(lossBound.orElseThrow(), previous.lossBound()));
+    }
   }
 
   /**

@@ -10,6 +10,9 @@ final class RecoveryMessage {
       "too few of their clocks agree: correct the clocks, or start the missing nodes";
   static final String PENDING_ANSWER =
       "--force-recovery waits for the answer of a missing node that is running";
+  static final String MISSING_SHARD =
+      "--force-recovery needs the crossing plans of every other shard: start those shards, or force"
+          + " their recovery too";
   static final String NO_SURVIVOR =
       "none of them holds data, so --force-recovery waits: start the missing nodes";
   static final String SUPERSEDED =
@@ -67,7 +70,9 @@ final class RecoveryMessage {
           + " or restore a backup if all disks are lost";
     }
     if (!hasPromise && quorum.getLostDataMask() == 0) {
-      return "a first start needs every member: start the missing nodes"
+      return (quorum.getMissingMask() == 0
+              ? "a first start needs every node of the other shards: start the missing nodes"
+              : "a first start needs every member: start the missing nodes")
           + (quorum.hasMajority()
               ? ", or run `skyway cluster bootstrap` if the cluster has never run"
               : "");

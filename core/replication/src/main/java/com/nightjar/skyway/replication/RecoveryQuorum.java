@@ -15,6 +15,7 @@ final class RecoveryQuorum {
   private int lostDataMask;
   private int proxyMask;
   private boolean hasForcedVoter;
+  private boolean isFirstStartBlocked;
 
   RecoveryQuorum(MemberState member, List<Answer> answers) {
     this.member = member;
@@ -39,7 +40,11 @@ final class RecoveryQuorum {
         || hasForcedVoter
         || hasDiskQuorum()
         || hasProxyQuorum()
-        || (!hasPromise && !member.isSuccessor && lostDataMask == 0 && getMissingMask() == 0);
+        || (!hasPromise
+            && !member.isSuccessor
+            && !isFirstStartBlocked
+            && lostDataMask == 0
+            && getMissingMask() == 0);
   }
 
   boolean hasMajority() {
@@ -102,5 +107,6 @@ final class RecoveryQuorum {
     attestedMask |= report.isAttested() ? bit : 0;
     witnessMask |= report.isWitness() ? bit : 0;
     lostDataMask |= report.hasLostData() ? bit : 0;
+    isFirstStartBlocked |= report.isFirstStartBlocked();
   }
 }

@@ -13,6 +13,7 @@ package com.nightjar.skyway.replication;
  * @param forcedMask the members with whose answers the sender has ended a forced recovery
  * @param needsRewind a partition's store is ahead of the sender's released position, and the sender
  *     was not started for a forced recovery
+ * @param isFirstStartBlocked see {@link Replicator#setFirstStartBlocked}
  */
 record RecoveryReport(
     boolean isWitness,
@@ -22,6 +23,9 @@ record RecoveryReport(
     int suspendedMask,
     int proxyMask,
     int forcedMask,
-    boolean needsRewind) {
-  static final RecoveryReport EMPTY = new RecoveryReport(false, false, false, 0, 0, 0, 0, false);
+    boolean needsRewind,
+    boolean isFirstStartBlocked,
+    ForcedRecovery forcedRecovery) {
+  static final RecoveryReport EMPTY =
+      new RecoveryReport(false, false, false, 0, 0, 0, 0, false, false, ForcedRecovery.NONE);
 }

@@ -135,6 +135,26 @@ class ForcedQuorumTest {
     requireWaiting(group, group.members.subList(3, 5), "start the node with a new one");
   }
 
+  @Test
+  void laterForcedRecoverySupersedesEarlierOneOfSameEpoch() {
+    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    group.appendIntervalMicros = 0;
+    group.runFor(2 * SECOND_MICROS);
+    for (int survivor : new int[] {0, 2}) {
+      group.members.forEach(SimulatedMember::crashProcess);
+      group.runFor(SECOND_MICROS);
+      group.getMember(survivor).startProcess(true);
+      group.getMember(1).restartProcess(new SimulatedDisk());
+      group.runFor(6 * SECOND_MICROS);
+      assertThat(group.getMember(survivor).isVoting()).isTrue();
+    }
+
+    group.getMember(0).startProcess();
+
+    requireWaiting(group, List.of(group.getMember(0)), "keep its data directory");
+    assertThat(group.members).map(SimulatedMember::isVoting).containsExactly(false, true, true);
+  }
+
   /** Returns a stopped group in which only the first {@code survivorCount} members have disks. */
   private static SimulatedGroup stopAndErase(int memberCount, int survivorCount) {
     SimulatedGroup group = SimulatedGroup.startGroup(memberCount);

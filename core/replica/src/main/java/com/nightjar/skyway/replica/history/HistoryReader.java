@@ -14,6 +14,7 @@ import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PartitionRequest;
+import com.nightjar.skyway.replica.message.ReconciliationMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
@@ -30,6 +31,7 @@ public final class HistoryReader {
   private final ReadOnlyGuard guard;
   private final WaitingReads waitingReads;
   private final SnapshotSender snapshotSender;
+  private final CrossingPlanSender crossingPlanSender;
 
   public HistoryReader(
       ReplicaConfig config,
@@ -47,6 +49,7 @@ public final class HistoryReader {
         new WaitingReads(
             registry::getMonotonicMicros,
             () -> registry.hasLostMajority() || registry.getProgress(partition).isCatchingUp());
+    crossingPlanSender = new CrossingPlanSender(config, partition, store, registry, outbox);
     snapshotSender = new SnapshotSender(partition, store, registry, outbox);
   }
 
@@ -63,6 +66,11 @@ public final class HistoryReader {
     } else {
       snapshotSender.acknowledgeChunk(senderNode);
     }
+  }
+
+  public void sendCrossingPlans(
+      int node, int receiverPartition, ReconciliationMessage.PageRequest request) {
+    crossingPlanSender.sendPage(node, receiverPartition, request);
   }
 
   public void flushOutput(long nowMicros) {

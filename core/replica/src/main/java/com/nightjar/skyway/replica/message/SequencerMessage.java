@@ -13,6 +13,9 @@ public sealed interface SequencerMessage {
   /** Asks a peer to take over the node's stream, before a shutdown. */
   record StartHandover() implements SequencerMessage {}
 
+  /** The other shards have answered whether this node's group has run before. */
+  record UnblockFirstStart(boolean hasGroupRun) implements SequencerMessage {}
+
   record SubmitStatement(OperatorStatement statement) implements SequencerMessage {}
 
   /** No process listens at the address of {@code node}. */

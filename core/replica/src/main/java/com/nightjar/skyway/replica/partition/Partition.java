@@ -23,6 +23,7 @@ import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.Proposal;
+import com.nightjar.skyway.replica.message.ReconciliationMessage;
 import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.Vote;
 import com.nightjar.skyway.replica.peer.Outbox;
@@ -60,6 +61,7 @@ public final class Partition {
   private final PartitionReader reader;
   private final SnapshotReceiver snapshotReceiver;
   private final StorePruner pruner;
+  private final ShardReconciler reconciler;
   private final QuorumProbe probe;
   private final DigestMonitor digests;
   private long checkpointPeriod;
@@ -121,6 +123,7 @@ public final class Partition {
         new SnapshotReceiver(
             config, id, engine, feeder, store, health, gate, directory, outbox, counters);
     pruner = new StorePruner(engine, store, health, registry);
+    reconciler = new ShardReconciler(config, id, engine, store, health, gate, outbox);
     probe = new QuorumProbe(config, id, health, outbox, this::findAcknowledgedBound);
     digests = new DigestMonitor(config, id, store, health, outbox, counters);
   }
@@ -184,6 +187,15 @@ public final class Partition {
     }
   }
 
+  public void receiveCrossingPlans(int senderPartition, ReconciliationMessage.Page page) {
+    reconciler.receivePage(senderPartition, page);
+  }
+
+  /** See {@link ReconciliationMessage.VoteReset}. */
+  public void resetVotes(int senderPartition, long lossBound) {
+    tally.resetVotes(senderPartition, lossBound);
+  }
+
   public void receiveReport(SequencerReport report) {
     health.updateReport(report);
   }
@@ -205,10 +217,9 @@ public final class Partition {
         case StreamEvent.EntrySeen entry -> feeder.addEntry(entry);
         case StreamEvent.EntryCommitted(long entryId) -> feeder.commitEntry(entryId);
         case StreamEvent.EntryDiscarded(long entryId) -> feeder.discardEntry(entryId);
-        case StreamEvent.WatermarkAdvanced(int stream, long position) -> {
-          health.setWatermark(stream, position);
-          gate.advanceWatermark(stream, position);
-        }
+        case StreamEvent.WatermarkAdvanced(int stream, long position) ->
+            reconciler.advanceWatermark(stream, position);
+        case StreamEvent.EntriesLost(long lossBound) -> reconciler.startReconciliation(lossBound);
         case StreamEvent.SnapshotRequired(int region, long position) ->
             snapshotReceiver.requireSnapshot(region, position);
       }
@@ -223,6 +234,7 @@ public final class Partition {
       hasDeferredWork = !pruner.isIncomplete() && engine.evaluateNextAttempts();
     } while (tally.resolveVotedAttempts() || gate.updateBounds() || feeder.releaseCommits());
     isEvaluating = false;
+    hasDeferredWork |= !pruner.isIncomplete() && reconciler.restoreNextPlan();
     store.advanceThrough(engine.getAppendPosition());
     return submissions.answerDecidedPlans(health.getMonotonicMicros());
   }
@@ -241,6 +253,7 @@ public final class Partition {
     probe.runTimers(nowMicros);
     reader.retryReads(nowMicros);
     snapshotReceiver.runTimers(nowMicros);
+    reconciler.runTimers(nowMicros);
     pruner.removeArchivedPlans();
 
     digests.advanceThrough(appliedPosition);

@@ -38,6 +38,7 @@ final class PartitionHealth {
   private boolean isIncomplete;
   private boolean isRejoining = true;
   private String failure = "";
+  private String reconciliationDetail = "";
 
   PartitionHealth(int regionCount, LongSupplier monotonicClock, SequencerReport report) {
     this.monotonicClock = monotonicClock;
@@ -105,6 +106,7 @@ final class PartitionHealth {
     if (report.replication().isVoting()
         && getReachedMicros() >= firstVoteMicros
         && !isIncomplete
+        && reconciliationDetail.isEmpty()
         && isCurrent()
         && getMonotonicMicros() >= readyMicros) {
       hasCaughtUp = true;
@@ -146,6 +148,12 @@ final class PartitionHealth {
    */
   void setCopiedPosition(long position) {
     copiedPosition = position;
+  }
+
+  /** Sets what the {@link ShardReconciler} waits for, or an empty string once it has finished. */
+  void setReconciliationDetail(String detail) {
+    reconciliationDetail = detail;
+    hasCaughtUp &= detail.isEmpty();
   }
 
   /** Stops serving until a restart. */
@@ -192,6 +200,9 @@ final class PartitionHealth {
       return failure;
     }
     String recoveryDetail = report.replication().recoveryDetail();
+    if (recoveryDetail.isEmpty()) {
+      recoveryDetail = reconciliationDetail;
+    }
     return "recovering: " + (recoveryDetail.isEmpty() ? "applying missed plans" : recoveryDetail);
   }
 

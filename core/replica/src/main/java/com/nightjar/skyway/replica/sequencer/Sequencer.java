@@ -62,6 +62,7 @@ public final class Sequencer {
   private final Forwarder forwarder;
   private final PartDistributor parts;
   private final ShardClocks shardClocks;
+  private final LossBoundFinder lossBounds;
   private ByteBuffer frameBuffer = ByteBuffer.allocate(0);
   private long unprocessedEventCount;
   private long releasedPosition;
@@ -91,6 +92,7 @@ public final class Sequencer {
     stamper = new Stamper(config.nodeIndex(), replicator, registry);
     forwarder = new Forwarder(config, replicator, stamper, batcher, counters);
     shardClocks = new ShardClocks(config, replicator, batcher);
+    lossBounds = new LossBoundFinder(config, replicator, registry, batcher);
     parts =
         new PartDistributor(
             config,
@@ -109,6 +111,11 @@ public final class Sequencer {
   /** See {@link Replicator#markDataLost}. */
   public void markDataLost() {
     replicator.markDataLost();
+  }
+
+  /** Prevents a first start until {@link SequencerMessage.UnblockFirstStart}. */
+  public void blockFirstStart() {
+    replicator.setFirstStartBlocked(true);
   }
 
   /** See {@link Replicator#requireStoredPosition}. */
@@ -141,6 +148,12 @@ public final class Sequencer {
       }
       case SequencerMessage.SubmitStatement(OperatorStatement statement) ->
           replicator.submitStatement(statement);
+      case SequencerMessage.UnblockFirstStart(boolean hasGroupRun) -> {
+        if (hasGroupRun) {
+          replicator.markDataLost();
+        }
+        replicator.setFirstStartBlocked(false);
+      }
       case SequencerMessage.ConnectionRefused(int node) -> {
         if (config.topology().getShard(node) == config.getShard()) {
           replicator.handleRefusedConnection(config.topology().getRegion(node));
@@ -179,6 +192,7 @@ public final class Sequencer {
   public void flushOutput() {
     long nowMicros = environment.getMonotonicMicros();
     shardClocks.sendDueRequest(nowMicros);
+    lossBounds.sendDueRequests(nowMicros);
     flushBatches(nowMicros);
     pacer.adjustInterval();
     long durablePosition = registry.getMinimum(PartitionProgress::durablePosition);
@@ -269,6 +283,10 @@ public final class Sequencer {
             shardClocks.receiveRequest(senderNode, request);
         case ProposalMessage.ClockResponse response ->
             shardClocks.receiveResponse(senderNode, response, environment.getMonotonicMicros());
+        case ProposalMessage.LossBoundRequest request ->
+            lossBounds.receiveRequest(senderNode, request);
+        case ProposalMessage.LossBoundResponse response ->
+            lossBounds.receiveResponse(senderNode, response);
         case ProposalMessage.PartRejected rejection ->
             parts.receiveRejection(senderNode, rejection);
       }

@@ -58,6 +58,7 @@ public final class StatusRegistry {
   private volatile long highestEntryPosition;
   private volatile boolean hasDurableStart;
   private volatile boolean isServiceTimeConfirmed;
+  private volatile long lossBound = Positions.ORIGIN;
   private volatile long predecessorPosition;
   private final AtomicReference<Configuration> configuration =
       new AtomicReference<>(Configuration.INITIAL);
@@ -115,6 +116,15 @@ public final class StatusRegistry {
 
   public long getHighestEntryPosition() {
     return highestEntryPosition;
+  }
+
+  public void publishLossBound(long position) {
+    lossBound = position;
+  }
+
+  /** Returns the position through which a forced recovery may have lost plans of this shard. */
+  public long getLossBound() {
+    return lossBound;
   }
 
   public void publishReport(SequencerReport newReport) {

@@ -169,6 +169,17 @@ final class GenerationRuntime {
     replica.sequencer().markDataLost();
   }
 
+  /**
+   * Prevents a first start until {@link #unblockFirstStart}. It must precede {@link #startReplica}.
+   */
+  void blockFirstStart() {
+    replica.sequencer().blockFirstStart();
+  }
+
+  void unblockFirstStart(boolean hasGroupRun) {
+    replica.environment().postToSequencer(new SequencerMessage.UnblockFirstStart(hasGroupRun));
+  }
+
   /** Starts the threads and the recovery. {@code apiWakeup} runs after each batch of verdicts. */
   void startReplica(Runnable apiWakeup) {
     workers.setApiWakeup(apiWakeup);

@@ -47,6 +47,7 @@ final class LayoutGossip {
   private final Supplier<ClusterLayouts> ownLayouts;
   private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
   private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
+  private final Set<String> answeredNames = ConcurrentHashMap.newKeySet();
 
   LayoutGossip(
       PeerListener listener,
@@ -83,6 +84,11 @@ final class LayoutGossip {
           startPoll(member, receiver)
               .whenComplete((_, _) -> polledAbsentNames.remove(member.name()));
     }
+  }
+
+  /** Returns whether {@code node} has told this process which shards have run. */
+  boolean hasAnswered(Topology.Node node) {
+    return answeredNames.contains(node.name());
   }
 
   void reportOwnStage(UUID successorId, Stage stage) {
@@ -130,6 +136,11 @@ final class LayoutGossip {
         receiver.accept(queryPeer(peer, LayoutDocument.FULL, ClusterLayouts.class));
       } else if (summary.layouts().isBehind(own)) {
         listener.offerLayout(peer, AnswerJson.formatAnswer(ownLayouts.get())).join();
+      }
+      // A peer with later layouts knows more than its started shards say.
+      if (own.clusterId().equals(summary.layouts().clusterId())
+          && !own.isBehind(summary.layouts())) {
+        answeredNames.add(peer.name());
       }
       UUID successorId = own.successorId();
       if (successorId != null && successorId.equals(summary.layouts().successorId())) {

@@ -77,6 +77,7 @@ final class LayoutManager {
   private volatile ClusterLayouts layouts;
   private boolean hasUnknownGeneration;
   private boolean hasMissedChange;
+  private boolean isFirstStartBlocked;
 
   /** The data of all generations below this one is deleted. */
   private int oldestStoredGeneration;
@@ -157,9 +158,6 @@ final class LayoutManager {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for the peers' layouts");
     }
-    if (findFirstShard().filter(shard -> !startedShards.listShards().contains(shard)).isPresent()) {
-      receiveLayouts(discoverLayouts());
-    }
     // An offer's task may still be replacing the replicas.
     submitTask(() -> {}).join();
     layouts.requireNodeLayouts(settings.nodeName());
@@ -167,9 +165,14 @@ final class LayoutManager {
 
   /** Starts the replicas and the periodic check. */
   void startReplicas() {
-    boolean hasShardRun = findFirstShard().filter(startedShards.listShards()::contains).isPresent();
-    submitTask(() ->
-            generations.startReplicas(hasShardRun || hasUnknownGeneration || layouts.hasChanged()))
+    submitTask(
+            () -> {
+              isFirstStartBlocked = findFirstShard().isPresent();
+              if (isFirstStartBlocked) {
+                generations.listReplicas().getFirst().blockFirstStart();
+              }
+              generations.startReplicas(hasFirstGroupRun());
+            })
         .join();
     var _ =
         thread.scheduleWithFixedDelay(
@@ -321,6 +324,9 @@ final class LayoutManager {
     }
     deletePredecessors();
     boolean isShardUnknown = recordStartedShards();
+    if (isFirstStartBlocked) {
+      checkFirstStart();
+    }
     // A healthy node without a change in progress asks nobody else.
     if (isPollRequested.getAndSet(false)
         || isShardUnknown
@@ -341,6 +347,35 @@ final class LayoutManager {
             && layout.hasNode(settings.nodeName())
         ? Optional.of(topology.getShard(topology.findNodeIndex(settings.nodeName())))
         : Optional.empty();
+  }
+
+  private boolean hasFirstGroupRun() {
+    return hasUnknownGeneration
+        || layouts.hasChanged()
+        || findFirstShard().filter(startedShards.listShards()::contains).isPresent();
+  }
+
+  /** Each member asks its own region, so a group's first start has the answer of every node. */
+  private void checkFirstStart() {
+    Topology topology = layouts.current().topology();
+    List<Topology.Node> missingNodes = List.of();
+    if (!hasFirstGroupRun()) {
+      Topology.Node ownNode = topology.nodes().get(topology.findNodeIndex(settings.nodeName()));
+      missingNodes =
+          topology.nodes().stream()
+              .filter(node ->
+                  node.region().equals(ownNode.region())
+                      && !node.equals(ownNode)
+                      && !gossip.hasAnswered(node))
+              .toList();
+    }
+    missingNodes.forEach(node -> gossip.pollAbsentMember(node, this::receiveLayouts));
+    if (missingNodes.isEmpty()) {
+      isFirstStartBlocked = false;
+      generations
+          .findReplica(layouts.clusterId())
+          .ifPresent(replica -> replica.unblockFirstStart(hasFirstGroupRun()));
+    }
   }
 
   /** Returns whether the node has yet to learn of the start of a shard. */

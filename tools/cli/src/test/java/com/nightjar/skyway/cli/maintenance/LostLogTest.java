@@ -7,7 +7,6 @@ import com.nightjar.skyway.storage.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,8 +19,9 @@ final class LostLogTest {
 
   @TempDir Path directory;
 
-  @Test
-  void erasedShardWaitsBecauseAnotherRemembersIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasedShardWaitsBecauseAnotherRemembersIt(boolean isOtherShardDown) throws Exception {
     Path topology = TestCluster.writeTopology(directory.resolve("topology.json"), 1, 2);
     Path airspace = Files.writeString(directory.resolve("airspace.json"), "{}");
     TestCluster.runCommand(
@@ -41,7 +41,20 @@ final class LostLogTest {
       }
       cluster.nodes.getProcess("r0-1").killProcess();
       Directories.deleteTree(cluster.nodes.getDataDirectory("r0-1"));
+      if (isOtherShardDown) {
+        cluster.nodes.getProcess(NODE_NAME).killProcess();
+      }
       cluster.nodes.startNode("r0-1");
+      if (isOtherShardDown) {
+        TestCluster.waitForRecoveryState(
+            cluster.clientConfig,
+            cluster.cluster.getTopology().nodes().getLast(),
+            recovery -> {
+              assertThat(recovery.voting()).isFalse();
+              return recovery.detail().contains("every node of the other shards");
+            });
+        cluster.nodes.startNode(NODE_NAME);
+      }
       TestCluster.waitForRecoveryState(
           cluster.clientConfig,
           cluster.cluster.getTopology().nodes().getLast(),

@@ -12,7 +12,7 @@ import {
 } from "./dom.js";
 import { formatQuantity } from "./format.js";
 import { isClosure, overlapsWindow } from "./map-data.js";
-import { createPlanTable } from "./plan-state.js";
+import { addClearance, createPlanTable } from "./plan-state.js";
 
 const MAX_FLIGHT_COUNT = 1000;
 
@@ -71,12 +71,29 @@ async function describeOtherClosures(entry) {
   );
 }
 
-async function createFlightList(closures) {
+/** Returns `closure` with the window of the slots that it covers. */
+function alignToSlots(closure, airspace) {
+  const slotMillis = airspace.slot_seconds * 1000;
+  const alignTime = (time, round) =>
+    time && new Date(round(Date.parse(time) / slotMillis) * slotMillis).toISOString();
+  return {
+    ...closure,
+    start: alignTime(closure.start, Math.floor),
+    end: alignTime(closure.end, Math.ceil),
+  };
+}
+
+async function createFlightList(entry, closures) {
+  const mayPassClosure = ({ id, plan }) =>
+    plan.emergency || plan.exit || id === entry.id || id === entry.plan.contingency_for;
   const pages = await Promise.all(
     closures.map(async (closure) => {
       const page = await listPlansInside(closure, (plan) => plan.reservations);
       const denial = closure.schedule ? "unknown" : "closed";
-      return { ...page, plans: page.plans.map((flight) => ({ ...flight, denial })) };
+      const flights = page.plans.map((flight) =>
+        mayPassClosure(flight) ? addClearance(flight) : { ...flight, denial },
+      );
+      return { ...page, plans: await Promise.all(flights) };
     }),
   );
   const flightById = new Map(pages.flatMap(({ plans }) => plans.map((plan) => [plan.id, plan])));
@@ -107,8 +124,8 @@ async function reopenArea({ id, plan }, identity) {
 }
 
 /** Returns false unless the plan of `entry` has a freeze or a cap of 0. */
-export async function createClosureCard(entry, identity, onChange) {
-  const closures = listClosures(entry.plan);
+export async function createClosureCard(entry, { airspace, identity }, onChange) {
+  const closures = listClosures(entry.plan).map((closure) => alignToSlots(closure, airspace));
   if (closures.length === 0) {
     return false;
   }
@@ -129,6 +146,6 @@ export async function createClosureCard(entry, identity, onChange) {
     identity.mayReadAll ? "Flights inside the closure" : "Your flights inside the closure",
     otherClosures,
     mayReopen && createButton("Reopen the area", onReopen, { id: "reopen", "data-key": entry.id }),
-    await createFlightList(closures).catch(createErrorMessage),
+    await createFlightList(entry, closures).catch(createErrorMessage),
   );
 }

@@ -171,7 +171,7 @@ export class PlanDetail {
         entry.review && createNotice(describeReview(entry.review)),
         isExplainable && (await this.#loadExplanation(entry.id)).cloneNode(true),
       ),
-      await createClosureCard(entry, identity, () => this.refreshPlan()),
+      await createClosureCard(entry, this.#context, () => this.refreshPlan()),
       createPlanCard(isExplainable ? entry : { ...entry, evidence: undefined }, airspace),
     ];
   }

@@ -10,6 +10,9 @@ final class ClosureGeometry {
   /** A point without a radius. It is a label if an area or a flight covers it. */
   record Marker(String name, LatLng location) {}
 
+  static final String LINES_AS_FLIGHTS_WARNING =
+      "closed lines are read as flights; omit --altitude-m and --speed-mps if they are closures";
+
   /** The share of its length by which an outline that is drawn by hand may miss its start. */
   private static final double MAX_GAP_RATIO = 0.1;
 
@@ -40,8 +43,7 @@ final class ClosureGeometry {
       return false;
     }
     if (hasRouteOptions(context.options())) {
-      context.addWarning(
-          "closed lines are read as flights; omit --altitude-m and --speed-mps if they are closures");
+      context.addWarning(LINES_AS_FLIGHTS_WARNING);
       return false;
     }
     if (hasHeights) {

@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 sealed interface Feature {
   String name();
 
+  default boolean isClosure() {
+    return this instanceof Area area && area.role() == AreaRole.CLOSURE;
+  }
+
   /** A flight that takes off at the first waypoint and lands at the last. */
   record Route(
       String name,

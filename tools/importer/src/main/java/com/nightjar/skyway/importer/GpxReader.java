@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Reads each route and track of a GPX file as a flight. */
+/** Reads each route and track of a GPX file as a flight, or as the outline of an area. */
 final class GpxReader {
   private static final String DESCRIPTIVE_NAMES =
       "name cmt desc src link url urlname type extensions ";
@@ -63,11 +63,20 @@ final class GpxReader {
     if (context.isFootprintOnly()) {
       return Optional.of(readArea(route, segments));
     }
+    if (context.options().polygonRole() == AreaRole.CLOSURE) {
+      if (!ClosureGeometry.hasRouteOptions(context.options())) {
+        return context
+            .readArea(
+                route.readName("area"), AreaRole.CLOSURE, () -> readArea(route, segments).volumes())
+            .map(Feature.class::cast);
+      }
+      context.addWarning(ClosureGeometry.LINES_AS_FLIGHTS_WARNING);
+    }
     return Optional.of(readRoute(route, segments, points));
   }
 
   /** Each closed segment or chain of segments is an outline, and the others form one together. */
-  private Feature readArea(XmlElement route, List<List<XmlElement>> segments) {
+  private Feature.Area readArea(XmlElement route, List<List<XmlElement>> segments) {
     List<List<LatLng>> segmentLines =
         segments.stream()
             .map(segment -> segment.stream().map(GpxReader::readLocation).toList())

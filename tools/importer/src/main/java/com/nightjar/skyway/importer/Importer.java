@@ -14,11 +14,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,25 +51,17 @@ public final class Importer {
       throws IOException {
     List<Feature> features = FeatureReader.readFeatures(input, context);
     List<Plan> plans = new ArrayList<>();
-    Map<String, Integer> countByName = new HashMap<>();
+    PlanLabels labels = new PlanLabels(context, reference);
     // A line that is no valid flight may be meant as a zone, and must not keep the others open.
     boolean mayLinesBeZones =
         !ClosureGeometry.hasRouteOptions(context.options())
-            && features.stream().anyMatch(Importer::isClosure);
+            && features.stream().anyMatch(Feature::isClosure);
     for (Feature feature : features) {
-      String name =
-          PlanSplitter.appendSuffix(
-              Objects.requireNonNullElse(reference, feature.name().replaceAll("\\p{Cs}", "?")), "");
-      // Two flights with the same label and triples would be one plan, and count once.
-      int count = countByName.merge(name, 1, Integer::sum);
       try {
         context.readFeature(
             feature.name(),
             mayLinesBeZones && feature instanceof Feature.Route,
-            () ->
-                plans.addAll(
-                    convertFeature(
-                        feature, operator, count == 1 ? name : "#" + count + " " + name)));
+            () -> plans.addAll(labels.labelPlans(feature, convertFeature(feature, operator))));
       } catch (RequestException error) {
         throw ImportContext.prefixError(feature.name(), error);
       }
@@ -143,10 +134,6 @@ public final class Importer {
     return List.copyOf(context.warnings());
   }
 
-  private static boolean isClosure(Feature feature) {
-    return feature instanceof Feature.Area area && area.role() == AreaRole.CLOSURE;
-  }
-
   /** A zone that is not in force has no cells, but can have a label too. */
   private void rejectUncoveredMarkers(List<Feature> features) {
     List<Shape> shapes =
@@ -176,20 +163,21 @@ public final class Importer {
     }
   }
 
-  private List<Plan> convertFeature(Feature feature, String operator, String name) {
-    if (feature instanceof Feature.Area area && area.role() == AreaRole.CLOSURE) {
-      return PlanSplitter.createConstraintPlans(
-          operator, name, new AreaCover(context, cellCover, layers).coverClosure(area, now));
+  /** Returns the function that creates the plans of {@code feature} from their reference. */
+  private Function<String, List<Plan>> convertFeature(Feature feature, String operator) {
+    if (feature instanceof Feature.Area area && area.isClosure()) {
+      var constraints = new AreaCover(context, cellCover, layers).coverClosure(area, now);
+      return name -> PlanSplitter.createConstraintPlans(operator, name, constraints);
     }
-    return createFlightPlans(
-        operator,
-        name,
+    List<List<Reservation>> parts =
         CoordinateConverter.coverFlight(
-            feature, context, cellCover, layers, MAX_FLIGHT_TRIPLE_COUNT));
+                feature, context, cellCover, layers, MAX_FLIGHT_TRIPLE_COUNT)
+            .splitReservations();
+    return name -> createFlightPlans(operator, name, parts);
   }
 
-  private List<Plan> createFlightPlans(String operator, String name, ReservationSet reservations) {
-    List<List<Reservation>> parts = reservations.splitReservations();
+  private List<Plan> createFlightPlans(
+      String operator, String name, List<List<Reservation>> parts) {
     if (parts.size() > 1) {
       context.addWarning(
           "\"%s\" exceeds the %d triples of one plan and is split into %d plans with one reference; fly only if all are admitted"

@@ -46,6 +46,9 @@ final class MavlinkInterpreter {
   private static final int LAND_START = 189;
   private static final int VTOL_TRANSITION = 3000;
 
+  /** The first parameter of a VTOL_LAND that descends as a fixed wing. */
+  private static final int SPIRAL_APPROACH = 1;
+
   /** The highest MAV_CMD value of a navigation command. */
   private static final int LAST_NAVIGATION_COMMAND = 95;
 
@@ -140,6 +143,11 @@ final class MavlinkInterpreter {
     }
     isConditional =
         CONDITIONS.contains(command) || (isConditional && command > LAST_NAVIGATION_COMMAND);
+    // An item without a position applies wherever the aircraft is within the last radius.
+    path.setOffsetRadius(
+        hasLocation(parameters) || command == RETURN_TO_LAUNCH
+            ? 0
+            : path.getLastWaypoint().radiusMeters());
     switch (command) {
       case WAYPOINT ->
           path.addWaypoint(
@@ -161,19 +169,28 @@ final class MavlinkInterpreter {
               0);
       // A rotorcraft also flies circles for this command, at a default radius if it states none.
       case LOITER_TURNS -> addTurns(parameters, readHeight(item, terrainHeight));
-      case LOITER_TO_ALTITUDE ->
-          path.addLoiter(
-              readLocation(parameters),
-              readHeight(item, terrainHeight),
-              readLoiterRadius(parameters.getElement(1)),
-              Waypoint.Hold.NONE,
-              0);
-      case TAKEOFF, VTOL_TAKEOFF ->
-          addTakeOff(
-              readLocation(parameters),
-              readHeight(item, terrainHeight),
-              command == TAKEOFF && airframe.hasWings() && airframe != Airframe.VTOL);
+      case LOITER_TO_ALTITUDE -> {
+        path.addLoiter(
+            readLocation(parameters),
+            readHeight(item, terrainHeight),
+            readLoiterRadius(parameters.getElement(1)),
+            Waypoint.Hold.NONE,
+            0);
+        path.markHeightReached();
+      }
+      case TAKEOFF, VTOL_TAKEOFF -> {
+        addTakeOff(
+            readLocation(parameters),
+            readHeight(item, terrainHeight),
+            command == TAKEOFF && airframe.hasWings() && airframe != Airframe.VTOL);
+        path.markHeightReached();
+      }
       case LAND, VTOL_LAND -> {
+        if (command == VTOL_LAND
+            && firmware != Firmware.PX4
+            && parameters.getElement(0).readNumber(0) == SPIRAL_APPROACH) {
+          addSpiralApproach(item, terrainHeight);
+        }
         if (hasLocation(parameters)) {
           path.resetTerrain();
         }
@@ -193,6 +210,20 @@ final class MavlinkInterpreter {
         }
       }
     }
+    path.setOffsetRadius(0);
+  }
+
+  /** ArduPlane circles to the item's altitude, and then until it can turn into the wind. */
+  private void addSpiralApproach(JsonField item, @Nullable Height terrainHeight) {
+    JsonField parameters = item.getField("params");
+    path.addLoiter(
+        readLocation(parameters),
+        parameters.getElement(6).readNumber(0) == 0
+            ? path.getLastWaypoint().height()
+            : readHeight(item, terrainHeight),
+        TURN_RADIUS_METERS,
+        Waypoint.Hold.NONE,
+        0);
   }
 
   double getTurnRadius() {

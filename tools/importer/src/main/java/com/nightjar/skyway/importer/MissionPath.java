@@ -26,6 +26,7 @@ final class MissionPath {
   private final double homeElevationMeters;
   private final @Nullable SpeedRange defaultSpeed;
   private final List<Waypoint> waypoints = new ArrayList<>();
+  private final HeightLag heightLag = new HeightLag();
   private @Nullable SpeedRange speed;
   private Waypoint.VerticalSpeeds verticalSpeeds = Waypoint.VerticalSpeeds.DEFAULT;
   private Waypoint.HeightTolerance surveyTolerance = Waypoint.HeightTolerance.NONE;
@@ -36,6 +37,9 @@ final class MissionPath {
 
   /** The time for the change of {@link #terrainMeters} on the next leg. */
   private double terrainSeconds;
+
+  /** The distance of the next waypoints from their stated location. */
+  private double offsetRadiusMeters;
 
   private int flownWaypointCount = Integer.MAX_VALUE;
   private boolean hasAirspeeds;
@@ -76,14 +80,34 @@ final class MissionPath {
 
   void addWaypoint(
       LatLng location, @Nullable Height height, double radiusMeters, Waypoint.Hold hold) {
+    Waypoint last = waypoints.getLast();
+    Waypoint.HeightTolerance tolerance = surveyTolerance;
+    if (airframe.hasWings() && height != null && last.height() != null) {
+      double legMeters = Shape.measureMeters(last.location(), location);
+      tolerance =
+          tolerance.addTolerance(
+              heightLag.addLeg(
+                  measureAboveHome(height) - measureAboveHome(last.height()),
+                  computeTime(legMeters).minimumSeconds() + hold.minimumSeconds(),
+                  verticalSpeeds));
+    }
     waypoints.add(
         new Waypoint(
             location,
             height,
-            radiusMeters,
-            createLeg(Waypoint.LegType.DIRECT, surveyTolerance),
+            offsetRadiusMeters + radiusMeters,
+            createLeg(Waypoint.LegType.DIRECT, tolerance),
             hold));
     hasLanded = false;
+  }
+
+  void setOffsetRadius(double meters) {
+    offsetRadiusMeters = meters;
+  }
+
+  /** Records that the aircraft leaves the last waypoint only at its height. */
+  void markHeightReached() {
+    heightLag.clearLag();
   }
 
   /** Adds one more turn than {@code turnCount}, in which the aircraft reaches its exit heading. */
@@ -114,12 +138,16 @@ final class MissionPath {
             last.location(),
             last.height(),
             last.radiusMeters(),
-            createLeg(Waypoint.LegType.DIRECT, surveyTolerance),
+            createLeg(
+                Waypoint.LegType.DIRECT,
+                surveyTolerance.addTolerance(
+                    heightLag.addLeg(0, hold.minimumSeconds(), verticalSpeeds))),
             hold));
   }
 
   void addLanding(LatLng location, double radiusMeters) {
     addWaypoint(location, Height.GROUND_LEVEL, radiusMeters, Waypoint.Hold.OPTIONAL_STOP);
+    markHeightReached();
     hasLanded = true;
   }
 

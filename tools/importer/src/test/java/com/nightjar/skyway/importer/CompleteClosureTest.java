@@ -152,6 +152,20 @@ class CompleteClosureTest {
   }
 
   @Test
+  void closesTheOutlineOfAGpxTrackAndReportsAnOpenOne() throws IOException {
+    fixture.polygonRole = AreaRole.CLOSURE;
+    String gpx =
+        """
+        <gpx><trk><trkseg><trkpt lat="46" lon="7"><ele>500</ele></trkpt><trkpt lat="46" lon="7.04"/>
+        <trkpt lat="46.04" lon="7.04"/><trkpt lat="46.04" lon="7"/><trkpt lat="46" lon="7"/></trkseg></trk>
+        <rte><rtept lat="45" lon="7"/><rtept lat="45" lon="7.04"/></rte></gpx>
+        """;
+    assertThat(ImportFixture.listClosedCells(fixture.importText(gpx)))
+        .contains(ImportFixture.findCell(46.02, 7.02));
+    assertThat(fixture.warnings).anyMatch(warning -> warning.contains("NOT CLOSED"));
+  }
+
+  @Test
   void reportsAVolumeOutsideEveryZone() throws IOException {
     String volume = "{'horizontalProjection':" + DISTANT_POLYGON + "}";
     importJson("[" + ZoneImportTest.ED_269 + "," + volume + "]");

@@ -26,6 +26,7 @@ final class ImportFixture {
 
   record Triple(long cell, int layer, long slot) {}
 
+  String reference;
   Instant start;
   Instant end;
   Double altitudeMeters;
@@ -55,7 +56,7 @@ final class ImportFixture {
                 ignoredAttributes),
             NOW);
     warnings = List.of();
-    List<Plan> plans = importer.importPlans(new ByteArrayInputStream(content), "acme", null);
+    List<Plan> plans = importer.importPlans(new ByteArrayInputStream(content), "acme", reference);
     warnings = importer.listWarnings();
     return plans;
   }

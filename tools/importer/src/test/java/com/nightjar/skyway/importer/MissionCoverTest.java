@@ -232,6 +232,46 @@ class MissionCoverTest {
         .isEqualTo(fixture.importTriples(WAYPOINT_FILE));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {16, 19})
+  void holdsOnTheEdgeOfACircleWithoutAPosition(int command) throws IOException {
+    assertThat(
+            importItems(
+                ARDUPILOT,
+                QUADROTOR,
+                createItem(18, "1,0,753,0,47.4,8.52,70"),
+                createItem(command, "9000,0,0,0,0,0,0"),
+                EAST,
+                LAND))
+        .contains(createTriple(47.4, 8.51, 70, 9000));
+  }
+
+  @Test
+  void continuesTheClimbAndTheDescentOfAFixedWingAfterAShortLeg() throws IOException {
+    Set<ImportFixture.Triple> triples =
+        importItems(
+            ARDUPILOT,
+            FIXED_WING,
+            createItem(16, "0,0,0,0,47.4,8.54,20"),
+            createItem(16, "0,0,0,0,47.4,8.541,110"),
+            createItem(16, "0,0,0,0,47.4,8.6,110"),
+            createItem(16, "0,0,0,0,47.4,8.64,110"),
+            createItem(16, "0,0,0,0,47.4,8.641,20"),
+            createItem(16, "0,0,0,0,47.4,8.7,20"),
+            LAND);
+    assertThat(listLayers(triples, 47.4, 8.549)).containsExactly(0, 1, 2, 3);
+    assertThat(listLayers(triples, 47.4, 8.62)).containsExactly(3);
+    assertThat(listLayers(triples, 47.4, 8.649)).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void circlesToTheAltitudeOfAVtolApproach() throws IOException {
+    int vtolType = 20;
+    String landing = createItem(85, "1,0,0,0,47.4,8.58,105");
+    assertThat(listLayers(importItems(ARDUPILOT, vtolType, EAST, landing), 47.4, 8.58))
+        .containsExactly(0, 1, 2, 3);
+  }
+
   @Test
   void coversTheDescentAndTheHeightErrorOfAFixedWing() throws IOException {
     String east = EAST.replace(",70]", ",87]");

@@ -190,6 +190,29 @@ final class ConsoleClosureTest {
   }
 
   @Test
+  void listsTheFlightsInsideAClosureWithTheirClearance() throws Exception {
+    String cells = "\"cells\": [\"%s\"]".formatted(Cells.formatCell(cell));
+    String reservations =
+        "\"reservations\": [{%s, \"layers\": [1], \"start\": 630, \"end\": 900}]".formatted(cells);
+    PlanId flight = fixture.submitPlan("acme", "same slot", ADMITTED, reservations);
+    PlanId emergency =
+        fixture.submitPlan("ambulance", "rescue", ADMITTED, reservations, "\"emergency\": true");
+    PlanId closure =
+        fixture.submitPlan(
+            "authority",
+            "fire",
+            ADMITTED,
+            "\"constraints\": [{\"type\": \"freeze\", %s, \"start\": 0, \"end\": 610}]"
+                .formatted(cells));
+    browser.evaluateScript("location.hash = '#/plans?id=%s'".formatted(closure));
+
+    String row = "#plan-detail tr[data-key='%s']";
+    browser.waitForText(row.formatted(flight), "not cleared");
+    assertThat(browser.waitForText(row.formatted(emergency), "rescue"))
+        .doesNotContain("not cleared");
+  }
+
+  @Test
   void showsTheConfiguredCapacityOfTheSelectedSlot() throws Exception {
     String change =
         "\"change\": {\"base_version\": %d, \"airspace\": {\"capacities\": [{\"cells\": [\"%s\"], \"capacity\": %d}]%s}}";

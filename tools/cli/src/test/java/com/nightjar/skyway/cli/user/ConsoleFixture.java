@@ -43,6 +43,8 @@ final class ConsoleFixture {
           "authority",
           "city",
           "constraints",
+          "ambulance",
+          "emergency",
           "admin",
           "configuration");
 

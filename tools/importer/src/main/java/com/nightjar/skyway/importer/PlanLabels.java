@@ -1,0 +1,95 @@
+package com.nightjar.skyway.importer;
+
+import com.nightjar.skyway.model.FlightParts;
+import com.nightjar.skyway.model.Plan;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the references of one file's plans. Two flights with the same reference and triples would
+ * be one plan, and count once.
+ */
+final class PlanLabels {
+  /** The names that the readers and Google Earth give to a feature without one. */
+  private static final Set<String> DEFAULT_NAMES =
+      Set.of("mission", "route", "area", "operational intent", "Untitled Path", "Untitled Polygon");
+
+  private final ImportContext context;
+  private final @Nullable String reference;
+  private final Map<String, Integer> countByName = new HashMap<>();
+  private final Set<Plan> labelledPlans = new HashSet<>();
+
+  /** Whether {@code submit} would take a further plan with {@link #reference} for a next part. */
+  private boolean isLastPlanFull;
+
+  /** {@code reference} is the label of all plans, or null for the names in the file. */
+  PlanLabels(ImportContext context, @Nullable String reference) {
+    this.context = context;
+    this.reference = reference;
+  }
+
+  /** Returns the plans of {@code feature}, which {@code createPlans} creates from a reference. */
+  List<Plan> labelPlans(Feature feature, Function<String, List<Plan>> createPlans) {
+    if (reference == null) {
+      String name = PlanSplitter.appendSuffix(deriveName(feature), "");
+      return createPlans.apply(numberName(name, countByName.merge(name, 1, Integer::sum)));
+    }
+    List<Plan> plans = createPlans.apply(reference);
+    if (isLastPlanFull || plans.stream().anyMatch(labelledPlans::contains)) {
+      String name = numberName(reference, 1 + countByName.merge(reference, 1, Integer::sum));
+      context.addWarning(
+          "\"%.128s\" gets the reference \"%.128s\", which separates it from an earlier plan"
+              .formatted(feature.name(), name));
+      isLastPlanFull = false;
+      return createPlans.apply(name);
+    }
+    labelledPlans.addAll(plans);
+    if (!plans.isEmpty()) {
+      isLastPlanFull = FlightParts.isFull(plans.getLast(), context.airspace());
+    }
+    return plans;
+  }
+
+  private static String numberName(String name, int number) {
+    return number == 1 ? name : "#" + number + " " + name;
+  }
+
+  /** An unnamed flight gets a checksum of its geometry, which separates it from other files'. */
+  private static String deriveName(Feature feature) {
+    if (feature.isClosure() || !DEFAULT_NAMES.contains(feature.name())) {
+      return feature.name().replaceAll("\\p{Cs}", "?");
+    }
+    Stream<String> elements =
+        switch (feature) {
+          case Feature.Route route ->
+              route.waypoints().stream()
+                  .map(point ->
+                      point.location().lat
+                          + " "
+                          + point.location().lng
+                          + formatHeight(point.height()));
+          case Feature.Area area ->
+              area.volumes().stream()
+                  .map(volume ->
+                      volume.shape().geometry().toText()
+                          + volume.shape().marginMeters()
+                          + formatHeight(volume.lower())
+                          + formatHeight(volume.upper()));
+        };
+    CRC32 checksum = new CRC32();
+    elements.forEach(element -> checksum.update(element.getBytes(StandardCharsets.UTF_8)));
+    return "%s %08x".formatted(feature.name(), checksum.getValue());
+  }
+
+  private static String formatHeight(@Nullable Height height) {
+    return height == null ? ";" : " " + height.meters() + ";";
+  }
+}

@@ -59,6 +59,8 @@ final class CallStarter {
     boolean isInline = byteCount <= ApiServices.MAX_INLINE_REQUEST_BYTES;
     Function<Caller, CompletableFuture<T>> admitter =
         caller -> {
+          BoundedMarshaller.requireWithinLimit(request);
+          CommonFields.requireKnownFields("the request", request);
           RequestContext context =
               new RequestContext(
                       caller,

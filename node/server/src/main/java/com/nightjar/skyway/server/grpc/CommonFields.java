@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.service.PageRequest;
 import com.nightjar.skyway.server.service.RequestContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the fields that have one name and meaning in every request message that has them. */
@@ -40,6 +41,27 @@ final class CommonFields {
                 ? limit
                 : PageRequest.DEFAULT_LIMIT)
         .omitArchived(findValue(request, "retained_only") != null);
+  }
+
+  /** A field of a newer schema could change the request's meaning, so it is never ignored. */
+  static void requireKnownFields(String fieldName, Message message) {
+    if (message.getUnknownFields().getSerializedSize() > 0) {
+      throw RequestException.createInvalid(
+          "%s has the unknown field numbers %.200s",
+          fieldName, message.getUnknownFields().asMap().keySet());
+    }
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (field.getJavaType() != FieldDescriptor.JavaType.MESSAGE) {
+        continue;
+      }
+      if (field.isRepeated()) {
+        for (Object element : (List<?>) message.getField(field)) {
+          requireKnownFields(field.getName(), (Message) element);
+        }
+      } else if (message.hasField(field)) {
+        requireKnownFields(field.getName(), (Message) message.getField(field));
+      }
+    }
   }
 
   /** Returns null if the message's type has no such field, or the field is not set. */

@@ -14,6 +14,7 @@ import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -75,11 +76,12 @@ public final class GrpcConnections {
     }
 
     /** Charges the connection's unread input to {@code account} from now on. */
-    void setAccount(String account, BufferBudget budget) {
-      if (meter == null) {
-        meter = new UnreadInputMeter(channel, budget.createLease());
-      }
-      meter.setAccount(account);
+    void setAccount(String account) {
+      Objects.requireNonNull(meter).setAccount(account);
+    }
+
+    void addReservedWindows(int count) {
+      Objects.requireNonNull(meter).addReservedWindows(count);
     }
 
     @Override
@@ -91,7 +93,10 @@ public final class GrpcConnections {
       }
     }
 
-    void startVerification() {
+    void startVerification(BufferBudget budget) {
+      if (meter == null) {
+        meter = new UnreadInputMeter(channel, budget);
+      }
       unverifiedCount++;
     }
 

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.service.ApiServices;
@@ -37,7 +36,9 @@ public final class GrpcServer implements AutoCloseable {
             .channelType(EpollServerSocketChannel.class)
             .directExecutor()
             .addStreamTracerFactory(InboundTracer.FACTORY)
-            .maxInboundMessageSize(PlanValidator.MAX_REQUEST_BYTES)
+            .flowControlWindow(UnreadInputMeter.INITIAL_WINDOW_BYTES)
+            // GuardedCall and BoundedMarshaller limit the size, with the documented status.
+            .maxInboundMessageSize(Integer.MAX_VALUE)
             .maxInboundMetadataSize(MAX_METADATA_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALL_COUNT_PER_CONNECTION)
             .maxRstFramesPerWindow(4 * MAX_CALL_COUNT_PER_CONNECTION, /* secondsPerWindow= */ 30)
@@ -46,7 +47,8 @@ public final class GrpcServer implements AutoCloseable {
             .permitKeepAliveTime(MIN_CLIENT_KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
             .addService(
                 ServerInterceptors.intercept(
-                    new GrpcService(services, eventLoops),
+                    BoundedMarshaller.wrapService(
+                        new GrpcService(services, eventLoops).bindService()),
                     new AuthorizationInterceptor(services, connections)));
     ApiSecurity security = services.config().security();
     if (security != null) {

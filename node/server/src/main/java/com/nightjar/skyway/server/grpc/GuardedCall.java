@@ -37,12 +37,14 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private final BufferBudget budget;
   private final long timeoutNanos;
   private final int overheadBytes;
+  private final BufferBudget.Lease windowLease;
   private final BufferBudget.Lease inputLease;
   private final BufferBudget.Lease answerLease;
   private final BufferBudget.Lease outputLease;
   private String account = BufferBudget.UNVERIFIED_ACCOUNT;
   private Runnable accessCheck = () -> {};
   private boolean isAuthenticated;
+  private boolean hasReservedWindow;
   private boolean isClosed;
   private int withheldRequestCount;
   private boolean hasStartedOperation;
@@ -60,6 +62,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     budget = services.bufferBudget();
     this.overheadBytes = overheadBytes;
     timeoutNanos = services.config().idleTimeout().toNanos();
+    windowLease = budget.createLease();
     inputLease = budget.createLease();
     answerLease = budget.createLease();
     outputLease = budget.createLease();
@@ -71,7 +74,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
   /** Must be called on the connection's event loop. */
   void startAuthentication(CompletableFuture<Caller> authentication) {
-    connection.startVerification();
+    connection.startVerification(budget);
     if (authentication.isDone()) {
       var _ = authentication.handle(this::finishAuthentication);
     } else {
@@ -120,6 +123,10 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   /** States that the call holds {@code byteCount} of a request that has not started. */
   synchronized void recordInput(long byteCount) {
     if (isClosed) {
+      return;
+    }
+    if (byteCount > BoundedMarshaller.MAX_WIRE_BYTES) {
+      refuseCall(BoundedMarshaller.createLimitError());
       return;
     }
     if (inputTimeout == null && (byteCount > 0 || hasOneRequest())) {
@@ -193,7 +200,9 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     }
     if (isReady()) {
       unsentBytes = Math.min(unsentBytes, READY_THRESHOLD_BYTES);
-    } else if (!getMethodDescriptor().equals(SkywayGrpc.getGetOccupancyMethod())) {
+    } else if (!getMethodDescriptor()
+        .getFullMethodName()
+        .equals(SkywayGrpc.getGetOccupancyMethod().getFullMethodName())) {
       // An occupancy answer has a reservation for its whole stream.
       reserveOutput();
     }
@@ -220,8 +229,11 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     }
     account = RequestContext.getAccount(caller);
     accessCheck = caller.accessCheck();
-    connection.setAccount(account, budget);
+    connection.setAccount(account);
     isAuthenticated = true;
+    if (!hasOneRequest()) {
+      reserveWindow();
+    }
     if (!hasStartedOperation) {
       recordInput(0);
     }
@@ -229,6 +241,19 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       super.request(withheldRequestCount);
     }
     return true;
+  }
+
+  /**
+   * A client may fill the window of each stream, so a stream without memory for that is refused.
+   */
+  private void reserveWindow() {
+    try {
+      windowLease.reserveWindow(account, UnreadInputMeter.INITIAL_WINDOW_BYTES);
+      hasReservedWindow = true;
+      connection.addReservedWindows(1);
+    } catch (RequestException exception) {
+      refuseCall(exception);
+    }
   }
 
   /** The library holds the only request of a call until the client ends its side. */
@@ -291,6 +316,11 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private synchronized void releaseCall() {
     isClosed = true;
     inputLease.close();
+    windowLease.close();
+    if (hasReservedWindow) {
+      hasReservedWindow = false;
+      connection.addReservedWindows(-1);
+    }
     answerLease.close();
     outputLease.close();
     cancelInputTimeout();

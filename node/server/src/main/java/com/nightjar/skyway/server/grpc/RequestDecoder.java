@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AirspaceGrid;
 import com.nightjar.skyway.api.AreaRequest;
@@ -47,7 +46,6 @@ final class RequestDecoder {
   }
 
   Plan decodePlan(SkywayProto.Plan plan) {
-    requireKnownFields("plan", plan);
     if (plan.hasAirspace()) {
       SkywayProto.AirspaceGrid grid = plan.getAirspace();
       AirspaceGrid.of(airspace.getConfig())
@@ -61,7 +59,6 @@ final class RequestDecoder {
     PlanValidator.requireRange("noise_db", plan.getNoiseDb(), 0, Noise.MAX_DECIBELS);
     List<Reservation> reservations = new ArrayList<>(plan.getReservationsCount());
     for (SkywayProto.Reservation reservation : plan.getReservationsList()) {
-      requireKnownFields("reservations", reservation);
       reservations.add(
           new Reservation(
               decodeCells("reservations.cells", reservation.getCellsList()),
@@ -116,7 +113,6 @@ final class RequestDecoder {
   }
 
   private static FreezeExit decodeExit(SkywayProto.Exit exit) {
-    requireKnownFields("exit", exit);
     requirePresent("exit.time", exit.hasTime());
     return new FreezeExit(
         decodeCells("exit.cell", List.of(exit.getCell())).getCell(0),
@@ -136,12 +132,10 @@ final class RequestDecoder {
   }
 
   private static WeeklySchedule decodeSchedule(SkywayProto.Schedule schedule) {
-    requireKnownFields("schedule", schedule);
     PlanValidator.requireLimit(
         "schedule.periods", schedule.getPeriodsCount(), WeeklySchedule.MAX_PERIOD_COUNT);
     List<WeeklySchedule.Period> periods = new ArrayList<>();
     for (SkywayProto.Schedule.Period period : schedule.getPeriodsList()) {
-      requireKnownFields("schedule.periods", period);
       Set<DayOfWeek> days = EnumSet.noneOf(DayOfWeek.class);
       for (int day : period.getDaysList()) {
         PlanValidator.requireRange("schedule.periods.days", day, 1, DayOfWeek.SUNDAY.getValue());
@@ -154,12 +148,10 @@ final class RequestDecoder {
   }
 
   private Constraint decodeConstraint(SkywayProto.Constraint constraint) {
-    requireKnownFields("constraints", constraint);
     Constraint.Terms terms = decodeTerms(constraint);
     return switch (constraint.getTypeCase()) {
       case CAPACITY_CAP -> {
         SkywayProto.Constraint.CapacityCap cap = constraint.getCapacityCap();
-        requireKnownFields("constraints.capacity_cap", cap);
         requirePresent("constraints.capacity_cap.limit", cap.hasLimit());
         long layerMask =
             cap.getLayersCount() == 0
@@ -170,14 +162,12 @@ final class RequestDecoder {
       }
       case NOISE_CAP -> {
         SkywayProto.Constraint.NoiseCap cap = constraint.getNoiseCap();
-        requireKnownFields("constraints.noise_cap", cap);
         requirePresent("constraints.noise_cap.limit_db", cap.hasLimitDb());
         yield new Constraint.NoiseCap(
             terms, decodeCells("constraints.cells", cap.getCellsList()), cap.getLimitDb());
       }
       case FREEZE -> {
         SkywayProto.Constraint.Freeze freeze = constraint.getFreeze();
-        requireKnownFields("constraints.freeze", freeze);
         yield new Constraint.Freeze(
             terms,
             decodeCells("constraints.cells", freeze.getCellsList()),
@@ -193,7 +183,6 @@ final class RequestDecoder {
 
   private static Constraint decodeCorridors(
       Constraint.Terms terms, boolean isClosure, SkywayProto.Constraint.Corridors corridors) {
-    requireKnownFields("constraints.corridors", corridors);
     return new Constraint.CorridorConstraint(
         terms,
         isClosure,
@@ -282,15 +271,6 @@ final class RequestDecoder {
   private static void requirePresent(String fieldName, boolean isPresent) {
     if (!isPresent) {
       throw RequestException.createInvalid("%s is required", fieldName);
-    }
-  }
-
-  /** A field of a newer schema could change the plan's meaning, so it is never ignored. */
-  private static void requireKnownFields(String fieldName, Message message) {
-    if (message.getUnknownFields().getSerializedSize() > 0) {
-      throw RequestException.createInvalid(
-          "%s has the unknown field numbers %.200s",
-          fieldName, message.getUnknownFields().asMap().keySet());
     }
   }
 }

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ConnectionInitializer extends ChannelInitializer<Channel> {
 
-  private static final int MAX_HEADER_BYTES = 16 << 10;
+  static final int MAX_HEADER_BYTES = 16 << 10;
 
   /** Each change of writability visits every stream, so a batch of verdicts must fit below it. */
   private static final WriteBufferWaterMark HTTP2_WATER_MARK =
@@ -103,7 +103,7 @@ final class ConnectionInitializer extends ChannelInitializer<Channel> {
       }
       List<ChannelHandler> handlers =
           matchesPreface
-              ? List.of(Http2Handler.create(router, timeout, MAX_HEADER_BYTES))
+              ? List.of(Http2Handler.create(router, timeout))
               : createHttp1Handlers(timeout);
       handlers.forEach(handler -> context.pipeline().addBefore(ERROR_HANDLER_NAME, null, handler));
       context.pipeline().remove(this);

@@ -2,24 +2,38 @@ package com.nightjar.skyway.server.http;
 
 import com.nightjar.skyway.server.service.Sockets;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import java.lang.management.ManagementFactory;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
 
 /**
  * Bounds the connections of one listener, so that file descriptors remain for storage and peers.
- * Near the bound, a new connection evicts the oldest one that has had no authenticated request. It
- * is thread-safe.
+ * Near the bound, a new connection evicts the oldest one that has had no authenticated request. So
+ * does input of such connections beyond a total that bounds their buffers in the TLS and HTTP
+ * libraries. It is thread-safe.
  */
 final class ConnectionLimit {
   private static final int MAX_CONNECTION_COUNT = 50_000;
+  private static final long MAX_TOKENLESS_BYTES = 128 << 20;
+
+  /** Even one byte of a TLS record retains a read buffer. */
+  private static final int MIN_CONNECTION_BYTES = 8 << 10;
+
+  /** The libraries hold at most one TLS record, one frame and one header block. */
+  private static final int MAX_CONNECTION_BYTES = 128 << 10;
+
   private static final AttributeKey<Boolean> AUTHENTICATED_KEY =
       AttributeKey.valueOf("authenticated");
 
   private final int maxCount;
-  private final SequencedSet<Channel> evictableChannels = new LinkedHashSet<>();
+  private final SequencedMap<Channel, Integer> bytesByEvictableChannel = new LinkedHashMap<>();
+  private long tokenlessBytes;
   private int openCount;
 
   ConnectionLimit(int maxCount) {
@@ -37,14 +51,15 @@ final class ConnectionLimit {
   /** Counts {@code channel} until it closes, or returns false at the limit. */
   synchronized boolean tryAddChannel(Channel channel) {
     // An eviction completes on another thread, so it starts below the limit.
-    if (openCount >= maxCount - maxCount / 4 && !evictableChannels.isEmpty()) {
-      Sockets.closeSocket(evictableChannels.removeFirst());
+    if (openCount >= maxCount - maxCount / 4 && !bytesByEvictableChannel.isEmpty()) {
+      evictOldestChannel();
     }
     if (openCount == maxCount) {
       return false;
     }
     openCount++;
-    evictableChannels.add(channel);
+    bytesByEvictableChannel.put(channel, 0);
+    channel.pipeline().addFirst(new InputCounter());
     channel.closeFuture().addListener(_ -> removeChannel(channel));
     return true;
   }
@@ -53,13 +68,45 @@ final class ConnectionLimit {
     if (!channel.hasAttr(AUTHENTICATED_KEY)) {
       channel.attr(AUTHENTICATED_KEY).set(true);
       synchronized (this) {
-        evictableChannels.remove(channel);
+        removeEvictableChannel(channel);
       }
     }
   }
 
   private synchronized void removeChannel(Channel channel) {
     openCount--;
-    evictableChannels.remove(channel);
+    removeEvictableChannel(channel);
+  }
+
+  private void removeEvictableChannel(Channel channel) {
+    tokenlessBytes -= Objects.requireNonNullElse(bytesByEvictableChannel.remove(channel), 0);
+  }
+
+  private void evictOldestChannel() {
+    Channel channel = bytesByEvictableChannel.sequencedKeySet().getFirst();
+    removeEvictableChannel(channel);
+    Sockets.closeSocket(channel);
+  }
+
+  private synchronized void chargeInput(Channel channel, int byteCount) {
+    if (bytesByEvictableChannel.get(channel) instanceof Integer heldBytes) {
+      int newBytes =
+          Math.min(Math.max(heldBytes, MIN_CONNECTION_BYTES) + byteCount, MAX_CONNECTION_BYTES);
+      bytesByEvictableChannel.put(channel, newBytes);
+      tokenlessBytes += newBytes - heldBytes;
+      while (tokenlessBytes > MAX_TOKENLESS_BYTES) {
+        evictOldestChannel();
+      }
+    }
+  }
+
+  private final class InputCounter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (!context.channel().hasAttr(AUTHENTICATED_KEY)) {
+        chargeInput(context.channel(), ((ByteBuf) message).readableBytes());
+      }
+      context.fireChannelRead(message);
+    }
   }
 }

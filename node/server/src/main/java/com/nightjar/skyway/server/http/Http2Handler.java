@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.service.BufferBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,6 +26,7 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import io.netty.util.concurrent.Future;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,6 +39,9 @@ final class Http2Handler extends Http2ConnectionHandler {
   private static final int CONNECTION_WINDOW_BYTES = 2 << 20;
   private static final int MAX_STREAM_COUNT = 4096;
   private static final int MAX_EXEMPT_STREAM_COUNT = 8;
+
+  /** The library refuses larger headers itself, without the documented status. */
+  private static final int MAX_DECODED_HEADER_BYTES = 64 << 10;
 
   /** The default HPACK table holds about 8 tokens. A gateway would resend each of its others. */
   private static final int HEADER_TABLE_BYTES = 64 << 10;
@@ -71,13 +76,13 @@ final class Http2Handler extends Http2ConnectionHandler {
     connection().addListener(listener);
   }
 
-  static Http2Handler create(Router router, IdleTimeout connectionTimeout, int maxHeaderBytes) {
+  static Http2Handler create(Router router, IdleTimeout connectionTimeout) {
     class Builder extends AbstractHttp2ConnectionHandlerBuilder<Http2Handler, Builder> {
       Http2Handler createHandler() {
         Http2Settings settings =
             new Http2Settings()
                 .maxConcurrentStreams(MAX_STREAM_COUNT)
-                .maxHeaderListSize(maxHeaderBytes)
+                .maxHeaderListSize(MAX_DECODED_HEADER_BYTES)
                 .headerTableSize(
                     router.requiresTokens()
                         ? Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE
@@ -200,6 +205,15 @@ final class Http2Handler extends Http2ConnectionHandler {
     }
   }
 
+  /** Returns the size as RFC 9113, 6.5.2 counts it. */
+  private static int measureHeaders(Http2Headers headers) {
+    int byteCount = 0;
+    for (Map.Entry<CharSequence, CharSequence> field : headers) {
+      byteCount += field.getKey().length() + field.getValue().length() + 32;
+    }
+    return byteCount;
+  }
+
   private final class StreamListener extends Http2EventAdapter {
     @Override
     public void onHeadersRead(
@@ -253,6 +267,13 @@ final class Http2Handler extends Http2ConnectionHandler {
       stream.setProperty(exchangeKey, exchange);
       connectionTimeout.suspendTimer();
       scheduleCheck(context);
+      if (measureHeaders(headers) > ConnectionInitializer.MAX_HEADER_BYTES) {
+        exchange.refuseRequest(
+            RequestException.createInvalid(
+                "the request's headers exceed the limit of %d bytes",
+                ConnectionInitializer.MAX_HEADER_BYTES));
+        return exchange;
+      }
       exchange.receiveHead(
           new RequestHead(
               method.toString(),

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds a request's endpoint and caller, and turns failures into responses. It is thread-safe. */
 final class Router {
   private static final AsciiString SESSION_HEADER = AsciiString.cached("skyway-session");
-  private static final AsciiString FETCH_SITE_HEADER = AsciiString.cached("sec-fetch-site");
+
   private static final int RECENT_TARGET_COUNT = 256;
 
   private final ApiServices services;
@@ -165,12 +165,8 @@ final class Router {
     Channel channel = origin.channel();
     RequestTrace trace = origin.trace();
     RequestHead head = request.head();
-    // An insecure cluster has no token to keep the pages of other sites from filing plans.
-    String fetchSite = head.getHeader(FETCH_SITE_HEADER);
-    if (request.body().length() > 0 && fetchSite != null && fetchSite.endsWith("-site")) {
-      throw new RequestException(
-          ErrorCode.FORBIDDEN,
-          "Sec-Fetch-Site is \"%.32s\", expected same-origin".formatted(fetchSite));
+    if (request.body().length() > 0) {
+      OriginCheck.requireSameOrigin(head);
     }
     if (request.target().route() == Route.GET_HEALTH) {
       return endpoints.getHealth();

@@ -31,14 +31,25 @@ public final class BufferBudget {
   private final SharedQuota anonymousQuota =
       new SharedQuota("bytes of requests without a verified token", 64L << 20);
   private final SharedQuota smallQuota =
-      new SharedQuota("bytes of small unfinished requests and unsent answers", 128L << 20);
+      SharedQuota.createWithReserve(
+          "bytes of small unfinished requests and unsent answers", 128L << 20);
   private final SharedQuota requestShares =
-      new SharedQuota("bytes of large requests", MAX_REQUEST_BYTES);
+      SharedQuota.createWithReserve("bytes of large requests", MAX_REQUEST_BYTES);
   private final MemoryBudget requests = new MemoryBudget("request bodies", MAX_REQUEST_BYTES);
+  private final SharedQuota windowQuota =
+      SharedQuota.createWithReserve(
+          "bytes of flow-control windows of SubmitPlans calls", 256L << 20);
+  private final SharedQuota windowExtensionQuota =
+      new SharedQuota("bytes of enlarged flow-control windows", 48L << 20);
   private final ResponseBudget responses;
 
   BufferBudget(ResponseBudget responses) {
     this.responses = responses;
+  }
+
+  /** Returns the action that releases the reservation, or null if the window must stay small. */
+  public @Nullable Runnable tryReserveWindowExtension(String account, long byteCount) {
+    return windowExtensionQuota.tryReserveAmount(account, byteCount, 0);
   }
 
   public Lease createLease() {
@@ -74,6 +85,7 @@ public final class BufferBudget {
    */
   public final class Lease implements AutoCloseable {
     private @Nullable Runnable release;
+    private long answerBytes;
     private boolean isClosed;
 
     private Lease() {}
@@ -99,6 +111,18 @@ public final class BufferBudget {
           quota == null
               ? responses.reserveBytes(account, byteCount)
               : quota.reserveAmount(account, byteCount);
+      answerBytes = quota == null ? byteCount : 0;
+    }
+
+    /** Returns what the lease holds of the {@link ResponseBudget}. */
+    synchronized long getAnswerBytes() {
+      return answerBytes;
+    }
+
+    /** Reserves what a client may send on a stream before the node reads it. */
+    public synchronized void reserveWindow(String account, long byteCount) {
+      requireOpen();
+      replaceReservation(windowQuota.reserveAmount(account, byteCount));
     }
 
     public synchronized void releaseBytes() {
@@ -123,6 +147,7 @@ public final class BufferBudget {
         release.run();
       }
       release = newRelease;
+      answerBytes = 0;
     }
   }
 }

@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
+import com.nightjar.skyway.model.RequestException;
 
 /**
  * Bounds the heap that large answers hold while their clients read them. The sizes are estimates.
@@ -13,18 +14,18 @@ public final class ResponseBudget {
   private static final long GRID_CELL_BYTES = 256;
   private static final long LISTED_PLAN_BYTES = 1024;
 
-  private final SharedQuota quota = new SharedQuota("bytes of unsent answers", MAX_BYTES);
+  private final SharedQuota quota =
+      SharedQuota.createWithReserve("bytes of unsent answers", MAX_BYTES);
 
   /** Returns the action that releases the reservation, to be run once. */
   public Runnable reserveResponse(RequestContext context, OccupancyAnswer answer) {
-    return quota.reserveAmount(
-        context.account(), BUFFER_BYTES + answer.entries().size() * OCCUPANCY_ENTRY_BYTES);
+    return reserveRemainder(
+        context, BUFFER_BYTES + answer.entries().size() * OCCUPANCY_ENTRY_BYTES);
   }
 
   /** Returns the action that releases the reservation, to be run once. */
   public Runnable reserveResponse(RequestContext context, ListingAnswer answer) {
-    return quota.reserveAmount(
-        context.account(), BUFFER_BYTES + answer.plans().size() * LISTED_PLAN_BYTES);
+    return reserveRemainder(context, BUFFER_BYTES + answer.plans().size() * LISTED_PLAN_BYTES);
   }
 
   /** Returns the action that releases the reservation, to be run once. */
@@ -33,6 +34,17 @@ public final class ResponseBudget {
   }
 
   Runnable reserveBytes(String account, long byteCount) {
+    if (byteCount > MAX_BYTES) {
+      throw RequestException.createLimitExceeded(
+          "the answer needs over %d MiB of memory; read a smaller area or page", MAX_BYTES >> 20);
+    }
     return quota.reserveAmount(account, byteCount);
+  }
+
+  /** What a request already holds never counts against it, so it succeeds if it is alone. */
+  private Runnable reserveRemainder(RequestContext context, long byteCount) {
+    BufferBudget.Lease lease = context.answerLease();
+    return quota.reserveAmount(
+        context.account(), byteCount, lease == null ? 0 : lease.getAnswerBytes());
   }
 }

@@ -275,6 +275,52 @@ class GrpcApiTest {
     assertThat(server.getReplica().getSubmissionCount()).isZero();
   }
 
+  @Test
+  void refusesOnlyOversizedPlanOfStream() throws Exception {
+    SkywayProto.SubmitRequest large =
+        createSubmission(createFlight("acme", "x".repeat(3 << 20), 1)).setRequestId(7).build();
+    assertFailure(() -> acme.submitPlan(large), Status.Code.OUT_OF_RANGE, "1 MiB");
+    assertFailure(
+        () -> acme.withCompression("gzip").submitPlan(large), Status.Code.OUT_OF_RANGE, "1 MiB");
+    assertFailure(
+        () ->
+            acme.submitPlan(
+                createSubmission(createFlight("acme", "x".repeat(20 << 20), 1)).build()),
+        Status.Code.OUT_OF_RANGE,
+        "1 MiB");
+
+    ResultCollector collector = new ResultCollector();
+    StreamObserver<SkywayProto.SubmitRequest> requests =
+        SkywayGrpc.newStub(acme.getChannel()).submitPlans(collector);
+    requests.onNext(large);
+    requests.onNext(createSubmission(createFlight("acme", "a", 1)).setRequestId(8).build());
+    requests.onCompleted();
+
+    Map<Long, SkywayProto.SubmitResult> resultById = collector.completion.get();
+    assertThat(resultById.get(7L).getError().getCode()).isEqualTo("limit_exceeded");
+    assertThat(resultById.get(8L).hasVerdict()).isTrue();
+  }
+
+  @Test
+  void refusesUnknownFieldsOfRequestAndWindow() {
+    UnknownFieldSet unknown =
+        UnknownFieldSet.newBuilder()
+            .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+            .build();
+    SkywayProto.SubmitRequest.Builder request = createSubmission(createFlight("acme", "a", 1));
+    request.getPlanBuilder().getReservationsBuilder(0).getWindowBuilder().setUnknownFields(unknown);
+
+    assertFailure(
+        () -> acme.submitPlan(request.build()),
+        Status.Code.INVALID_ARGUMENT,
+        "window has the unknown");
+    assertFailure(
+        () ->
+            acme.getState(SkywayProto.StateRequest.newBuilder().setUnknownFields(unknown).build()),
+        Status.Code.INVALID_ARGUMENT,
+        "[99]");
+  }
+
   private SkywayGrpc.SkywayBlockingStub createStub(String token) {
     Metadata headers = new Metadata();
     headers.put(

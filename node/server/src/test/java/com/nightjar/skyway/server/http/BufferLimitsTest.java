@@ -2,14 +2,21 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.api.AppliedSet;
+import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.BufferBudget;
+import com.nightjar.skyway.server.service.RequestContext;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
@@ -27,8 +34,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +88,65 @@ final class BufferLimitsTest {
       assertThat(rival.sendGet("/v1/state").getStatus()).isEqualTo(200);
       assertThat(rival.submitPlan(createLargeFlight("bolt", "a")).status())
           .isEqualTo(PlanStatus.ADMITTED);
+    }
+  }
+
+  @Test
+  void acceptsLargePlanBesideUnfinishedBodiesOfThreeOperators() throws Exception {
+    try (Http2TestConnection connection = connectHttp()) {
+      for (String operator : List.of("acme", "cargo", "drop")) {
+        String operatorToken = server.signToken(operator, Scope.PLANS);
+        connectClient(operatorToken).sendGet("/v1/state");
+        for (int count = 0; count < 170; count++) {
+          startRequest(connection, "POST", "/v1/plans", operatorToken);
+          for (int frame = 0; frame < (count < 130 ? 32 : 3); frame++) {
+            connection.writeData(streamId, FRAME, false);
+          }
+        }
+        readThroughProbe(connection);
+      }
+
+      TestClient rival = connectClient(server.signToken("bolt", Scope.PLANS));
+      assertThat(rival.sendGet("/v1/state").getStatus()).isEqualTo(200);
+      assertThat(rival.submitPlan(createLargeFlight("bolt", "a")).status())
+          .isEqualTo(PlanStatus.ADMITTED);
+    }
+  }
+
+  @Test
+  void refusesOnlyGrpcStreamsWhoseWindowsExceedQuota() throws Exception {
+    try (Http2TestConnection connection =
+        Http2TestConnection.connectSecurely(server, server.getNode().grpcPort())) {
+      for (int count = 0; count < 2051; count++) {
+        startRequest(connection, "POST", "/skyway.v1.Skyway/SubmitPlans", token);
+      }
+
+      assertThat(connection.readEvent()).isEqualTo((streamId - 2) + " 200 end");
+    }
+  }
+
+  @Test
+  void refusesOversizedHttp2HeadersAndKeepsConnection() throws Exception {
+    try (Http2TestConnection connection = connectHttp()) {
+      startRequest(connection, "HEAD", "/v1/state", "a".repeat(24_000));
+
+      assertThat(readThroughProbe(connection)).containsExactly("1 400 end");
+    }
+  }
+
+  @Test
+  void countsNoPartOfAnAnswerAgainstItsRemainder() {
+    try (ApiServices services = server.createServices()) {
+      BufferBudget.Lease lease = services.bufferBudget().createLease();
+      RequestContext context = new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, 0, lease);
+      OccupancyAnswer answer = new OccupancyAnswer(List.of(), AppliedSet.of(0));
+      lease.reserveAnswer(context.account(), 150 << 20);
+
+      services.responseBudget().reserveResponse(context, answer).run();
+
+      RequestContext other = new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, 0);
+      assertThatThrownBy(() -> services.responseBudget().reserveResponse(other, answer))
+          .hasMessageContaining("half");
     }
   }
 
@@ -223,21 +291,28 @@ final class BufferLimitsTest {
   }
 
   @Test
-  void closesGrpcConnectionWhoseUnrequestedMessagesExceedQuota() throws Exception {
+  void resetsGrpcStreamsWhoseUnrequestedMessagesExceedTheirWindows() throws Exception {
     try (Http2TestConnection connection =
         Http2TestConnection.connectSecurely(server, server.getNode().grpcPort())) {
       // With an initial window of 0, no result is sent, so each call stops requesting plans.
       connection.writeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[] {0, 4, 0, 0, 0, 0});
       connection.writeFrame(Http2FrameTypes.SETTINGS, Http2Flags.ACK, 0, new byte[0]);
-      assertThatIOException()
-          .isThrownBy(() -> {
-            for (int count = 0; count < 200; count++) {
-              startRequest(connection, "POST", "/skyway.v1.Skyway/SubmitPlans", token);
-              for (int frame = 0; frame < 56; frame++) {
-                connection.writeData(streamId, FRAME, false);
-              }
-            }
-          });
+      for (int count = 0; count < 200; count++) {
+        startRequest(connection, "POST", "/skyway.v1.Skyway/SubmitPlans", token);
+        for (int frame = 0; frame < 56; frame++) {
+          connection.writeData(streamId, FRAME, false);
+        }
+      }
+
+      // The remaining streams hold less than 64 MiB.
+      Set<String> resets = new HashSet<>();
+      while (resets.size() < 130) {
+        String event = connection.readEvent();
+        assertThat(event).isNotEqualTo("0 go away");
+        if (event.endsWith(" reset")) {
+          resets.add(event);
+        }
+      }
     }
   }
 

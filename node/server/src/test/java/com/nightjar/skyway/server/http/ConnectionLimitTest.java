@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -52,6 +53,21 @@ final class ConnectionLimitTest {
     }
 
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void evictsConnectionsWithoutTokenWhoseInputExceedsBudget() {
+    ConnectionLimit largeLimit = new ConnectionLimit(50_000);
+    List<EmbeddedChannel> channels = Stream.generate(EmbeddedChannel::new).limit(1101).toList();
+    byte[] input = new byte[128 << 10];
+    channels.forEach(largeLimit::tryAddChannel);
+    largeLimit.markAuthenticated(channels.getFirst());
+
+    channels.forEach(channel -> channel.writeInbound(Unpooled.wrappedBuffer(input)));
+
+    assertThat(channels)
+        .filteredOn(channel -> !channel.isOpen())
+        .isEqualTo(channels.subList(1, 77));
   }
 
   private Channel addChannel() {

@@ -153,6 +153,16 @@ final class FinalRefusalTest {
     assertThat(createClient(now.plusSeconds(402)).sendGet("/v1/state").getStatus()).isEqualTo(200);
   }
 
+  @Test
+  void refusesForeignOriginWithoutFetchSite() throws Exception {
+    acme.withHeader("Origin", "https://other.example")
+        .sendPost("/v1/plans", FLIGHT)
+        .assertError(403, "Origin");
+    acme.withHeader("Origin", "null").sendPost("/v1/plans", FLIGHT).assertError(403, "Origin");
+    acme.withHeader("Origin", "https://" + TestServer.HOST + ":" + server.getNode().apiPort())
+        .submitPlan(FLIGHT);
+  }
+
   private TestClient createClient(Instant issueTime) throws Exception {
     return anonymous.withToken(
         new TokenSigner(server.getSecurityFiles().getTokenSigningKey())

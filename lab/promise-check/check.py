@@ -14,6 +14,8 @@ from pathlib import Path
 from airspace import SLOT_SECONDS, list_slots, parse_slot
 from changes import RESTRICTED_OPERATOR
 from check_changes import check_changes
+from check_derived import check_derived, group_requests
+from derived_load import PENDING_TARGET_SUFFIX
 from http_client import NO_ANSWER, NOT_CONNECTED
 from serial_rule import REDACTED, Plan, SerialHistory, find_closed_layers
 
@@ -68,6 +70,7 @@ class Checker:
         self.attempts = defaultdict(list)
         for event in self.events["submit"]:
             self.attempts[event["plan"]["reference"]].append(event)
+        self.derived_requests = group_requests(self.events)
         self.history = SerialHistory()
         self.upgrade_time = max((event["time"] for event in self.events["upgrade"]), default=0)
 
@@ -86,6 +89,12 @@ class Checker:
         if not condition:
             self.violations[promise].append(witness)
         return condition
+
+    def list_requests(self, entry):
+        """Returns the requests that may have saved the entry. A review's record replaces the reviewed plan."""
+        target_id = next(iter(entry["plan"].get("replaces", [])), None)
+        derived = self.derived_requests.get(entry["reference"]) or self.derived_requests.get(target_id, [])
+        return self.attempts.get(entry["reference"], derived)
 
     def list_answered(self, *kinds, statuses=(200,)):
         return [event for kind in kinds for event in self.events[kind] if event["status"] in statuses]
@@ -138,6 +147,7 @@ class Checker:
             self.check_intervals()
             self.check_rejoins()
             check_changes(self)
+            check_derived(self)
         return self
 
     def check_saved_plans(self):
@@ -151,8 +161,10 @@ class Checker:
         for lower, higher in itertools.pairwise(self.positions):
             self.expect("positions are unique and ordered", lower < higher, lower, higher)
         for entry in self.saved:
-            self.expect("only sent plans are saved", entry["reference"] in self.attempts, entry)
-            self.expect("a repeated plan is saved once", self.saved_by_reference[entry["reference"]] is entry, entry)
+            self.expect("only sent plans are saved", self.list_requests(entry), entry)
+            if entry["reference"] in self.attempts:
+                is_only_copy = self.saved_by_reference[entry["reference"]] is entry
+                self.expect("a repeated plan is saved once", is_only_copy, entry)
         for reference, attempts in self.attempts.items():
             entry = self.saved_by_reference.get(reference)
             if not any(attempt["status"] in ACKNOWLEDGED + UNKNOWN for attempt in attempts):
@@ -170,8 +182,8 @@ class Checker:
                 expected = self.history.append_change(entry)
                 self.expect("changes follow the serial rule", entry["status"] == expected, entry, expected)
                 continue
-            attempts = self.attempts[entry["reference"]]
-            plan = Plan(attempts[0]["plan"], entry["plan"].get("rule_version", 2))
+            attempts = self.list_requests(entry)
+            plan = Plan(attempts[0].get("plan", entry["plan"]), entry["plan"].get("rule_version", 2))
             old_statuses = {attempt["status"] for attempt in attempts if attempt["sent"] < self.upgrade_time}
             versions = [1] if old_statuses & {*ACKNOWLEDGED} else [1, 2] if old_statuses & {*UNKNOWN} else [2]
             self.expect("a plan keeps the rules of its release", plan.rule_version in versions, entry)
@@ -194,7 +206,7 @@ class Checker:
             plan = self.history.plans[entry["id"]]
             targets = self.history.list_targets(plan)
             names = plan.touched_names.union(*(target.touched_names for target in targets))
-            first_sent = min(attempt["sent"] for attempt in self.attempts[entry["reference"]])
+            first_sent = min(attempt["sent"] for attempt in self.list_requests(entry))
             earliest = min((earliest_reports[name] for name in names), default=(float("inf"), ""))
             self.expect("positions follow real time", earliest[0] >= first_sent, entry, first_sent, earliest)
             for name in names:
@@ -423,12 +435,16 @@ class Checker:
                 self.expect("an ended flight is never saved", reference not in self.saved_by_reference, attempts)
 
     def check_statuses(self):
+        acknowledgement_times = self.find_earliest_acknowledgements(itemgetter("time"))
         for event in itertools.chain(*(self.events[kind] for kind in ("submit", *READ_KINDS))):
             status, answer = event["status"], event["answer"]
             if status in (NO_ANSWER, NOT_CONNECTED):
                 continue
             is_expired = status == 400 and event["kind"] in ("submit", "occupancy", "dry_run")
             is_unknown_plan = status == 404 and event["kind"] == "plan" and not event["session"]
+            if (status, event["kind"]) == (404, "submit"):
+                times = [acknowledgement_times.get(i, event["time"]) for i in event["plan"].get("replaces", [])]
+                is_unknown_plan = any(time > event["sent"] for time in times)
             is_permitted = status in (200, 202, 429, 503) or (status, event["kind"]) == (504, "submit")
             is_permitted |= status in (401, 403) and event["operator"] == RESTRICTED_OPERATOR
             self.expect(
@@ -472,6 +488,9 @@ class Checker:
                             "a minority acknowledges nothing", not is_acknowledged or is_saved_elsewhere, reference
                         )
                     if self.is_near_stall(event, end) or event["operator"] == RESTRICTED_OPERATOR:
+                        continue
+                    if event["plan"]["reference"].endswith(PENDING_TARGET_SUFFIX):
+                        # Its target may be unknown, or in flight only on the other side.
                         continue
                     is_judged = start + FAILOVER_SECONDS < event["sent"] < end - FAILOVER_SECONDS
                     if is_judged and event["node"] in interval.get("available", []) and event["status"] != 400:

@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass, field
 
 from cluster import OPERATOR_SCOPES
+from derived_load import OPERATION_BY_KIND
 from plans import PlanGenerator, respell_plan
 
 MAX_OPERATIONS_IN_FLIGHT = 600
@@ -39,6 +40,7 @@ class Load:
         self.auditor = Client("auditor", "authority")
         self.acknowledgements = []
         self.sent_plans = []
+        self.delayed_flights = []
         self.is_stopping = False
 
     def choose_node(self):
@@ -117,10 +119,12 @@ class Load:
         client = self.random.choice(self.clients)
         session = client.session if self.random.random() < 0.6 else None
         kinds = {"new": 66, "duplicate": 6, "plan": 8, "occupancy": 10, "state": 4, "listing": 3, "dry_run": 3}
-        kinds |= {"reference": 4, "clearance": 4, "health": 4}
+        kinds |= {"reference": 4, "clearance": 4, "health": 4, "delayed_flight": 3, "review": 3, "pending": 3}
         (kind,) = self.random.choices(list(kinds), list(kinds.values()))
         if kind == "new" or not client.acknowledged_ids or self.generator.is_old_release:
             await self.submit_new_plan(client)
+        elif kind in OPERATION_BY_KIND:
+            await OPERATION_BY_KIND[kind](self, client)
         elif kind == "duplicate":
             await self.submit_plan(*self.choose_recent(self.sent_plans))
         elif kind == "plan":

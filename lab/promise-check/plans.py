@@ -56,6 +56,11 @@ class PlanGenerator:
             constraint["layers"] = self.choose_layers()
         return constraint
 
+    def create_large_component(self, operator):
+        self.plan_count += 1
+        choice = {"type": "corridor_access", "corridors": list(NETWORKS["wide"]), "at_least": 1, **self.create_window()}
+        return {"operator": operator, "reference": f"plan-{self.plan_count}", "constraints": [choice]}
+
     def create_plan(self, operator, target_ids, is_expiring=False, held_reservations=()):
         """An expiring flight's first reservation has ended. An amendment may repeat held_reservations."""
         random = self.random

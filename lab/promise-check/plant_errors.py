@@ -68,6 +68,25 @@ def delay_first_attempts(events):
             event["sent"] += 60
 
 
+def book_delayed_flight_twice(events):
+    references = [event["body"]["plan"]["reference"] for event in select_events(events, "delayed_flight")]
+    for event in select_events(events, "final_listing"):
+        for entry in event["answer"]["plans"]:
+            if entry["reference"] in references:
+                entry["status"] = "admitted"
+
+
+def accept_second_review(events):
+    event = next(select_events(events, "review"))
+    events.append(event | {"answer": {"review": event["answer"]["review"] | {"id": "other"}}})
+
+
+def book_refused_flights(events):
+    for event in events:
+        if event["kind"] == "delayed_flight":
+            event["status"] = 503
+
+
 def change_occupancy(events):
     next(select_events(events, "occupancy", lambda e: e["answer"]["entries"]))["answer"]["entries"][0]["units"] += 1
 
@@ -219,6 +238,9 @@ PLANTED_ERRORS = {
     shrink_core_everywhere: "conflict cores are true and minimal",
     diverge_replica: "replicas end identical",
     delay_first_attempts: "positions follow real time",
+    book_delayed_flight_twice: "a delayed flight is booked once",
+    accept_second_review: "the first review counts",
+    book_refused_flights: "a refused flight or revision is never booked",
     change_occupancy: "occupancy matches its applied set",
     change_digest: "digests are equal exactly for equal sets",
     answer_session_from_old_state: "a session read includes acknowledged plans",

@@ -1,0 +1,51 @@
+"""Requests from which the nodes derive plans, and replacements of plans that are still in flight."""
+
+import asyncio
+
+MAX_DELAY_SECONDS = 300
+PENDING_TARGET_SUFFIX = "-pending-target"
+
+
+async def send_copies(load, kind, client, path, body, **fields):
+    """Sends the request to up to three nodes at once, and sometimes again afterwards."""
+    for _ in range(load.random.choice([1, 2])):
+        copies = range(load.random.choice([1, 3]))
+        await asyncio.gather(*(load.send_request(kind, client, path, body, **fields) for _ in copies))
+
+
+async def submit_delayed_flight(load, client):
+    if load.delayed_flights and load.random.random() < 0.3:
+        client, flight = load.choose_recent(load.delayed_flights)
+    else:
+        flight = load.generator.create_plan("acme", []) | {"operator": client.operator}
+        load.delayed_flights.append((client, flight))
+    path = f"/v1/flights?max_delay_seconds={MAX_DELAY_SECONDS}"
+    await send_copies(load, "delayed_flight", client, path, {"plan": flight})
+
+
+async def review_plan(load, _):
+    """Files a plan that links too many corridors, and sends up to three rival reviews of it."""
+    plan = load.generator.create_large_component(load.auditor.operator)
+    status, answer = await load.send_request("submit", load.auditor, "/v1/plans", plan, plan=plan)
+    if status != 200 or answer["status"] != "quarantined":
+        return
+    bodies = [{"action": "revise", "plan": load.generator.create_plan(plan["operator"], [])} for _ in range(2)]
+    bodies = load.random.sample([{"action": "dismiss"}, *bodies], load.random.randint(1, 3))
+    path, fields = f"/v1/plans/{answer['id']}/review", {"id": answer["id"], "session": answer["session"]}
+    await asyncio.gather(*(send_copies(load, "review", load.auditor, path, body, **fields) for body in bodies))
+
+
+async def replace_pending_plan(load, client):
+    """Sends a replacement within milliseconds of its target, whose id a dry run gives."""
+    target = load.generator.create_plan(client.operator, [])
+    status, answer = await load.send_request("dry_run", client, "/v1/plans/check", target)
+    if status == 200:
+        replacement = load.generator.create_plan(client.operator, [answer["id"]])
+        replacement["reference"] += PENDING_TARGET_SUFFIX
+        submission = asyncio.create_task(load.submit_plan(client, target))
+        await asyncio.sleep(load.random.random() / 50)
+        await load.submit_plan(client, replacement)
+        await submission
+
+
+OPERATION_BY_KIND = {"delayed_flight": submit_delayed_flight, "review": review_plan, "pending": replace_pending_plan}

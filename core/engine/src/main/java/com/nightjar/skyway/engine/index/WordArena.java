@@ -39,7 +39,7 @@ public final class WordArena {
   /** An array of this many words fills one 4 MiB region of the heap, and is never copied. */
   static final int REGION_SIZE = (1 << 19) - 4;
 
-  private static final int OFFSET_BITS = 19;
+  static final int OFFSET_BITS = 19;
 
   private static final int MAX_CHUNK_SIZE = 1 << OFFSET_BITS;
 
@@ -56,6 +56,14 @@ public final class WordArena {
   static final int SIZE_STEP = 8;
 
   static final int MAX_RUN_SIZE = 4096;
+
+  /** The free ranges are merged whenever they have grown by this fraction of the arena. */
+  private static final int MERGE_DIVISOR = 32;
+
+  private static final int MERGE_STEPS_PER_CALL = 32;
+
+  /** The work on a merge in progress, a few milliseconds, before the arena grows instead. */
+  private static final int MERGE_STEPS_PER_CHUNK = 1 << 19;
 
   private static final int CACHE_LINE_SIZE = 8;
   private static final int PREFETCH_BATCH_SIZE = 512;
@@ -90,8 +98,13 @@ public final class WordArena {
 
   private int recycledCount;
 
-  /** The words of the free runs and blocks. */
+  /** The words of the free runs and blocks, those of {@link #merger} included. */
   private long freeWordCount;
+
+  /** The lowest {@link #freeWordCount} since the last merge started. */
+  private long minFreeWordCount;
+
+  private @Nullable FreeSpaceMerger merger;
 
   public WordArena() {
     this(1);
@@ -125,6 +138,7 @@ public final class WordArena {
    * merged.
    */
   void mergeArena(WordArena part) {
+    part.continueMerge(Integer.MAX_VALUE - MAX_CHUNK_SIZE);
     for (int index = 1; index < part.chunks.length; index++) {
       if (part.chunks[index].length > 0) {
         setChunk(index, part.chunks[index]);
@@ -171,9 +185,10 @@ public final class WordArena {
     if (address != NULL) {
       return address;
     }
-    if (size > recycledCount && size <= maxFreeBlockSize) {
+    if (size > recycledCount && hasFreeBlock(size)) {
       int blockSize = Objects.requireNonNull(freeBlocks.ceilingKey(size));
-      freeRecycledWords();
+      // The rest of the previous block is shorter than this run.
+      addFreeRun(recycledAddress, recycledCount & -SIZE_STEP);
       recycledCount = blockSize;
       recycledAddress = reuseBlock(blockSize);
     }
@@ -191,10 +206,7 @@ public final class WordArena {
       wordCount += roundToRegions(size);
       return new Block(new long[size], 0, size, NULL);
     }
-    int address = reuseBlock(size);
-    if (address == NULL) {
-      address = cutWords(size);
-    }
+    int address = hasFreeBlock(size) ? splitFreeBlock(size) : cutWords(size);
     Arrays.fill(getChunk(address), getOffset(address), getOffset(address) + size, 0);
     return new Block(getChunk(address), getOffset(address), size, address);
   }
@@ -204,21 +216,14 @@ public final class WordArena {
       wordCount -= roundToRegions(block.size());
     } else {
       addFreeBlock(block.address(), block.size());
+      recordFreeing(block.size());
     }
   }
 
   /** Makes a run available again. Its words keep their values until then. */
   void freeRun(long run) {
-    int sizeClass = Runs.getCapacity(run) / SIZE_STEP;
-    if (sizeClass > 0) {
-      IntArrayList addresses = freeRuns[sizeClass];
-      if (addresses == null) {
-        addresses = new IntArrayList();
-        freeRuns[sizeClass] = addresses;
-      }
-      addresses.addInt(Runs.getAddress(run));
-      freeWordCount += Runs.getCapacity(run);
-    }
+    addFreeRun(Runs.getAddress(run), Runs.getCapacity(run));
+    recordFreeing(Runs.getCapacity(run));
   }
 
   /** Queues the cache line of one word for {@link #flushPrefetches}. */
@@ -279,11 +284,6 @@ public final class WordArena {
     return Math.ceilDiv(size, REGION_SIZE) * (long) REGION_SIZE;
   }
 
-  /** Turns the rest of the recycled block, which is shorter than some run, into a free run. */
-  private void freeRecycledWords() {
-    freeRun(Runs.createRun(recycledAddress, 0, recycledCount & -SIZE_STEP));
-  }
-
   private int cutWords(int size) {
     if (size > remainingCount) {
       addFreeBlock(nextAddress, remainingCount);
@@ -295,9 +295,77 @@ public final class WordArena {
     return nextAddress - size;
   }
 
+  private void addFreeRun(int address, int size) {
+    int sizeClass = size / SIZE_STEP;
+    if (sizeClass > 0) {
+      IntArrayList addresses = freeRuns[sizeClass];
+      if (addresses == null) {
+        addresses = new IntArrayList();
+        freeRuns[sizeClass] = addresses;
+      }
+      addresses.addInt(address);
+      freeWordCount += size;
+    }
+  }
+
+  /** Starts or continues a merge, so that what one kind of plan has freed serves every other. */
+  private void recordFreeing(int size) {
+    minFreeWordCount = Math.min(minFreeWordCount, freeWordCount - size);
+    if (merger == null && freeWordCount - minFreeWordCount > wordCount / MERGE_DIVISOR) {
+      startMerge();
+    }
+    continueMerge(MERGE_STEPS_PER_CALL);
+  }
+
+  private void startMerge() {
+    merger = new FreeSpaceMerger();
+    minFreeWordCount = freeWordCount;
+    for (int sizeClass = 0; sizeClass < freeRuns.length; sizeClass++) {
+      if (freeRuns[sizeClass] instanceof IntArrayList addresses) {
+        merger.addRanges(sizeClass * SIZE_STEP, addresses);
+      }
+    }
+    freeBlocks.forEach(merger::addRanges);
+    Arrays.fill(freeRuns, null);
+    freeBlocks.clear();
+    maxFreeBlockSize = 0;
+  }
+
+  private void continueMerge(int stepCount) {
+    if (merger != null && merger.continueMerge(stepCount, this::registerFreeBlock)) {
+      merger = null;
+    }
+  }
+
+  private boolean hasFreeBlock(int minSize) {
+    boolean needsChunk = minSize > Math.max(maxFreeBlockSize, remainingCount);
+    continueMerge(
+        needsChunk
+            ? MERGE_STEPS_PER_CHUNK
+            : Math.min(
+                MERGE_STEPS_PER_CHUNK, MERGE_STEPS_PER_CALL * Math.ceilDiv(minSize, SIZE_STEP)));
+    return minSize <= maxFreeBlockSize;
+  }
+
+  /**
+   * Returns the address of the first {@code size} words of the smallest free block that has them.
+   */
+  private int splitFreeBlock(int size) {
+    int blockSize = Objects.requireNonNull(freeBlocks.ceilingKey(size));
+    int address = reuseBlock(blockSize);
+    if (blockSize > size) {
+      addFreeBlock(address + size, blockSize - size);
+    }
+    return address;
+  }
+
   private void addFreeBlock(int address, int size) {
-    freeBlocks.computeIfAbsent(size, _ -> new IntArrayList()).addInt(address);
     freeWordCount += size;
+    registerFreeBlock(address, size);
+  }
+
+  private void registerFreeBlock(int address, int size) {
+    freeBlocks.computeIfAbsent(size, _ -> new IntArrayList()).addInt(address);
     maxFreeBlockSize = Math.max(maxFreeBlockSize, size);
   }
 

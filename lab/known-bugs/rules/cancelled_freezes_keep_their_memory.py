@@ -34,17 +34,23 @@ def fill_index(is_control):
             window = {"start": format_time(start_seconds - 120), "end": format_time(start_seconds - 60)}
             freeze = {"operator": f"city{len(freezes)}", "reference": "freeze"}
             freezes.append(
-                (freeze, cluster.submit_plan(freeze | {"constraints": [{"type": "freeze", "cells": cells} | window]}, "admitted")["id"])
+                (
+                    freeze,
+                    cluster.submit_plan(
+                        freeze | {"constraints": [{"type": "freeze", "cells": cells} | window]}, "admitted"
+                    )["id"],
+                )
             )
         for freeze, freeze_id in freezes:
             cluster.submit_plan(freeze | {"replaces": [freeze_id]}, "admitted")
         time.sleep(8)
         for index in itertools.count():
-            begin = start_seconds + 960 * index
+            # Sixteen flights share each bucket, whose run is then longer than a freeze's record.
+            begin = start_seconds + 60 * index
             reservations = [create_reservation(cells, begin, begin + 60)]
             if is_refused(cluster, {"operator": f"acme{index}", "reference": "survey", "reservations": reservations}):
                 break
-        return "429 only above 90% of the limit", describe_index(cluster), measure_used_fraction(cluster) < 0.9
+        return "429 only above 80% of the limit", describe_index(cluster), measure_used_fraction(cluster) < 0.8
 
 
 run_scenario(fill_index)

@@ -14,6 +14,7 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLEngine;
@@ -21,17 +22,23 @@ import javax.net.ssl.SSLSessionContext;
 
 /** A TLS context whose new connections use the present content of its PEM files. */
 public final class ReloadableSslContext extends SslContext {
-  private final ReloadableValue<SslContext> context;
+  private record LoadedContext(SslContext context, Instant caExpiry, Instant certificateExpiry) {}
+
+  private final ReloadableValue<LoadedContext> loaded;
 
   public ReloadableSslContext(
       Path caCertificate, Path certificate, Path key, ReloadableValue.Loader<SslContext> loader)
       throws IOException {
-    context =
+    loaded =
         new ReloadableValue<>(
             () -> List.of(caCertificate, certificate, key),
             () -> {
+              Instant certificateExpiry = CertificateAuthority.readExpiry(certificate);
               requireMatchingKey(certificate, key);
-              return loader.loadValue();
+              return new LoadedContext(
+                  loader.loadValue(),
+                  CertificateAuthority.readExpiry(caCertificate),
+                  certificateExpiry);
             });
   }
 
@@ -63,43 +70,53 @@ public final class ReloadableSslContext extends SslContext {
 
   /** See {@link ReloadableValue#reloadIfChanged}. */
   public void reloadIfChanged() {
-    context.reloadIfChanged();
+    loaded.reloadIfChanged();
+  }
+
+  /** Returns the expiry of the CA certificate in use, which the file may no longer have. */
+  public Instant getCaExpiry() {
+    return loaded.get().caExpiry();
+  }
+
+  /** Returns the expiry of the own certificate in use, which the file may no longer have. */
+  public Instant getCertificateExpiry() {
+    return loaded.get().certificateExpiry();
   }
 
   @Override
   public boolean isClient() {
-    return context.get().isClient();
+    return loaded.get().context().isClient();
   }
 
   @Override
   public List<String> cipherSuites() {
-    return context.get().cipherSuites();
+    return loaded.get().context().cipherSuites();
   }
 
   @Override
   @SuppressWarnings("deprecation") // The method is abstract, and gRPC calls it.
   public io.netty.handler.ssl.ApplicationProtocolNegotiator applicationProtocolNegotiator() {
-    return context.get().applicationProtocolNegotiator();
+    return loaded.get().context().applicationProtocolNegotiator();
   }
 
   @Override
   public SSLEngine newEngine(ByteBufAllocator allocator) {
-    return context.get().newEngine(allocator);
+    return loaded.get().context().newEngine(allocator);
   }
 
   @Override
   public SSLEngine newEngine(ByteBufAllocator allocator, String peerHost, int peerPort) {
-    return context.get().newEngine(allocator, peerHost, peerPort);
+    return loaded.get().context().newEngine(allocator, peerHost, peerPort);
   }
 
   /** BoringSSL's own handler processes several records in one call, unlike the inherited one. */
   @Override
   public SslHandler newHandler(ByteBufAllocator allocator, Executor taskExecutor) {
-    return context.get().newHandler(allocator, taskExecutor);
+    return loaded.get().context().newHandler(allocator, taskExecutor);
   }
 
   @Override
   public SSLSessionContext sessionContext() {
-    return context.get().sessionContext();
+    return loaded.get().context().sessionContext();
   }
 }

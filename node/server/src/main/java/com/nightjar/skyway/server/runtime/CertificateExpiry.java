@@ -1,33 +1,28 @@
 package com.nightjar.skyway.server.runtime;
 
-import com.nightjar.skyway.server.cluster.CertificateAuthority;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Supplier;
 
-/** Follows the expiry of a certificate file. One thread polls, and any thread may read. */
+/** Follows the expiry of a certificate. One thread polls, and any thread may read. */
 final class CertificateExpiry {
   private static final Duration WARNING_PERIOD = Duration.ofDays(30);
   private static final Duration WARNING_INTERVAL = Duration.ofDays(1);
 
-  private final Path file;
-  private volatile Instant expiry;
+  private final Supplier<Instant> expiry;
   private Instant nextWarningTime = Instant.MIN;
 
-  CertificateExpiry(Path file) throws IOException {
-    this.file = file;
-    expiry = CertificateAuthority.readExpiry(file);
+  CertificateExpiry(Supplier<Instant> expiry) {
+    this.expiry = expiry;
   }
 
   Instant getExpiry() {
-    return expiry;
+    return expiry.get();
   }
 
-  /** Reads the file again, and returns whether a warning is due at {@code now}. */
-  boolean pollWarning(Instant now) throws IOException {
-    expiry = CertificateAuthority.readExpiry(file);
-    if (now.isBefore(expiry.minus(WARNING_PERIOD)) || now.isBefore(nextWarningTime)) {
+  /** Returns whether a warning is due at {@code now}. */
+  boolean pollWarning(Instant now) {
+    if (now.isBefore(getExpiry().minus(WARNING_PERIOD)) || now.isBefore(nextWarningTime)) {
       return false;
     }
     nextWarningTime = now.plus(WARNING_INTERVAL);

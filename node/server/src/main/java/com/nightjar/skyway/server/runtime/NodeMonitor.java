@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.replica.MemoryLevel;
+import com.nightjar.skyway.server.cluster.ReloadableSslContext;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.transport.PeerListener;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -103,15 +104,16 @@ final class NodeMonitor implements AutoCloseable {
         });
   }
 
-  /** Runs {@code reloadFiles} periodically, and reports when the certificates expire. */
-  void watchSecurityFiles(Runnable reloadFiles) throws IOException {
-    if (!settings.cluster().isSecure()) {
-      return;
-    }
+  /**
+   * Runs {@code reloadFiles} periodically, and reports when the certificates of {@code context}
+   * expire.
+   */
+  void watchSecurityFiles(Runnable reloadFiles, ReloadableSslContext context) {
     SecurityFiles files = settings.cluster().getSecurityFiles();
     repeatCheck(fileThread, RELOAD_INTERVAL, reloadFiles::run);
-    watchCertificate("node", files.getNodeCertificate(settings.nodeName()));
-    watchCertificate("ca", files.getCaCertificate());
+    watchCertificate(
+        "node", files.getNodeCertificate(settings.nodeName()), context::getCertificateExpiry);
+    watchCertificate("ca", files.getCaCertificate(), context::getCaExpiry);
   }
 
   @Override
@@ -153,8 +155,8 @@ final class NodeMonitor implements AutoCloseable {
             .toList());
   }
 
-  private void watchCertificate(String label, Path file) throws IOException {
-    CertificateExpiry expiry = new CertificateExpiry(file);
+  private void watchCertificate(String label, Path file, Supplier<Instant> getExpiry) {
+    CertificateExpiry expiry = new CertificateExpiry(getExpiry);
     metrics.addGauge(
         "certificate.expiry.timestamp.seconds",
         _ -> expiry.getExpiry().getEpochSecond(),

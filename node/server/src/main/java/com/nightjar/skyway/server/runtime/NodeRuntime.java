@@ -5,6 +5,7 @@ import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.server.http.ApiServer;
 import com.nightjar.skyway.server.service.ApiConfig;
 import com.nightjar.skyway.server.transport.PeerListener;
+import com.nightjar.skyway.server.transport.PeerTls;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -58,7 +59,9 @@ public final class NodeRuntime {
     generations = layoutManager.getGenerations();
     monitor = new NodeMonitor(settings, generations, listener);
     monitor.watchDisk();
-    monitor.watchSecurityFiles(configs::reloadSecurityFiles);
+    if (configs.getPeerTls() instanceof PeerTls tls) {
+      monitor.watchSecurityFiles(configs::reloadSecurityFiles, tls.getServerContext());
+    }
     if (isRejoining) {
       startListening();
       layoutManager.startReplicas();

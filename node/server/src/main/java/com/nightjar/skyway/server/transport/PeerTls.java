@@ -56,6 +56,10 @@ public final class PeerTls {
     serverContext.reloadIfChanged();
   }
 
+  public ReloadableSslContext getServerContext() {
+    return serverContext;
+  }
+
   /** Returns the certificate subject that identifies {@code nodeName}. */
   public static X500Principal createSubject(String nodeName) {
     return new X500Principal("CN=" + Rdn.escapeValue(nodeName));

@@ -5,46 +5,67 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.CertificateAuthority;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import com.nightjar.skyway.server.transport.PeerTls;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CertificateExpiryTest {
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(new Topology.Region("a", 0, 0), new Topology.Region("b", 1, 0)),
+          List.of(
+              new Topology.Node("a-0", "a", 0, "a", 7000, 8000, 0),
+              new Topology.Node("b-0", "b", 0, "b", 7000, 8000, 0)));
+
   @TempDir private Path directory;
+  private SecurityFiles files;
+  private PeerTls tls;
+
+  @BeforeEach
+  void loadCertificates() throws Exception {
+    files = new SecurityFiles(directory);
+    CertificateAuthority.create(files, new UUID(1, 2)).issueNodeCertificates(TOPOLOGY);
+    tls =
+        new PeerTls(
+            files.getCaCertificate(), files.getNodeCertificate("a-0"), files.getNodeKey("a-0"));
+  }
+
+  @Test
+  void expiryChangesOnlyOnceTheNewCertificateIsLoaded() throws Exception {
+    Instant oldExpiry = CertificateAuthority.readExpiry(files.getNodeCertificate("a-0"));
+
+    Files.copy(
+        files.getNodeCertificate("b-0"),
+        files.getNodeCertificate("a-0"),
+        StandardCopyOption.REPLACE_EXISTING);
+    tls.reloadIfChanged();
+    assertThat(tls.getServerContext().getCertificateExpiry()).isEqualTo(oldExpiry);
+
+    Files.copy(
+        files.getNodeKey("b-0"), files.getNodeKey("a-0"), StandardCopyOption.REPLACE_EXISTING);
+    tls.reloadIfChanged();
+    assertThat(tls.getServerContext().getCertificateExpiry()).isAfter(oldExpiry);
+  }
 
   @Test
   void regionsExpireOneAfterAnotherWithDailyWarnings() throws Exception {
-    SecurityFiles files = new SecurityFiles(directory);
-    CertificateAuthority.create(files, new UUID(1, 2))
-        .issueNodeCertificates(
-            new Topology(
-                List.of(new Topology.Region("a", 0, 0), new Topology.Region("b", 1, 0)),
-                List.of(
-                    new Topology.Node("a-0", "a", 0, "a", 7000, 8000, 0),
-                    new Topology.Node("b-0", "b", 0, "b", 7000, 8000, 0))));
-    CertificateExpiry first = new CertificateExpiry(files.getNodeCertificate("a-0"));
+    CertificateExpiry first = new CertificateExpiry(tls.getServerContext()::getCertificateExpiry);
     Instant expiry = first.getExpiry();
 
     assertThat(CertificateAuthority.readExpiry(files.getNodeCertificate("b-0")))
         .isAfter(expiry.plus(Duration.ofDays(6)));
     assertThat(
             Stream.of(721, 719, 718, 695)
-                .map(hours -> pollWarning(first, expiry.minus(Duration.ofHours(hours)))))
+                .map(hours -> first.pollWarning(expiry.minus(Duration.ofHours(hours)))))
         .containsExactly(false, true, false, true);
-  }
-
-  private static boolean pollWarning(CertificateExpiry certificate, Instant now) {
-    try {
-      return certificate.pollWarning(now);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 }

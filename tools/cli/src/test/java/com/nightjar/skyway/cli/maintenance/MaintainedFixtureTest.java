@@ -12,9 +12,12 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
@@ -22,6 +25,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -45,7 +49,7 @@ class MaintainedFixtureTest {
 
   @Test
   void opensDataDirectoryAndArchive() throws Exception {
-    extractFixture();
+    extractFixture(directory);
     try (TestCluster cluster = new TestCluster(directory, "")) {
       assertExpectedState(cluster.client);
       assertThat(runOnCluster("config", "show")).contains("suspended-operator");
@@ -63,13 +67,42 @@ class MaintainedFixtureTest {
 
   @Test
   void restoresFullAndIncrementalBackups() throws Exception {
-    extractFixture();
+    extractFixture(directory);
     runOnCluster(
         "restore",
         "--backup=" + directory.resolve("backups"),
         "--output=" + directory.resolve("restored/cluster"),
         "--output-data-root=" + directory.resolve("restored/data"));
     try (TestCluster cluster = new TestCluster(directory.resolve("restored"), "")) {
+      assertExpectedState(cluster.client);
+    }
+  }
+
+  @Test
+  void restoreWithArchiveFilesGivesTheirPlansStubs() throws Exception {
+    extractFixture(directory);
+    List<DecidedPlan> archivedPlans = new ArrayList<>();
+    new BackupChain(List.of(directory.resolve("archive"))).scanPlans(archivedPlans::add);
+    runOnCluster(
+        "restore",
+        "--backup=" + directory.resolve("archive"),
+        "--backup=" + directory.resolve("backups"),
+        "--output=" + directory.resolve("restored/cluster"),
+        "--output-data-root=" + directory.resolve("restored/data"));
+
+    try (TestCluster cluster = new TestCluster(directory.resolve("restored"), "")) {
+      assertThat(
+              runCommand(
+                  0,
+                  "archive",
+                  "--older-than-days=10000",
+                  "--directory=" + directory.resolve("archive"),
+                  "--cluster=" + directory.resolve("restored/cluster")))
+          .contains("has freed");
+
+      DecidedPlan excluded = archivedPlans.get(2);
+      assertThat(cluster.client.submitPlan(excluded.plan().decodePlan()).position())
+          .isEqualTo(Positions.formatPosition(excluded.position()));
       assertExpectedState(cluster.client);
     }
   }
@@ -104,13 +137,19 @@ class MaintainedFixtureTest {
     }
   }
 
-  private void extractFixture() throws Exception {
-    Path file = Path.of(getClass().getResource("/format-2-maintained.zip").toURI());
+  static void extractFixture(Path directory) throws Exception {
+    Path file =
+        Path.of(MaintainedFixtureTest.class.getResource("/format-2-maintained.zip").toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(file)) {
       copyEntries(fixture.getPath("/"), directory);
     }
     Path topology = writeTopology(directory.resolve("topology.json"), 1, 1);
-    runOnCluster("reconfigure", "addresses", "--topology=" + topology);
+    runCommand(
+        0,
+        "reconfigure",
+        "addresses",
+        "--topology=" + topology,
+        "--cluster=" + directory.resolve("cluster"));
   }
 
   private void assertExpectedState(SkywayClient client) throws IOException {

@@ -1,7 +1,7 @@
 # A hand-made archive change could give an amendment a second verdict
 
 Reports: known 4
-Status: partly fixed
+Status: fixed
 
 A [review](protocol-review.md) had read it in the code. An amendment within what its target holds has no filing deadline. If a change kept the target and removed
 the excluded amendment, a resend would be decided again. `skyway archive` keeps such plans, but the node checked only those that were excluded for an inactive target.
@@ -10,5 +10,16 @@ the excluded amendment, a resend would be decided again. `skyway archive` keeps 
 Before the fix, a running node accepted that change in `ArchiveTest.refusesEditThatRemovesExcludedAmendmentOfKeptPlan`. The check takes longer only if a plan with
 reservations is kept, which was not measured.
 
-The rest of the report stays open. A resend of an archived plan gets 410 and a read by id gets 404, because [nothing of it stays](retention.md#what-an-archived-plan-leaves-behind) in the
-cluster. The owner of an archived flight gets no event for a withdrawal that was filed after the flight had ended. No fix was attempted for these.
+## An archived plan had no verdict
+
+A resend got 410, a read by id 404, and the owner no event for a withdrawal, because nothing of the plan stayed in the cluster. An owner's own archived flight was also redacted in a core.
+
+Each store now writes a [stub](retention.md#stubs) of a plan before it removes it. A resend gets the verdict from that, with the same position, conflict and `replaced_by`.
+A read by id needs the content, so it gets 410, and 404 again means that the plan was never saved. `ArchiveTest`, `RemovedPlanTest` and `RetentionScheduleTest` check that after
+erased disks, a layout change, a restore and a reshard. The script that showed the 410 now gets the verdict.
+
+Costs: 67 bytes of disk for each of a million generated flights, for good, and 74 in each full backup and catch-up. An archive frees its space after one more scan,
+and a full backup waits until 5 s after an archive's change. None of that was measured under load.
+
+Two limits remain. The plans that 0.2.0 removed are only in its archive files, so they get stubs only from a restore with those files (`MaintainedFixtureTest`).
+And, by reading the code: if one plan withdrew archived flights of several operators, and a layout change or restore then gives them different partitions, a feed that is replayed across that withdrawal can lack it.

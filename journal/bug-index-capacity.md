@@ -1,7 +1,7 @@
 # The index refuses plans below its limit after a restart, or after many cancellations
 
 Reports: known 8
-Status: open
+Status: fixed
 
 A [review](protocol-review.md) had noted it, and both forms were then reproduced on one node.
 
@@ -13,4 +13,10 @@ A [review](protocol-review.md) had noted it, and both forms were then reproduced
 The limit counts allocated memory. A free run serves only its own size, and a load's threads each start chunks of their own. Both forms cause early refusals, and
 no wrong verdict. A larger heap ends either.
 
-No fix was built. Merging adjacent free runs would mend the second form, but has to be incremental: sorting the free runs of a large index would itself stall the node.
+Growth before a node first serves no longer lowers its capacity, since the ends of a load's chunks suit every plan. And whenever its free memory has grown by a 32nd of its size, the arena
+merges adjacent free ranges, and then splits them for any size. `FreeSpaceMerger` marks them in a bit set for each chunk, 32 ranges for each call of the arena, so no step sorts a large index.
+
+Tests: `IndexThresholdTest.loadDoesNotLowerCapacity`, `WordArenaTest.reusesFreedShortRunsForLongRunsAndBlocks`, which failed before, and a script for each form in `lab/known-bugs`.
+
+A merge takes up to a 64th of the arena's size meanwhile, and up to half a million steps at once before the arena grows. Its effect on latency was not measured. Live entries are not moved,
+so free words between them still serve only short runs.

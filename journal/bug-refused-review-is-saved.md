@@ -1,7 +1,7 @@
 # A refused or failed review takes its entry from the queue
 
 Reports: clients 5, history 10, history 16, reviews 1, reviews 2
-Status: partly fixed
+Status: fixed
 
 Independent testers (models) of the clients, the guards and the history found three cases. A revision got 429 for its operator's quota, or 503 from a
 stopping node, or was excluded by a rival's flight. Each time the entry left the queue as "revised", and every other review was refused.
@@ -24,6 +24,7 @@ now compares the id that `PlanIdentity` resolves, at the cost of one more lookup
 And after an archive had removed a revision, its record seemed void, so a later cancellation of the entry became the review. Such a record now yields
 only to a review that saw it void, which the later record's reference shows. Test: `ReviewsTest`.
 
-Two limits remain. A review that loses a race gets 400 although its void record, and an excluded revision, are listed. And once an archive has passed
-a record whose revision is not in the cluster, the record counts, because the revision may be archived. That also holds if the revision was
-never saved and a plain cancellation dismissed the entry afterwards.
+Once an archive had passed a record whose revision was not in the cluster, the record counted, because the revision might have been archived. The revision's
+[stub](retention.md#stubs) now tells: only an admitted one counts. Test: `RemovedPlanTest.onlyEntryWhoseRevisionWasAdmittedStaysReviewed`. A record that 0.2.0 archived still counts, as it did in that release.
+
+A review that loses a race gets 400 although its void record, and an excluded revision, are listed. The manual says so.

@@ -31,7 +31,7 @@ The contract gives a resent plan the same verdict at any time.
 |---|---|---|
 | a stub in the blocks | about 105 | frees half, and still grows |
 | a verdict record in the index | about 50 | still grows; snapshots, backups and layout changes would need a second stream in id order |
-| **nothing, and the answer 410 `archived`** | about 5, the block's descriptor | the caller must read the archive |
+| nothing, and the answer 410 `archived` (0.2.0) | about 5, the block's descriptor | the caller must read the archive |
 
 410 is given wherever 400 or 404 would wrongly say "never saved". The dangerous case is not a missing answer but a second verdict: a cancelled closure that starts
 next year, or a cancellation, has no filing deadline that has passed. `ArchivePlanner` therefore keeps such plans, and everything that names a kept plan.
@@ -42,6 +42,15 @@ lacked one. Every constraint that lasts beyond the cutoff now stays, which also 
 A rule that each partition evaluates by itself was the first design. It fails on chains: a partition can hold an amendment without its target, so two partitions
 disagree, and a restore revives a replaced closure. The change lists the additions to the kept positions, and the removals, instead. To keep that list short, the archive is a prefix that ends at
 the first *flight* that is too recent. Keeping bookings as exceptions would have listed millions.
+
+## Stubs
+
+410 broke the contract, so 0.3.0 keeps a *stub*: the plan's record with the effects and the reference removed. The second option's drawback came from keying by id.
+Stubs are keyed by position instead, with a second key for the id's hash, so they travel in the chunks of a catch-up and the pages of a layout change. A stub decodes as a plan,
+so identity, authorization and redaction use their usual code.
+
+Only the home partition has a plan's stub, in a compressed RocksDB database beside the index, which the sweep then does not have to rewrite. The engine never reads it, so no verdict depends on it.
+A store writes the stubs before it sets its base, when no replacement can follow, so a reader that misses a plan finds its stub. The change's reference tells an archive with stubs from one of 0.2.0.
 
 ## Replicas remove at different moments
 

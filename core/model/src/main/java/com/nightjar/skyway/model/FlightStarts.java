@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,12 @@ public final class FlightStarts {
   /** The search for one flight. */
   private static final class Search {
     final String operator;
+    final boolean countsStatedStarts;
     long startNanos;
     int targetCount;
 
-    Search(String operator, long startNanos) {
+    Search(String operator, boolean countsStatedStarts, long startNanos) {
+      this.countsStatedStarts = countsStatedStarts;
       this.operator = operator;
       this.startNanos = startNanos;
     }
@@ -41,9 +44,20 @@ public final class FlightStarts {
   }
 
   public void addFlight(PlanId id, Plan plan, long filedMicros) {
-    Long startNanos = plan.findFlightStartNanos();
+    addFlight(id, plan, filedMicros, null);
+  }
+
+  /**
+   * {@code verifiedStartNanos}, the start of the flight's other parts, overrides every stated one.
+   */
+  public void addFlight(PlanId id, Plan plan, long filedMicros, @Nullable Long verifiedStartNanos) {
+    Long startNanos = findPlanStartNanos(plan, verifiedStartNanos == null);
     if (startNanos != null) {
-      Search search = new Search(plan.operator(), startNanos);
+      Search search =
+          new Search(
+              plan.operator(),
+              verifiedStartNanos == null,
+              Math.min(startNanos, Objects.requireNonNullElse(verifiedStartNanos, startNanos)));
       searchById.put(id, search);
       enqueueTargets(search, plan, filedMicros);
     }
@@ -61,13 +75,13 @@ public final class FlightStarts {
   public void addTarget(Plan plan, long filedMicros) {
     Target target = unreadTargets.removeFirst();
     Search search = target.search();
-    Long startNanos = plan.findFlightStartNanos();
+    Long startNanos = findPlanStartNanos(plan, search.countsStatedStarts);
     if (startNanos == null || !plan.operator().equals(search.operator)) {
       return;
     }
     // An amendment of a later part does not move the first part of its flight.
     if (startNanos <= target.replacedNanos()
-        || plan.options().annotations().flightStartNanos() != null) {
+        || (search.countsStatedStarts && plan.options().annotations().flightStartNanos() != null)) {
       search.startNanos = Math.min(search.startNanos, startNanos);
     }
     enqueueTargets(search, plan, filedMicros);
@@ -96,5 +110,10 @@ public final class FlightStarts {
     } else {
       plan.replaces().forEach(id -> unreadTargets.add(new Target(search, id, filedNanos)));
     }
+  }
+
+  private static @Nullable Long findPlanStartNanos(Plan plan, boolean countsStatedStart) {
+    return (countsStatedStart ? plan : plan.withAnnotations(PlanAnnotations.NONE))
+        .findFlightStartNanos();
   }
 }

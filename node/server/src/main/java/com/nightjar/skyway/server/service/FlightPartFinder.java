@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
 import java.util.ArrayDeque;
@@ -30,12 +31,19 @@ final class FlightPartFinder {
    * {@code activePlan} and {@code denial} are both null if the part's operator has cancelled it.
    *
    * @param planIds the saved plans of the part
+   * @param firstPosition that of the first of them
+   * @param lastPosition that of the last of them, which for a withdrawn part is the withdrawal
+   * @param startNanos when the part started or will start, or {@link Long#MAX_VALUE} if it never
+   *     does
    */
   record Result(
       List<PlanId> planIds,
       @Nullable DecidedPlan activePlan,
       ClearanceAnswer.@Nullable Denial denial,
-      long through) {}
+      long through,
+      long firstPosition,
+      long lastPosition,
+      long startNanos) {}
 
   private final ReplicaCalls replica;
   private final RequestContext context;
@@ -51,6 +59,10 @@ final class FlightPartFinder {
   private ClearanceAnswer.@Nullable Denial denial;
   private long through;
   private int readCount;
+  private long firstPosition;
+  private long lastPosition;
+  private long startNanos = Long.MAX_VALUE;
+  private long replacedStartNanos = Long.MAX_VALUE;
 
   FlightPartFinder(
       ReplicaCalls replica, RequestContext context, Airspace airspace, String operator) {
@@ -63,7 +75,9 @@ final class FlightPartFinder {
   CompletableFuture<Result> findPart(PlanId partId) {
     unreadIds.add(partId);
     return Futures.repeatStep(this::readNextPlan)
-        .thenApply(_ -> new Result(planIds, activePlan, denial, through));
+        .thenApply(_ ->
+            new Result(
+                planIds, activePlan, denial, through, firstPosition, lastPosition, startNanos));
   }
 
   private CompletableFuture<Boolean> readNextPlan() {
@@ -88,7 +102,12 @@ final class FlightPartFinder {
     if (decided == null) {
       return ClearanceAnswer.Denial.NOT_ADMITTED;
     }
+    firstPosition = planIds.isEmpty() ? decided.position() : firstPosition;
+    lastPosition = decided.position();
     planIds.add(decided.getId());
+    if (replacedStartNanos <= TimeUnit.MICROSECONDS.toNanos(decided.getFiledMicros())) {
+      startNanos = Math.min(startNanos, replacedStartNanos);
+    }
     Plan plan = decided.plan().decodePlan();
     if (replacedPlan != null && PreemptionPlans.withdrawsTarget(plan, replacedPlan)) {
       boolean hasEnded =
@@ -106,12 +125,14 @@ final class FlightPartFinder {
       return ClearanceAnswer.Denial.NOT_ADMITTED;
     }
     unreadIds.clear();
-    if (!plan.reservations().isEmpty()) {
+    if (plan.findFlightWindow() instanceof Window window) {
       if (state.replacedBy() instanceof PlanId replacementId) {
         replacedPlan = decided.plan();
+        replacedStartNanos = window.startNanos();
         unreadIds.add(replacementId);
       } else {
         activePlan = decided;
+        startNanos = Math.min(startNanos, window.startNanos());
       }
     }
     return null;

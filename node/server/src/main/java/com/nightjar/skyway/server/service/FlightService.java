@@ -13,8 +13,8 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanValidator;
@@ -23,15 +23,11 @@ import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class FlightService {
   public static final long DEFAULT_MAX_DELAY_SECONDS = 1800;
 
-  private static final int MAX_CONCURRENT_PART_COUNT = 16;
-
   /** A client may assume after a minute that a flight which it cannot find was not filed. */
   private static final long MAX_CONVERSION_WAIT_MILLIS = 30_000;
-
-  private record PartClearance(boolean isRequested, boolean isSaved, ClearanceAnswer answer) {}
 
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
@@ -169,88 +161,28 @@ public final class FlightService {
                 throw new RequestException(ErrorCode.NOT_FOUND, "no decided plan has id " + id);
               }
               context.caller().authorizeReading(decided);
-              Plan flight = decided.plan().decodePlan();
-              return confirmPlan(context, decided, flight)
-                  .thenCompose(answer -> confirmOtherParts(context, flight, answer));
+              return confirmPlan(context, decided)
+                  .thenCompose(answer -> confirmOtherParts(context, decided, answer));
             });
     return RemovedPlans.reportRemoval(replica, context, id, clearance);
   }
 
   /** Yields {@code answer}, unless it is a clearance that another part of {@code flight} denies. */
   private CompletableFuture<ClearanceAnswer> confirmOtherParts(
-      RequestContext context, Plan flight, ClearanceAnswer answer) {
-    List<PlanId> partIds = FlightParts.listPartIds(answer.id(), flight);
-    if (!answer.cleared() || partIds.isEmpty()) {
+      RequestContext context, DecidedPlan flight, ClearanceAnswer answer) {
+    if (!answer.cleared()) {
       return CompletableFuture.completedFuture(answer);
     }
-    boolean hasStarted =
-        Objects.requireNonNull(flight.findFlightStartNanos()) <= replica.getTimeNanos();
-    List<CompletableFuture<PartClearance>> parts = new ArrayList<>();
-    return Futures.visitAll(
-            partIds.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_PART_COUNT)).iterator(),
-            batch -> {
-              batch.forEach(id -> parts.add(confirmPart(context, id, flight.operator(), answer)));
-              return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-                  .thenApply(_ -> findDenial(parts, hasStarted).isEmpty());
-            })
-        .thenApply(_ ->
-            findDenial(parts, hasStarted)
-                .map(part ->
-                    new ClearanceAnswer(
-                        answer.id(),
-                        false,
-                        part.denial(),
-                        null,
-                        null,
-                        part.closed(),
-                        part.appliedSet()))
-                .orElse(answer));
-  }
-
-  /**
-   * The leading parts of a started flight may be archived, or have ended before it was filed. A
-   * plan that is none of the parts that it names was edited after they were linked.
-   */
-  private static Optional<ClearanceAnswer> findDenial(
-      List<CompletableFuture<PartClearance>> parts, boolean hasStarted) {
-    if (parts.stream().noneMatch(part -> part.resultNow().isRequested())) {
-      return Optional.empty();
-    }
-    return parts.stream()
-        .map(CompletableFuture::resultNow)
-        .dropWhile(part -> hasStarted && !part.isSaved())
-        .map(PartClearance::answer)
-        .filter(part -> !part.cleared() && part.denial() != ClearanceAnswer.Denial.ENDED)
-        .findFirst();
-  }
-
-  private CompletableFuture<PartClearance> confirmPart(
-      RequestContext context, PlanId partId, String operator, ClearanceAnswer ownAnswer) {
-    return new FlightPartFinder(replica, context, airspace.get(), operator)
-        .findPart(partId)
-        .thenCompose(part -> {
-          DecidedPlan active = part.activePlan();
-          CompletableFuture<ClearanceAnswer> answer =
-              active != null && !active.getId().equals(ownAnswer.id())
-                  ? confirmPlan(context, active, active.plan().decodePlan())
-                  : CompletableFuture.completedFuture(
-                      new ClearanceAnswer(
-                          partId,
-                          part.denial() == null,
-                          part.denial(),
-                          null,
-                          null,
-                          List.of(),
-                          AppliedSet.of(part.through())));
-          replica.flushRequests();
-          return answer.thenApply(clearance ->
-              new PartClearance(
-                  part.planIds().contains(ownAnswer.id()), !part.planIds().isEmpty(), clearance));
-        });
+    SplitFlightFinder finder =
+        new SplitFlightFinder(
+            replica, context, airspace.get(), PlanCodec.decodeOperator(flight.plan().content()));
+    return new SplitClearance(replica, finder, part -> confirmPlan(context, part), answer)
+        .confirmParts(flight);
   }
 
   private CompletableFuture<ClearanceAnswer> confirmPlan(
-      RequestContext context, DecidedPlan decided, Plan flight) {
+      RequestContext context, DecidedPlan decided) {
+    Plan flight = decided.plan().decodePlan();
     PlanId id = decided.getId();
     ReadBound latest = context.withConsistency(Consistency.LATEST).getBound();
     Window window = flight.findFlightWindow();

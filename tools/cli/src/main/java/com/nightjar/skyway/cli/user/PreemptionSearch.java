@@ -102,7 +102,11 @@ final class PreemptionSearch {
           && !member.isEmergency()
           && !rejectedIds.contains(id)) {
         SavedFlights.Flight flight =
-            savedFlights.findFlight(id, member, Objects.requireNonNull(saved.filedAt()));
+            savedFlights.findFlight(
+                id,
+                member,
+                Objects.requireNonNull(saved.filedAt()),
+                emergencyParts.getFirst().operator());
         if (!flight.hasStarted()) {
           flights.add(removeRejectedIds(flight.activeIds()));
           return true;

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class SavedFlights {
   private static final int MAX_CONCURRENT_READ_COUNT = 32;
 
-  /** The active plans of one flight, and whether it has started by this machine's clock. */
+  /** The active plans of one flight, and whether it has started. */
   record Flight(List<PlanId> activeIds, boolean hasStarted) {}
 
   private record Label(String operator, String reference) {}
@@ -77,27 +77,46 @@ final class SavedFlights {
     return null;
   }
 
-  /** Returns the flight of each of the active {@code plans}, in their order. */
-  List<Flight> findFlights(List<ListedPlan> plans) {
+  /**
+   * Returns the flight of each of the active {@code plans}, in their order, for a withdrawal by
+   * {@code filer}.
+   */
+  List<Flight> findFlights(List<ListedPlan> plans, String filer) {
     splitFlightsByLabel.clear();
     return plans.stream()
         .gather(
             Gatherers.mapConcurrent(
                 MAX_CONCURRENT_READ_COUNT,
-                listed -> findFlight(listed.id(), getPlan(listed), listed.filedAt())))
+                listed -> findFlight(listed.id(), getPlan(listed), listed.filedAt(), filer)))
         .toList();
   }
 
-  Flight findFlight(PlanId id, Plan plan, Instant filedAt) {
+  Flight findFlight(PlanId id, Plan plan, Instant filedAt, String filer) {
     if (plan.reservations().isEmpty()) {
       return new Flight(List.of(id), false);
     }
-    if (hasStarted(id, plan, filedAt)) {
+    if (hasStarted(id, plan, filedAt)
+        || (hasStarted(id, plan, filedAt, /* countsStatedStart= */ true)
+            && !isWithdrawable(id, filer))) {
       return new Flight(List.of(id), true);
     }
     return splitFlightsByLabel
         .computeIfAbsent(new Label(plan.operator(), plan.reference()), this::findSplitFlights)
         .getOrDefault(id, new Flight(List.of(id), false));
+  }
+
+  /** Lets a node verify a stated {@code flight_start}, which holds if it cannot. */
+  private boolean isWithdrawable(PlanId id, String filer) {
+    try {
+      var _ =
+          client.checkPlan(
+              CancelCommand.createCancellation(filer, "start check", List.of(id))
+                  .withOptions(Withdrawals.UNLESS_STARTED));
+      return true;
+    } catch (RequestException error) {
+      requireCode(error, ErrorCode.INVALID_REQUEST, ErrorCode.FORBIDDEN, ErrorCode.UNAVAILABLE);
+      return false;
+    }
   }
 
   /**
@@ -263,10 +282,18 @@ final class SavedFlights {
     return Objects.requireNonNull(getPlan(flight).findFlightWindow());
   }
 
-  /** A flight counts as started if no node can read one of its earlier plans. */
   private boolean hasStarted(PlanId id, Plan plan, Instant filedAt) {
+    return hasStarted(id, plan, filedAt, /* countsStatedStart= */ false);
+  }
+
+  /** A flight counts as started if no node can read one of its earlier plans. */
+  private boolean hasStarted(PlanId id, Plan plan, Instant filedAt, boolean countsStatedStart) {
     FlightStarts starts = new FlightStarts(getUnixNanos(client.readServiceTime()));
-    starts.addFlight(id, plan, ChronoUnit.MICROS.between(Instant.EPOCH, filedAt));
+    starts.addFlight(
+        id,
+        plan,
+        ChronoUnit.MICROS.between(Instant.EPOCH, filedAt),
+        countsStatedStart ? null : Long.MAX_VALUE);
     while (starts.findNextTarget() instanceof PlanId targetId) {
       PlanAnswer target;
       try {

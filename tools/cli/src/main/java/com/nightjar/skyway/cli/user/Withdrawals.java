@@ -88,7 +88,7 @@ final class Withdrawals {
   private Set<List<PlanId>> selectUnstartedFlights(List<ListedPlan> plans) {
     List<ListedPlan> newPlans =
         plans.stream().filter(plan -> !states.containsKey(plan.id())).toList();
-    List<SavedFlights.Flight> flights = savedFlights.findFlights(newPlans);
+    List<SavedFlights.Flight> flights = savedFlights.findFlights(newPlans, operator);
     Set<List<PlanId>> unstarted = new LinkedHashSet<>();
     for (int index = 0; index < flights.size(); index++) {
       if (flights.get(index).hasStarted()) {

@@ -11,6 +11,7 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Noise;
@@ -23,9 +24,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -333,7 +336,7 @@ class SplitFlightClusterTest {
   }
 
   @Test
-  void clearanceIgnoresPartsOfEditedPlan() {
+  void clearanceFindsPartsOfEditedPlan() {
     List<Plan> parts =
         FlightParts.linkParts(createParts(45, 1800, 2, false), authority.getAirspace());
     PlanId earlier = clients.submitPlan(createParts(45, 600, 1, false).getFirst()).id();
@@ -343,8 +346,114 @@ class SplitFlightClusterTest {
         clients
             .submitPlan(first.withEffects(first.reservations(), List.of(), List.of(earlier)))
             .id();
+    assertThat(authority.confirmClearance(id).denial())
+        .isEqualTo(ClearanceAnswer.Denial.NOT_ADMITTED);
+
+    clients.submitPlan(parts.getLast());
 
     assertThat(authority.confirmClearance(id).cleared()).isTrue();
+  }
+
+  @Test
+  void partIsNotClearedWithoutFirstPartThatHasNotEnded() {
+    Plan last =
+        FlightParts.linkParts(createParts(57, -60, 2, false), authority.getAirspace()).getLast();
+    clients.submitPlan(last);
+
+    assertThat(findDenial(last)).isEqualTo(ClearanceAnswer.Denial.NOT_ADMITTED);
+  }
+
+  @Test
+  void clearanceCoversPartsOfExtension() throws IOException {
+    List<Plan> parts = createParts(47, 1800, 3, false);
+    assertThat(runSubmit(parts.subList(0, 2)).exitCode()).isZero();
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    assertThat(findDenial(parts.getFirst())).isNull();
+
+    freezeLastSlot(parts.getLast());
+
+    assertThat(findDenial(parts.getFirst())).isEqualTo(ClearanceAnswer.Denial.CLOSED);
+  }
+
+  @Test
+  void clearanceCoversPartsOfReroute() throws IOException {
+    List<Plan> oldParts = createParts(48, 1800, 2, false);
+    assertThat(runSubmit(oldParts).exitCode()).isZero();
+    List<Plan> parts =
+        new ArrayList<>(
+            FlightParts.linkParts(createParts(48, 2400, 3, false), authority.getAirspace()));
+    for (int index = 0; index < oldParts.size(); index++) {
+      Plan part = parts.get(index);
+      parts.set(
+          index,
+          part.withEffects(
+              part.reservations(),
+              List.of(),
+              List.of(authority.computePlanId(oldParts.get(index)))));
+    }
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    assertThat(parts).allMatch(part -> findDenial(part) == null);
+
+    freezeLastSlot(parts.get(1));
+
+    assertThat(parts).allMatch(part -> findDenial(part) == ClearanceAnswer.Denial.CLOSED);
+  }
+
+  @Test
+  void clearanceCoversUnlinkedPartsAndNoOtherFlightWithTheirReference() {
+    List<Plan> parts = createUnlinkedParts(49, 1800);
+    List<Plan> laterFlight = createUnlinkedParts(49, 86_400);
+    Stream.concat(parts.stream(), laterFlight.stream()).forEach(clients::submitPlan);
+    assertThat(parts).allMatch(part -> findDenial(part) == null);
+
+    freezeLastSlot(parts.get(1));
+
+    assertThat(parts).allMatch(part -> findDenial(part) == ClearanceAnswer.Denial.CLOSED);
+    assertThat(laterFlight).allMatch(part -> findDenial(part) == null);
+    clients.cancelPlan(authority.computePlanId(laterFlight.getLast()));
+    assertThat(findDenial(laterFlight.getFirst())).isEqualTo(ClearanceAnswer.Denial.REPLACED);
+  }
+
+  @Test
+  void unlinkedFlightWithExcludedPartIsNotCleared() {
+    List<Plan> parts = createUnlinkedParts(50, 1800);
+    clients.submitPlan(createObstacle(parts.getLast(), false));
+    parts.forEach(clients.getClient(parts.getFirst().operator())::submitPlan);
+
+    assertThat(findDenial(parts.getFirst())).isEqualTo(ClearanceAnswer.Denial.NOT_ADMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharedPartIsClearedOnceAnotherRouteIsWhole(boolean isWithdrawn) throws IOException {
+    List<Plan> parts = createParts(isWithdrawn ? 51 : 52, 1800, 2, false);
+    if (isWithdrawn) {
+      runSubmit(parts);
+      clients.cancelPlan(authority.computePlanId(parts.getLast()));
+    } else {
+      refusePart(parts, 1, ErrorCode.UNAVAILABLE);
+    }
+    assertThat(findDenial(parts.getFirst())).isNotNull();
+
+    assertThat(runSubmit(List.of(parts.getFirst(), shortenPart(parts.getLast()))).exitCode())
+        .isZero();
+
+    assertThat(findDenial(parts.getFirst())).isNull();
+  }
+
+  @Test
+  void clearanceOfAmendmentWithoutLinksCoversOtherParts() throws IOException {
+    List<Plan> parts = createParts(53, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    Plan first = parts.getFirst();
+    Plan amendment =
+        first.withEffects(
+            shortenPart(first).reservations(), List.of(), List.of(authority.computePlanId(first)));
+    clients.submitPlan(amendment);
+
+    freezeLastSlot(parts.getLast());
+
+    assertThat(findDenial(amendment)).isEqualTo(ClearanceAnswer.Denial.CLOSED);
   }
 
   @Test
@@ -604,6 +713,36 @@ class SplitFlightClusterTest {
         Noise.UNSTATED,
         isEmergency,
         List.of(triple),
+        List.of(),
+        List.of());
+  }
+
+  private static ClearanceAnswer.@Nullable Denial findDenial(Plan part) {
+    return authority.confirmClearance(authority.computePlanId(part)).denial();
+  }
+
+  private static void freezeLastSlot(Plan part) {
+    Reservation triple = createObstacle(part, false).reservations().getFirst();
+    Constraint freeze =
+        new Constraint.Freeze(
+            new Constraint.Terms(triple.window(), null, "fire"),
+            triple.cells(),
+            Constraint.Freeze.ALL_LAYERS);
+    clients.submitPlan(
+        createObstacle(part, false).withEffects(List.of(), List.of(freeze), List.of()));
+  }
+
+  /** Returns two full parts and a short one, as 0.2.0 imports them. */
+  private static List<Plan> createUnlinkedParts(int latitude, long startOffsetSeconds) {
+    List<Plan> parts = createParts(latitude, startOffsetSeconds, 3, false);
+    return List.of(parts.get(0), parts.get(1), shortenPart(parts.get(2)));
+  }
+
+  private static Plan shortenPart(Plan part) {
+    long startSeconds = part.findFlightWindow().getStartSeconds();
+    return part.withEffects(
+        Amendments.clipReservations(
+            part.reservations(), Window.ofSeconds(startSeconds, startSeconds + 120)),
         List.of(),
         List.of());
   }

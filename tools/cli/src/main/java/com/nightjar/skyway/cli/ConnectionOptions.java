@@ -132,6 +132,10 @@ public final class ConnectionOptions {
     return ClusterDirectory.open(clusterDirectory);
   }
 
+  public Path getSessionFile() {
+    return sessionFile;
+  }
+
   public ClientConfig createConfig() throws IOException {
     UsageException.requireRange("--timeout-s", timeoutSeconds, 1, 3600);
     Path certificate = caCertificate;

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -82,6 +83,8 @@ public final class AmendCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
   @Mixin private Output output;
 
+  private @Nullable Plan routePlan;
+
   @Override
   public Integer call() throws IOException {
     if ((exitPoint == null) != (exitAltitudeMeters == null)
@@ -89,23 +92,87 @@ public final class AmendCommand implements Callable<Integer> {
       throw new UsageException("an exit needs --exit-at, --exit-altitude-m and --route together");
     }
     try (SkywayClient client = connection.openClient()) {
-      List<PlanAnswer> plans = selector.readPlans(client, connection);
-      Plan saved = plans.size() == 1 ? findSavedAmendment(client, plans.getFirst()) : null;
-      return ChangeSubmitter.submitChange(
-          client,
-          saved != null ? saved : createAmendment(PlanSelector.selectActiveFlight(plans), client),
-          output);
+      if (change.routeFile != null) {
+        routePlan = PlanFileReader.readOnePlan(change.routeFile, client.getAirspace());
+      }
+      UndecidedRunFile runFile =
+          new UndecidedRunFile(connection.getSessionFile(), formatOptions(client));
+      int exitCode = amendFlight(client, runFile);
+      if (exitCode != Output.EXIT_UNDECIDED) {
+        runFile.deleteRun();
+      }
+      return exitCode;
     }
   }
 
-  /** Returns the replacement of {@code flight} if it is the requested change. */
-  private @Nullable Plan findSavedAmendment(SkywayClient client, PlanAnswer flight)
-      throws IOException {
+  private int amendFlight(SkywayClient client, UndecidedRunFile runFile) throws IOException {
+    List<PlanAnswer> plans = selector.readPlans(client, connection);
+    Instant now = client.readServiceTime();
+    UndecidedRunFile.Run earlierRun = runFile.findRun(now);
+    for (PlanAnswer plan : plans) {
+      if (earlierRun != null
+          && plan.id().equals(earlierRun.flightId())
+          && findSavedAmendment(client, plan, earlierRun.time()) instanceof Plan saved) {
+        output.printWarning("the run at %s has filed this change".formatted(earlierRun.time()));
+        return ChangeSubmitter.submitChange(client, saved, output);
+      }
+    }
+    if (findRepeatableTarget(plans) instanceof PlanAnswer target
+        && findSavedAmendment(client, target, now) instanceof Plan saved) {
+      return ChangeSubmitter.submitChange(client, saved, output);
+    }
+    PlanAnswer flight = PlanSelector.selectActiveFlight(plans);
+    int exitCode =
+        ChangeSubmitter.submitChange(client, createAmendment(flight, client, now), output);
+    if (exitCode == Output.EXIT_UNDECIDED) {
+      try {
+        runFile.writeRun(new UndecidedRunFile.Run(flight.id(), now));
+      } catch (IOException error) {
+        output.printWarning(
+            "this run is not recorded (%s), so repeat it with the id %s"
+                .formatted(error, flight.id()));
+      }
+    }
+    return exitCode;
+  }
+
+  private String formatOptions(SkywayClient client) {
+    return Arrays.asList(
+            selector.formatArguments(connection),
+            change.shiftSeconds,
+            change.releaseTime == null ? null : change.releaseTime.resolveTime(Instant.EPOCH),
+            routePlan == null ? null : client.computePlanId(routePlan),
+            exitPoint,
+            exitAltitudeMeters,
+            newReference)
+        .toString();
+  }
+
+  /**
+   * Returns the flight whose replacement may be the requested change. By reference, a second shift
+   * or exit is a further change.
+   */
+  private @Nullable PlanAnswer findRepeatableTarget(List<PlanAnswer> plans) {
+    if (plans.size() > 1 && (change.shiftSeconds != null || exitPoint != null)) {
+      return null;
+    }
+    return plans.reversed().stream()
+        .filter(plan -> plan.replacedBy() != null)
+        .findFirst()
+        .filter(target ->
+            plans.stream()
+                .filter(PlanSelector::isActiveFlight)
+                .allMatch(active -> active.id().equals(target.replacedBy())))
+        .orElse(null);
+  }
+
+  /** Returns the replacement of {@code flight} if it is the change as requested at {@code time}. */
+  private @Nullable Plan findSavedAmendment(SkywayClient client, PlanAnswer flight, Instant time) {
     if (flight.replacedBy() == null
         || Objects.requireNonNull(flight.plan()).reservations().isEmpty()) {
       return null;
     }
-    Plan amendment = createAmendment(flight, client);
+    Plan amendment = createAmendment(flight, client, time);
     Window remainder =
         Window.createOpenEnded(Instant.EPOCH.until(client.readServiceTime()).toNanos());
     Plan saved;
@@ -143,11 +210,10 @@ public final class AmendCommand implements Callable<Integer> {
         .id();
   }
 
-  private Plan createAmendment(PlanAnswer answer, SkywayClient client) throws IOException {
+  private Plan createAmendment(PlanAnswer answer, SkywayClient client, Instant now) {
     Airspace airspace = client.getAirspace();
     Plan flight = Objects.requireNonNull(answer.plan());
     String reference = Objects.requireNonNullElse(newReference, flight.reference());
-    Instant now = client.readServiceTime();
     Amendments amendments = new Amendments(answer.id(), flight, now, airspace);
     if (change.shiftSeconds != null) {
       return amendments.shiftFlight(reference, Duration.ofSeconds(change.shiftSeconds));
@@ -155,9 +221,7 @@ public final class AmendCommand implements Callable<Integer> {
     if (change.releaseTime != null) {
       return amendments.releaseRemainder(reference, change.releaseTime.resolveTime(now));
     }
-    List<Reservation> route =
-        PlanFileReader.readOnePlan(Objects.requireNonNull(change.routeFile), airspace)
-            .reservations();
+    List<Reservation> route = Objects.requireNonNull(routePlan).reservations();
     if (Amendments.clipReservations(
             route, Window.ofSeconds(now.getEpochSecond(), Window.OPEN_END_SECONDS))
         .isEmpty()) {

@@ -104,12 +104,15 @@ public final class CloseAreaCommand implements Callable<Integer> {
       List<PlanId> freezes = closure.freezeArea(reason);
       try {
         List<ListedPlan> plans = closure.listActivePlans();
+        List<Flight> flights = processFlights(closure, plans);
+        List<PlanId> cancelledIds =
+            new RepeatedFreezes(client, times).cancelEarlierFreezes(plans, freezes);
         List<Freeze> otherFreezes =
             plans.stream()
+                .filter(plan -> !cancelledIds.contains(plan.id()))
                 .filter(plan -> closure.freezesArea(plan) && !freezes.contains(plan.id()))
                 .map(plan -> new Freeze(plan.id(), plan.operator(), plan.reference()))
                 .toList();
-        List<Flight> flights = processFlights(closure, plans);
         printReport(
             new Report(
                 cells.size(), times.getStart(), times.getEnd(), freezes, otherFreezes, flights));

@@ -6,10 +6,15 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Contingencies;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,14 +54,32 @@ public final class DeclareCommand implements Callable<Integer> {
               terms,
               area.coverArea(client.getAirspace(), times, output),
               Constraint.Freeze.ALL_LAYERS);
-      return ChangeSubmitter.submitChange(
-          client,
+      Plan declaration =
           Contingencies.createDeclaration(
               flight.operator(),
               PlanSplitter.appendSuffix(flight.reference(), " (contingency)"),
               answer.id(),
-              freeze),
-          output);
+              freeze);
+      int exitCode = ChangeSubmitter.submitChange(client, declaration, output);
+      if (exitCode == CommandLine.ExitCode.OK) {
+        cancelEarlierDeclarations(client, client.computePlanId(declaration), freeze);
+      }
+      return exitCode;
+    }
+  }
+
+  /** The declaration is saved, so no failure is a refusal. */
+  private void cancelEarlierDeclarations(SkywayClient client, PlanId id, Constraint.Freeze freeze) {
+    try {
+      var _ =
+          new RepeatedFreezes(client, times)
+              .cancelEarlierFreezes(
+                  client.listActivePlans(freeze.cells(), freeze.window()), List.of(id));
+    } catch (RequestException error) {
+      throw new RequestException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "declaration %s is active, and that of an earlier run may be too: %s"
+              .formatted(id, String.valueOf(error.getMessage())));
     }
   }
 }

@@ -10,6 +10,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,12 @@ final class PlanSelector {
       description = "The operator of --reference. Default: the token's subject.")
   private @Nullable String operator;
 
+  String formatArguments(ConnectionOptions connection) {
+    return Arrays.asList(
+            ids, reference, operator != null ? operator : connection.findTokenSubject())
+        .toString();
+  }
+
   boolean isByReference() {
     return reference != null;
   }
@@ -42,14 +49,14 @@ final class PlanSelector {
     return selectActiveFlight(readPlans(client, connection));
   }
 
+  static boolean isActiveFlight(PlanAnswer answer) {
+    return answer.status() == PlanStatus.ADMITTED
+        && answer.replacedBy() == null
+        && !Objects.requireNonNull(answer.plan()).reservations().isEmpty();
+  }
+
   static PlanAnswer selectActiveFlight(List<PlanAnswer> plans) {
-    List<PlanAnswer> flights =
-        plans.stream()
-            .filter(answer ->
-                answer.status() == PlanStatus.ADMITTED
-                    && answer.replacedBy() == null
-                    && !Objects.requireNonNull(answer.plan()).reservations().isEmpty())
-            .toList();
+    List<PlanAnswer> flights = plans.stream().filter(PlanSelector::isActiveFlight).toList();
     if (flights.size() != 1) {
       PlanId current = plans.getLast().current();
       throw RequestException.createInvalid(

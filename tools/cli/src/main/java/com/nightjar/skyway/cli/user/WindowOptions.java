@@ -6,6 +6,8 @@ import com.nightjar.skyway.model.Window;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -48,7 +50,7 @@ final class WindowOptions {
   }
 
   Instant getEnd() {
-    return end == null ? getStart().plus(defaultDuration) : end.resolveTime(now);
+    return resolveEnd(now);
   }
 
   Window createWindow() {
@@ -59,6 +61,22 @@ final class WindowOptions {
     return new Window(
         ChronoUnit.NANOS.between(Instant.EPOCH, getStart()),
         ChronoUnit.NANOS.between(Instant.EPOCH, getEnd()));
+  }
+
+  /** Returns whether these options gave {@code window} at an earlier time. */
+  boolean matchesEarlierRun(Window window) {
+    Instant earlierStart = Instant.EPOCH.plusNanos(window.startNanos());
+    Instant earlierEnd = Instant.EPOCH.plusNanos(window.endNanos());
+    Duration age =
+        Collections.max(List.of(earlierStart.until(getStart()), earlierEnd.until(getEnd())));
+    Instant earlierNow = now.minus(age);
+    return age.isPositive()
+        && start.resolveTime(earlierNow).equals(earlierStart)
+        && resolveEnd(earlierNow).equals(earlierEnd);
+  }
+
+  private Instant resolveEnd(Instant time) {
+    return end == null ? start.resolveTime(time).plus(defaultDuration) : end.resolveTime(time);
   }
 
   String formatWindow() {

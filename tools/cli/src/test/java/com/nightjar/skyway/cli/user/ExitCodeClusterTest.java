@@ -7,10 +7,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exit codes after wrong usage, lost answers and repetitions. Each test has its own latitude. */
@@ -121,6 +125,62 @@ class ExitCodeClusterTest {
     assertThat(cluster.runAs("amender", "amend", id, "--shift-s=60")).isEqualTo(first);
     assertThat(cluster.runAs("amender", "amend", id, "--shift-s=120").exitCode()).isOne();
     assertThat(clients.getClient("amender").findPlans("amender", "a")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"42, --shift-s=60", "43, --release-after=+5m"})
+  void amendmentByReferenceIsFiledOnceAfterUnknownOutcome(int latitude, String change)
+      throws Exception {
+    Plan flight = createAirborneFlight(latitude);
+    clients.submitPlan(flight);
+    String[] command = {"amend", "--reference=a", "--operator=" + flight.operator(), change};
+    runWithLostAnswer(flight.operator(), command);
+    SubmissionProxy proxy = clients.createProxy(flight.operator(), _ -> {});
+
+    assertThat(proxy.runCommand(command).exitCode()).isZero();
+
+    assertThat(clients.getClient(flight.operator()).findPlans(flight.operator(), "a")).hasSize(2);
+    assertThat(proxy.runCommand("amend", command[1], command[2], "--shift-s=60").exitCode())
+        .isZero();
+    assertThat(clients.getClient(flight.operator()).findPlans(flight.operator(), "a")).hasSize(3);
+  }
+
+  @Test
+  void repeatedReleaseByReferenceReportsTheSavedOne() throws IOException {
+    Plan flight = createAirborneFlight(44);
+    clients.submitPlan(flight);
+    String[] command = {
+      "amend", "--reference=a", "--release-after=" + Instant.now().plusSeconds(600)
+    };
+
+    CommandResult first = cluster.runAs(flight.operator(), command);
+
+    assertThat(first.exitCode()).isZero();
+    assertThat(cluster.runAs(flight.operator(), command)).isEqualTo(first);
+  }
+
+  @Test
+  void repeatedDeclarationLeavesOneFreeze() throws Exception {
+    Plan flight = createAirborneFlight(45);
+    String[] command = {"declare", clients.submitPlan(flight).id().toString(), "--at=45,-100"};
+    runWithLostAnswer(flight.operator(), command);
+
+    assertThat(cluster.runAs(flight.operator(), command).exitCode()).isZero();
+
+    assertThat(clients.listActiveIds(flight.withReference("a (contingency)"))).hasSize(1);
+  }
+
+  @Test
+  void repeatedClosureLeavesOneFreezeAndKeepsOtherClosures() throws Exception {
+    Plan label = SecureCluster.createFlight("authority", "fire", 46, 1, false);
+    cluster.runAs("authority", "close-area", "--at=46,-100", "--reference=fire", "--end=+1h");
+    PlanId otherId = clients.listActiveIds(label).getFirst();
+    String[] command = {"close-area", "--at=46,-100", "--reference=fire", "--end=+2h"};
+    runWithLostAnswer("authority", command);
+
+    assertThat(cluster.runAs("authority", command).exitCode()).isZero();
+
+    assertThat(clients.listActiveIds(label)).hasSize(2).contains(otherId);
   }
 
   @Test
@@ -225,5 +285,29 @@ class ExitCodeClusterTest {
             flight.reservations().getFirst().cells(),
             window)
         .listActivePlans().stream().map(ListedPlan::id).toList();
+  }
+
+  /** Returns in a later second, so that a relative time has another value in the next run. */
+  private static void runWithLostAnswer(String operator, String... command) throws Exception {
+    SubmissionProxy proxy =
+        clients.createProxy(
+            operator,
+            plan -> {
+              clients.submitPlan(plan);
+              throw SubmissionProxy.createFailure(ErrorCode.OUTCOME_UNKNOWN);
+            });
+    assertThat(proxy.runCommand(command).exitCode()).isEqualTo(Output.EXIT_UNDECIDED);
+    Thread.sleep(Duration.ofMillis(1500));
+  }
+
+  private static Plan createAirborneFlight(int latitude) {
+    long nowSeconds = Instant.now().getEpochSecond();
+    Reservation reservation =
+        new Reservation(
+            CellSet.of(Cells.H3.latLngToCell(latitude, -100, 9)),
+            1,
+            Window.ofSeconds(nowSeconds - 60, nowSeconds + 1800));
+    return SecureCluster.createFlight("operator-" + latitude, "a", latitude, 1, false)
+        .withEffects(List.of(reservation), List.of(), List.of());
   }
 }

@@ -291,9 +291,16 @@ class UserCommandsTest {
             .getFirst();
     assertThat(report.findValuesAsText("state"))
         .containsExactly("withdrawn", "emergency", "emergency");
-    // The second run's freezes are new unless both runs started in the same second.
-    assertThat(report.path("freezes").toString() + report.path("other_freezes"))
-        .contains(firstFreeze);
+    // The second run's freezes replace the first's, unless both runs started in the same second.
+    assertThat(report.path("other_freezes")).isEmpty();
+    assertThat(
+            cluster
+                .runAs("authority", "status", firstFreeze, "--json")
+                .parseLines()
+                .getFirst()
+                .path("active")
+                .asBoolean())
+        .isEqualTo(report.path("freezes").toString().contains(firstFreeze));
     assertThat(cluster.runAs("authority", "close-area", "--at", "36,-100", "--end", "+1h").output())
         .contains("also frozen");
     assertThat(cluster.runAs("authority", "occupancy", "--plans", "--at", "36,-100").output())

@@ -1,0 +1,80 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Window;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Cancels the freezes of earlier runs of a command. With a relative time each run files other
+ * plans, and a run whose outcome is unknown has not reported its own.
+ */
+final class RepeatedFreezes {
+  private final SkywayClient client;
+  private final WindowOptions times;
+
+  RepeatedFreezes(SkywayClient client, WindowOptions times) {
+    this.client = client;
+    this.times = times;
+  }
+
+  /** Cancels and returns those of {@code activePlans} that one with {@code ownIds} repeats. */
+  List<PlanId> cancelEarlierFreezes(List<ListedPlan> activePlans, List<PlanId> ownIds) {
+    List<PlanId> cancelledIds = new ArrayList<>();
+    for (ListedPlan own :
+        activePlans.stream().filter(plan -> ownIds.contains(plan.id())).toList()) {
+      for (ListedPlan earlier : activePlans) {
+        if (earlier.position().compareTo(own.position()) < 0
+            && !ownIds.contains(earlier.id())
+            && repeatsFreeze(
+                Objects.requireNonNull(own.plan()), Objects.requireNonNull(earlier.plan()))) {
+          cancelFreeze(earlier);
+          cancelledIds.add(earlier.id());
+        }
+      }
+    }
+    return cancelledIds;
+  }
+
+  /** Only a freeze whose remaining slots all stay frozen counts. */
+  private boolean repeatsFreeze(Plan own, Plan earlier) {
+    if (earlier.constraints().size() != 1
+        || !earlier.reservations().isEmpty()
+        || !own.reference().equals(earlier.reference())) {
+      return false;
+    }
+    Constraint freeze = earlier.constraints().getFirst();
+    Window window = times.createWindow();
+    Plan moved =
+        earlier.withEffects(List.of(), List.of(freeze.withWindow(window)), earlier.replaces());
+    Airspace airspace = client.getAirspace();
+    long firstSlot =
+        Math.max(
+            airspace.getStartSlot(freeze.window()),
+            airspace.getStartSlot(client.readServiceTime().getEpochSecond()));
+    return times.matchesEarlierRun(freeze.window())
+        && airspace.getStartSlot(window) <= firstSlot
+        && client.computePlanId(moved).equals(client.computePlanId(own));
+  }
+
+  /** An exclusion means that another plan has replaced the freeze. */
+  private void cancelFreeze(ListedPlan freeze) {
+    SubmitAnswer answer =
+        client.submitPlan(
+            CancelCommand.createCancellation(
+                freeze.operator(),
+                PlanSplitter.appendSuffix(freeze.reference(), " (cancellation)"),
+                List.of(freeze.id())));
+    if (answer.conflict() == null) {
+      Withdrawals.requireAdmitted("cancellation", answer);
+    }
+  }
+}

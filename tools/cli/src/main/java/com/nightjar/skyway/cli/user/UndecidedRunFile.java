@@ -1,0 +1,57 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.cli.UsageException;
+import com.nightjar.skyway.model.PlanId;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records a run of {@code amend} whose outcome is unknown. The saved plans cannot tell its
+ * repetition from a further change with the same options.
+ */
+final class UndecidedRunFile {
+  /** A later run is a further change. */
+  private static final Duration MAX_AGE = Duration.ofHours(1);
+
+  /** What a run resolved its reference and its relative times to. */
+  record Run(PlanId flightId, Instant time) {}
+
+  private final Path path;
+
+  /** {@code options} is equal for the repetitions of one command. */
+  UndecidedRunFile(Path sessionFile, String options) {
+    path =
+        Path.of(
+            sessionFile.toAbsolutePath()
+                + ".amend-"
+                + UUID.nameUUIDFromBytes(options.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  @Nullable Run findRun(Instant now) throws IOException {
+    List<String> lines = Files.exists(path) ? Files.readAllLines(path) : List.of();
+    if (lines.size() != 2) {
+      return null;
+    }
+    Run run = new Run(UsageException.parseId(lines.getFirst()), Instant.parse(lines.getLast()));
+    return run.time().plus(MAX_AGE).isAfter(now) ? run : null;
+  }
+
+  void writeRun(Run run) throws IOException {
+    Files.createDirectories(Objects.requireNonNull(path.getParent()));
+    Files.write(path, List.of(run.flightId().toString(), run.time().toString()));
+  }
+
+  void deleteRun() throws IOException {
+    if (Files.exists(path)) {
+      Files.deleteIfExists(path);
+    }
+  }
+}

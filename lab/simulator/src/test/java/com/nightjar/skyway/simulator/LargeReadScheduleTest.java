@@ -7,10 +7,18 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replication.OperatorStatement;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class LargeReadScheduleTest {
@@ -46,5 +54,38 @@ final class LargeReadScheduleTest {
     script.cluster.getNetwork().setFilter((_, _, _) -> false);
 
     assertThat(script.awaitError(read)).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void largeDryRunOfPendingPlanReportsItsVerdict() {
+    ScriptedCluster script = new ScriptedCluster(1, 2);
+    SimulatedNode node = script.getNode(0, 0);
+    long startSeconds = ScriptedCluster.WINDOW.getStartSeconds();
+    Reservation reservation =
+        new Reservation(
+            CellSet.of(script.getCell(0), script.getCell(1)),
+            1,
+            Window.ofSeconds(startSeconds, startSeconds + 3600));
+    script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
+    Plan flight = script.createPlan(3, List.of(reservation), List.of());
+    History.Exchange<Submission, Acknowledgement> submission = script.sendPlan(node, flight);
+    script.loop.runFor(SECOND_MICROS / 4);
+
+    History.Exchange<?, ReadResult<Verdict>> dryRun =
+        script
+            .simulator
+            .getHistory()
+            .runQuery(
+                node,
+                new Query.DryRun(
+                    submission.request.encodedPlan(),
+                    List.of(Zones.getCellZone(script.getCell(0)))),
+                Positions.createPosition(script.cluster.getUnixMicros(), 0));
+    script.loop.runFor(SECOND_MICROS / 4);
+    assertThat(dryRun.isAnswered()).isFalse();
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+
+    assertThat(script.awaitStatus(submission)).isEqualTo(Status.ADMITTED);
+    assertThat(script.awaitResult(dryRun).value()).isEqualTo(Verdict.ADMITTED);
   }
 }

@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanIdentity;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
@@ -73,7 +74,9 @@ final class ReadSlicer {
                   area.cells(), area.window(), position, area.requiresConstraint());
           case Query.DryRun dryRun -> {
             Verdict saved = findSavedVerdict(dryRun.plan(), position);
-            yield saved != null ? saved : engine.checkPlan(dryRun.plan(), position);
+            yield saved != null || isPending(dryRun.plan(), position)
+                ? saved
+                : engine.checkPlan(dryRun.plan(), position);
           }
           default -> throw new IllegalArgumentException(query + " is for the read worker");
         };
@@ -185,15 +188,38 @@ final class ReadSlicer {
         getValue);
   }
 
+  /** A pending plan would conflict with itself, so the first slice waits for its verdict. */
+  private Slices<Verdict> sliceDryRun(EncodedPlan encoded, long position) {
+    Verdict[] saved = {findSavedVerdict(encoded, position)};
+    if (saved[0] != null) {
+      return new Slices<>(0, _ -> true, () -> saved[0]);
+    }
+    Slices<Verdict> check = sliceRuleCheck(encoded, position);
+    return new Slices<>(
+        check.count() + 1,
+        index -> {
+          if (index > 0) {
+            return saved[0] != null || check.runSlice().test(index - 1);
+          }
+          saved[0] = findSavedVerdict(encoded, position);
+          return saved[0] != null || !isPending(encoded, position);
+        },
+        () -> saved[0] != null ? saved[0] : check.getValue().get());
+  }
+
+  /** Returns whether {@code plan} has an undecided attempt at or below {@code position}. */
+  private boolean isPending(EncodedPlan plan, long position) {
+    return (engine.hasUndecidedAttempt(plan.id()) || engine.hasUndecidedAlias(plan))
+        && PlanIdentity.listIds(plan, airspace).stream()
+            .anyMatch(
+                id -> engine.hasUndecidedAttempt(id) && engine.readPlan(id, position) == null);
+  }
+
   /**
    * Judges the plan's cells in groups, as partitions do. The corridor rule spans cells and is the
    * last that is reported, so a final slice judges it alone, and is repeated until it has a vote.
    */
-  private Slices<Verdict> sliceDryRun(EncodedPlan encoded, long position) {
-    Verdict saved = findSavedVerdict(encoded, position);
-    if (saved != null) {
-      return new Slices<>(0, _ -> true, () -> saved);
-    }
+  private Slices<Verdict> sliceRuleCheck(EncodedPlan encoded, long position) {
     Plan plan = encoded.decodePlan();
     CellSet cells = PlanParts.listCells(plan);
     int groupCount = Math.ceilDiv(cells.size(), TILE_CELL_COUNT);

@@ -627,6 +627,9 @@ components:
           description: The ids of all parts of this plan's split flight. Not part of the id.
           type: array
           items: {type: string}
+        silent:
+          description: Present in answers if the plan states 0 dB and amends a silent flight, and so adds no noise. Ignored in requests.
+          type: boolean
         exit_freeze_windows:
           description: Present in answers if the exit also passes the freezes with these windows, as parts of one closure. Ignored in requests.
           type: array

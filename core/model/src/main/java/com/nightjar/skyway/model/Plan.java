@@ -110,6 +110,12 @@ public record Plan(
           ruleVersion, exit, contingencyFor, true, change, exceptions, retryCount, annotations);
     }
 
+    /** See {@link RuleVersion#getCountedNoiseDb}. */
+    public int getCountedNoiseDb(int statedNoiseDb, boolean isEmergency, Airspace airspace) {
+      int noiseDb = ruleVersion.getCountedNoiseDb(statedNoiseDb, isEmergency, airspace);
+      return noiseDb == 0 && annotations.isSilent() ? Noise.SILENT : noiseDb;
+    }
+
     /** Returns whether the plan is refused once the flight {@code target} has started. */
     public boolean sparesTarget(PlanId target) {
       return sparesStarted && !unsparedTargets.contains(target);
@@ -186,7 +192,7 @@ public record Plan(
 
   /** See {@link RuleVersion#getCountedNoiseDb}. */
   public int getCountedNoiseDb(Airspace airspace) {
-    return options.ruleVersion().getCountedNoiseDb(noiseDb, isEmergency, airspace);
+    return options.getCountedNoiseDb(noiseDb, isEmergency, airspace);
   }
 
   /** Returns whether the plan declares an overstay or a stray, which needs only scope plans. */

@@ -13,40 +13,63 @@ import org.jspecify.annotations.Nullable;
  *     if it is not filed again. It only coordinates requests in progress, so no API shows it
  * @param preemptionTargets the flights that an emergency replaces next if the plan is excluded
  * @param exitFreezeWindows the plan's exit also passes the freezes with one of these windows. The
- *     receiving node sets them, and no rule reads another annotation
+ *     receiving node sets them
+ * @param isSilent whether the plan states 0 dB and amends a silent flight, and so adds no noise.
+ *     The receiving node sets it. No rule reads any annotation but these two
  */
 public record PlanAnnotations(
     @Nullable Long flightStartNanos,
     List<PlanId> flightParts,
     @Nullable Long retryShiftSeconds,
     List<PlanId> preemptionTargets,
-    List<Window> exitFreezeWindows) {
+    List<Window> exitFreezeWindows,
+    boolean isSilent) {
   public static final PlanAnnotations NONE =
-      new PlanAnnotations(null, List.of(), null, List.of(), List.of());
+      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false);
 
   public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
     return new PlanAnnotations(
-        startNanos, flightParts, retryShiftSeconds, preemptionTargets, exitFreezeWindows);
+        startNanos, flightParts, retryShiftSeconds, preemptionTargets, exitFreezeWindows, isSilent);
   }
 
   public PlanAnnotations withFlightParts(List<PlanId> partIds) {
     return new PlanAnnotations(
-        flightStartNanos, partIds, retryShiftSeconds, preemptionTargets, exitFreezeWindows);
+        flightStartNanos,
+        partIds,
+        retryShiftSeconds,
+        preemptionTargets,
+        exitFreezeWindows,
+        isSilent);
   }
 
   public PlanAnnotations withRetryShift(long shiftSeconds) {
     return new PlanAnnotations(
-        flightStartNanos, flightParts, shiftSeconds, preemptionTargets, exitFreezeWindows);
+        flightStartNanos,
+        flightParts,
+        shiftSeconds,
+        preemptionTargets,
+        exitFreezeWindows,
+        isSilent);
   }
 
   public PlanAnnotations withPreemptionTargets(List<PlanId> targets) {
     return new PlanAnnotations(
-        flightStartNanos, flightParts, retryShiftSeconds, targets, exitFreezeWindows);
+        flightStartNanos, flightParts, retryShiftSeconds, targets, exitFreezeWindows, isSilent);
   }
 
   public PlanAnnotations withExitFreezeWindows(List<Window> windows) {
     return new PlanAnnotations(
-        flightStartNanos, flightParts, retryShiftSeconds, preemptionTargets, windows);
+        flightStartNanos, flightParts, retryShiftSeconds, preemptionTargets, windows, isSilent);
+  }
+
+  public PlanAnnotations withSilence(boolean newIsSilent) {
+    return new PlanAnnotations(
+        flightStartNanos,
+        flightParts,
+        retryShiftSeconds,
+        preemptionTargets,
+        exitFreezeWindows,
+        newIsSilent);
   }
 
   static PlanAnnotations decodeAnnotations(byte[] bytes) {
@@ -56,7 +79,8 @@ public record PlanAnnotations(
         reader.readList(PlanId::readFrom),
         readOptionalLong(reader),
         reader.readList(PlanId::readFrom),
-        reader.readList(_ -> new Window(reader.readLong(), reader.readLong())));
+        reader.readList(_ -> new Window(reader.readLong(), reader.readLong())),
+        reader.hasRemaining() && reader.readBoolean());
   }
 
   byte[] encodeAnnotations() {
@@ -64,12 +88,15 @@ public record PlanAnnotations(
     writeOptionalLong(flightStartNanos, writer);
     writer.writeList(flightParts, PlanId::writeTo);
     writeOptionalLong(retryShiftSeconds, writer);
-    return writer
+    writer
         .writeList(preemptionTargets, PlanId::writeTo)
         .writeList(
             exitFreezeWindows,
-            (window, _) -> writer.writeLong(window.startNanos()).writeLong(window.endNanos()))
-        .toByteArray();
+            (window, _) -> writer.writeLong(window.startNanos()).writeLong(window.endNanos()));
+    if (isSilent) {
+      writer.writeBoolean(true);
+    }
+    return writer.toByteArray();
   }
 
   private static @Nullable Long readOptionalLong(BinaryReader reader) {

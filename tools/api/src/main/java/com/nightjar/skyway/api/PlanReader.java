@@ -44,6 +44,7 @@ public final class PlanReader {
           "flight_start",
           "flight_parts",
           "exit_freeze_windows",
+          "silent",
           "retry_count",
           "preemption_targets",
           "rule_version",
@@ -130,6 +131,7 @@ public final class PlanReader {
             annotations =
                 annotations.withExitFreezeWindows(
                     input.readList(this::readFreezeWindow, PlanValidator.MAX_CONSTRAINT_COUNT));
+        case "silent" -> annotations = annotations.withSilence(input.readBoolean());
         case "retry_count" -> retryCount = input.readInt(0, Integer.MAX_VALUE);
         case "preemption_targets" ->
             annotations = annotations.withPreemptionTargets(parseIds(readIds(input)));

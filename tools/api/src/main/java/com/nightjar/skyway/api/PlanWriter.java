@@ -104,6 +104,9 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     if (!annotations.preemptionTargets().isEmpty()) {
       writeStringsField(generator, "preemption_targets", annotations.preemptionTargets());
     }
+    if (annotations.isSilent()) {
+      generator.writeBooleanField("silent", true);
+    }
     if (!annotations.exitFreezeWindows().isEmpty()) {
       generator.writeArrayFieldStart("exit_freeze_windows");
       for (Window window : annotations.exitFreezeWindows()) {

@@ -140,10 +140,7 @@ public final class FootprintBuilder {
       addConstraint(plan.constraints().get(index), handle, index, constraints);
     }
 
-    int noiseDb =
-        plan.options()
-            .ruleVersion()
-            .getCountedNoiseDb(plan.noiseDb(), plan.isEmergency(), airspace);
+    int noiseDb = plan.options().getCountedNoiseDb(plan.noiseDb(), plan.isEmergency(), airspace);
     return new TileFootprint(
         plan.units(),
         noiseDb,

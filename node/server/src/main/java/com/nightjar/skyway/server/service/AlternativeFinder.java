@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
+import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Plan;
@@ -11,6 +12,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -21,10 +23,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +60,8 @@ final class AlternativeFinder {
     int slotSeconds = airspace.get().getConfig().slotSeconds();
     PlanValidator.requireRange(
         "max_delay_seconds", maxDelaySeconds, 0, (long) MAX_DELAY_SLOT_COUNT * slotSeconds);
-    return plans
-        .checkPlan(context, flight)
-        .thenCompose(check -> {
-          long position = Positions.parsePosition("through", check.appliedSet().through());
+    return readPosition(context, flight)
+        .thenCompose(position -> {
           RequestContext pinned =
               new RequestContext(
                   context.caller(),
@@ -72,22 +72,22 @@ final class AlternativeFinder {
                       : Consistency.DEFAULT,
                   context.account());
 
-          Stream<Alternative> delays =
-              LongStream.rangeClosed(
-                      0, clampDelay(flight, maxDelaySeconds, replica.getTimeNanos()) / slotSeconds)
-                  .mapToObj(slots -> moveFlight(flight, slots * slotSeconds, 0));
-          return findFirstAdmitted(pinned, flight, delays)
-              .thenCombine(
-                  findFirstAdmitted(
-                      pinned,
-                      flight,
-                      listLayerOffsets(flight)
-                          .map(offset -> moveFlight(flight, 0, offset))
-                          .filter(candidate ->
-                              !PlanValidator.exceedsTripleLimit(
-                                  candidate.plan().reservations(), airspace.get()))),
-                  (delay, layer) -> new AlternativesAnswer(delay, layer, check.appliedSet()));
+          long delaySlotCount =
+              clampDelay(flight, maxDelaySeconds, replica.getTimeNanos()) / slotSeconds;
+          return SilenceResolver.resolveSilence(replica, pinned, flight, airspace.get())
+              .thenCompose(resolved ->
+                  new AlternativeSearch(
+                          airspace.get(), replica, this, pinned, resolved, delaySlotCount)
+                      .findAlternatives(position));
         });
+  }
+
+  /** Yields a position at which every partition of {@code flight} can answer. */
+  CompletableFuture<Long> readPosition(RequestContext context, Plan flight) {
+    CompletableFuture<CheckAnswer> check = plans.checkPlan(context, flight);
+    replica.flushRequests();
+    return check.thenApply(
+        answer -> Positions.parsePosition("through", answer.appliedSet().through()));
   }
 
   /** Returns the longest delay up to {@code maxDelaySeconds} within the booking horizon, or 0. */
@@ -102,6 +102,16 @@ final class AlternativeFinder {
   /** Returns the first of the changes of a valid {@code flight} that would be active, or null. */
   CompletableFuture<@Nullable Alternative> findFirstAdmitted(
       RequestContext context, Plan flight, Stream<Alternative> candidates) {
+    return findFirstAdmitted(context, flight, candidates, context.getBound(), (_, _) -> {});
+  }
+
+  /** Reads at {@code bound}, and passes each verdict to {@code onVerdict}. */
+  CompletableFuture<@Nullable Alternative> findFirstAdmitted(
+      RequestContext context,
+      Plan flight,
+      Stream<Alternative> candidates,
+      ReadBound bound,
+      BiConsumer<Alternative, Verdict> onVerdict) {
     List<Alternative> admitted = new ArrayList<>();
     return plans
         .authorizeTargets(context, flight)
@@ -113,7 +123,7 @@ final class AlternativeFinder {
           int batchSize = original.isLarge(airspace.get()) ? 1 : BATCH_SIZE;
           return Futures.visitAll(
               candidates.gather(Gatherers.windowFixed(batchSize)).iterator(),
-              batch -> checkBatch(context, batch, zones, admitted));
+              batch -> checkBatch(context, batch, zones, bound, onVerdict, admitted));
         })
         .thenApply(_ -> admitted.isEmpty() ? null : admitted.getFirst());
   }
@@ -125,6 +135,8 @@ final class AlternativeFinder {
       RequestContext context,
       List<Alternative> batch,
       List<Integer> zones,
+      ReadBound bound,
+      BiConsumer<Alternative, Verdict> onVerdict,
       List<Alternative> admitted) {
     List<Query.DryRun> dryRuns =
         batch.stream()
@@ -132,9 +144,12 @@ final class AlternativeFinder {
                 new Query.DryRun(PlanCodec.encodePlan(candidate.plan(), airspace.get()), zones))
             .toList();
     return replica
-        .runBatch(context, dryRuns, context.getBound())
+        .runBatch(context, dryRuns, bound)
         .thenApply(results -> {
           context.requireCurrent(results.stream().anyMatch(ReadResult::isStale));
+          for (int index = 0; index < batch.size(); index++) {
+            onVerdict.accept(batch.get(index), results.get(index).value());
+          }
           return results;
         })
         .thenCompose(results ->
@@ -148,7 +163,9 @@ final class AlternativeFinder {
                         .runBatch(
                             context,
                             List.of(new Query.PlanById(dryRuns.get(index).plan().id())),
-                            ReadBound.ofSession(results.get(index).through()))
+                            bound.mode() == ReadBound.Mode.EXACT
+                                ? bound
+                                : ReadBound.ofSession(results.get(index).through()))
                         .thenApply(saved -> {
                           if (saved.getFirst().value().replacedBy() == null) {
 
@@ -161,7 +178,7 @@ final class AlternativeFinder {
   /**
    * Returns the offsets that keep the flight within the airspace's layers: 0, 1, -1, 2 and so on.
    */
-  private Stream<Integer> listLayerOffsets(Plan flight) {
+  Stream<Integer> listLayerOffsets(Plan flight) {
     int layerCount = airspace.get().getConfig().layerCount();
     return IntStream.range(1 - layerCount, layerCount)
         .filter(offset ->

@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,8 +39,8 @@ final class ExitResolver {
   private final Airspace airspace;
   private final Set<Closure> closuresOverPosition = new LinkedHashSet<>();
 
-  /** The closures of the freezes that cover the route, but not the position. */
-  private final Set<Closure> closuresOnRoute = new HashSet<>();
+  /** The freezes in the route's cells that do not cover the position, restricted to those cells. */
+  private final Set<Map.Entry<Closure, Constraint.CellConstraint>> freezesOnRoute = new HashSet<>();
 
   ExitResolver(Plan plan, FreezeExit exit, Airspace airspace) {
     this.plan = plan;
@@ -49,10 +50,15 @@ final class ExitResolver {
 
   /** Yields the plan, which is valid, with this node's windows instead of any that it states. */
   CompletableFuture<Plan> resolveExit(ReplicaCalls replica, RequestContext context) {
+    return readFreezes(replica, context, context.withConsistency(Consistency.LATEST).getBound())
+        .thenApplyAsync(_ -> annotatePlan(plan), context.executor());
+  }
+
+  CompletableFuture<?> readFreezes(ReplicaCalls replica, RequestContext context, ReadBound bound) {
     Window window = airspace.alignWindow(exit.getWindow());
     long nowNanos = replica.getTimeNanos();
     if (!window.overlapsWindow(new Window(nowNanos, nowNanos + FreezeExit.DURATION.toNanos()))) {
-      return CompletableFuture.completedFuture(annotatePlan());
+      return CompletableFuture.completedFuture(true);
     }
     CellSet cells =
         CellSet.of(
@@ -64,13 +70,13 @@ final class ExitResolver {
     Query.ActivePlans query =
         new Query.ActivePlans(cells, exit.getWindow(), /* requiresConstraint= */ true);
     return replica
-        .runQuery(context.withConsistency(Consistency.LATEST), query)
+        .runQuery(context, query, bound)
         .thenCompose(result ->
-            replica.scanActivePlans(context, query, result, Positions.ORIGIN, this::addFreezes))
-        .thenApplyAsync(_ -> annotatePlan(), context.executor());
+            replica.scanActivePlans(
+                context, query, result, Positions.ORIGIN, record -> addFreezes(record, cells)));
   }
 
-  private boolean addFreezes(PlanRecord record) {
+  private boolean addFreezes(PlanRecord record, CellSet cells) {
     Plan other = record.decided().plan().decodePlan();
     for (Constraint constraint : other.constraints()) {
       if (constraint instanceof Constraint.Freeze freeze) {
@@ -82,17 +88,22 @@ final class ExitResolver {
                 freeze.layerMask());
         if (exit.startsUnder(freeze, airspace)) {
           closuresOverPosition.add(closure);
-        } else if (Closures.coversFlight(freeze, plan, airspace)) {
-          closuresOnRoute.add(closure);
+        } else {
+          freezesOnRoute.add(
+              Map.entry(closure, freeze.withCells(cells.intersectCells(freeze.cells()))));
         }
       }
     }
     return true;
   }
 
-  private Plan annotatePlan() {
+  /** Follows {@link #readFreezes}. {@code variant} is the plan, in any layers and at any time. */
+  Plan annotatePlan(Plan variant) {
     Map<Window, List<Closure>> closuresByWindow =
-        closuresOnRoute.stream()
+        freezesOnRoute.stream()
+            .filter(entry -> Closures.coversFlight(entry.getValue(), variant, airspace))
+            .map(Map.Entry::getKey)
+            .distinct()
             .collect(Collectors.groupingBy(closure -> closure.terms().window()));
     List<Window> windows =
         closuresOverPosition.stream()
@@ -102,6 +113,6 @@ final class ExitResolver {
             .map(closure -> closure.terms().window())
             .limit(PlanValidator.MAX_CONSTRAINT_COUNT)
             .toList();
-    return plan.withAnnotations(plan.options().annotations().withExitFreezeWindows(windows));
+    return variant.withAnnotations(variant.options().annotations().withExitFreezeWindows(windows));
   }
 }

@@ -106,8 +106,8 @@ public final class PlanService {
       Function<SubmitAnswer, R> formatter) {
 
     CompletableFuture<R> answer =
-        plan.options().exit() instanceof FreezeExit exit
-            ? resolveExit(context, context.caller(), plan, exit)
+        needsAnnotations(plan)
+            ? resolveAnnotations(context, context.caller(), plan)
                 .thenCompose(resolved ->
                     flushAfter(submitResolvedPlan(context, resolved, waitMillis, until, formatter)))
             : submitResolvedPlan(context, plan, waitMillis, until, formatter);
@@ -119,10 +119,20 @@ public final class PlanService {
                 .thenApply(result -> formatter.apply(createAnswer(context.caller(), result))));
   }
 
-  private CompletableFuture<Plan> resolveExit(
-      RequestContext context, Caller caller, Plan plan, FreezeExit exit) {
+  private static boolean needsAnnotations(Plan plan) {
+    return plan.options().exit() != null || SilenceResolver.appliesTo(plan);
+  }
+
+  /** Yields {@code plan} with this node's values of the annotations that rules read. */
+  private CompletableFuture<Plan> resolveAnnotations(
+      RequestContext context, Caller caller, Plan plan) {
     EncodedPlan _ = encodePermittedPlan(caller, plan);
-    return flushAfter(new ExitResolver(plan, exit, airspace.get()).resolveExit(replica, context));
+    return SilenceResolver.resolveSilence(replica, context, plan, airspace.get())
+        .thenCompose(resolved ->
+            resolved.options().exit() instanceof FreezeExit exit
+                ? flushAfter(
+                    new ExitResolver(resolved, exit, airspace.get()).resolveExit(replica, context))
+                : CompletableFuture.completedFuture(resolved));
   }
 
   private <T> CompletableFuture<T> flushAfter(CompletableFuture<T> call) {
@@ -175,8 +185,8 @@ public final class PlanService {
 
   /** Returns the verdict that {@code plan} would get now, and saves nothing. */
   public CompletableFuture<CheckAnswer> checkPlan(RequestContext context, Plan plan) {
-    return plan.options().exit() instanceof FreezeExit exit
-        ? resolveExit(context, context.caller().withDryRunScopes(), plan, exit)
+    return needsAnnotations(plan)
+        ? resolveAnnotations(context, context.caller().withDryRunScopes(), plan)
             .thenCompose(resolved -> flushAfter(checkResolvedPlan(context, resolved)))
         : checkResolvedPlan(context, plan);
   }

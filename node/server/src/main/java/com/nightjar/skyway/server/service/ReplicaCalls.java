@@ -95,6 +95,13 @@ final class ReplicaCalls {
     return getArchive().range();
   }
 
+  /** Returns whether the configuration may differ between two rising positions. */
+  boolean mayHaveChange(long after, long through) {
+    return replica.getConfigurationThrough() < through
+        || replica.getConfiguration().listVersions().stream()
+            .anyMatch(version -> version.position() > after);
+  }
+
   long getConfigurationThrough() {
     return replica.getConfigurationThrough();
   }

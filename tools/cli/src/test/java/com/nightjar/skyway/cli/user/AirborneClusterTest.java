@@ -24,6 +24,7 @@ import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
@@ -131,6 +132,16 @@ class AirborneClusterTest {
                 crossing.withAnnotations(
                     PlanAnnotations.NONE.withExitFreezeWindows(List.of(window)))))
         .isEqualTo(Rule.FREEZE);
+    assertThat(
+            acme.findAlternatives(
+                    crossing
+                        .withAnnotations(
+                            PlanAnnotations.NONE.withExitFreezeWindows(List.of(window)))
+                        .withReference("unsaved"),
+                    Duration.ZERO)
+                .delay())
+        .isNull();
+    assertThat(acme.findAlternatives(leaving, Duration.ZERO).delay()).isNotNull();
     assertThat(acme.checkPlan(leaving).status()).isEqualTo(PlanStatus.ADMITTED);
     assertThat(
             acme.readPlan(submitAdmitted(acme, leaving))

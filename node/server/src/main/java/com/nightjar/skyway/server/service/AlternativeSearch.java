@@ -1,0 +1,159 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
+import com.nightjar.skyway.api.AppliedSet;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FreezeExit;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.replica.PlanFilter;
+import com.nightjar.skyway.replica.ReadBound;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search for alternatives, whose answer reflects one position. An engine forgets a position
+ * after seconds, so a long search moves to a later one. An exclusion holds there too if its core is
+ * still active and the rules are unchanged, so only the other dry runs are repeated.
+ */
+final class AlternativeSearch {
+  private static final int MAX_POSITION_COUNT = 100;
+
+  private record Move(long delaySeconds, int layerOffset) {}
+
+  private final Airspace airspace;
+  private final ReplicaCalls replica;
+  private final AlternativeFinder finder;
+  private final RequestContext context;
+  private final Plan flight;
+  private final long delaySlotCount;
+  private final Map<Move, List<PlanId>> coreByExcludedMove = new HashMap<>();
+  private int positionCount;
+
+  AlternativeSearch(
+      Airspace airspace,
+      ReplicaCalls replica,
+      AlternativeFinder finder,
+      RequestContext context,
+      Plan flight,
+      long delaySlotCount) {
+    this.airspace = airspace;
+    this.replica = replica;
+    this.finder = finder;
+    this.context = context;
+    this.flight = flight;
+    this.delaySlotCount = delaySlotCount;
+  }
+
+  CompletableFuture<AlternativesAnswer> findAlternatives(long position) {
+    int excludedCount = coreByExcludedMove.size();
+    return createAnnotator(position)
+        .thenCompose(annotator -> searchPosition(position, annotator))
+        .exceptionallyCompose(failure -> {
+          RequestException error = Failures.getRequestException(failure);
+          if (error.getCode() != ErrorCode.UNAVAILABLE
+              || coreByExcludedMove.size() == excludedCount
+              || ++positionCount == MAX_POSITION_COUNT) {
+            throw error;
+          }
+          return advancePosition(position).thenCompose(this::findAlternatives);
+        });
+  }
+
+  /** Yields what gives a candidate the annotations that its submission would get. */
+  private CompletableFuture<UnaryOperator<Plan>> createAnnotator(long position) {
+    if (!(flight.options().exit() instanceof FreezeExit exit)) {
+      return CompletableFuture.completedFuture(UnaryOperator.identity());
+    }
+    ExitResolver resolver = new ExitResolver(flight, exit, airspace);
+    CompletableFuture<?> freezes =
+        resolver.readFreezes(replica, context, ReadBound.ofExact(position));
+    replica.flushRequests();
+    return freezes.thenApply(_ -> resolver::annotatePlan);
+  }
+
+  private CompletableFuture<AlternativesAnswer> searchPosition(
+      long position, UnaryOperator<Plan> annotator) {
+    Stream<Move> delays =
+        LongStream.rangeClosed(0, delaySlotCount)
+            .mapToObj(slots -> new Move(airspace.getSlotStartSeconds(slots), 0));
+    Stream<Move> layerChanges = finder.listLayerOffsets(flight).map(offset -> new Move(0, offset));
+    return findFirstAdmitted(delays, position, annotator)
+        .thenCompose(delay ->
+            findFirstAdmitted(layerChanges, position, annotator)
+                .thenApply(layer -> new AlternativesAnswer(delay, layer, AppliedSet.of(position))));
+  }
+
+  private CompletableFuture<@Nullable Alternative> findFirstAdmitted(
+      Stream<Move> moves, long position, UnaryOperator<Plan> annotator) {
+    Stream<Alternative> candidates =
+        moves
+            .filter(move -> !coreByExcludedMove.containsKey(move))
+            .map(move ->
+                new Alternative(
+                    move.delaySeconds(),
+                    move.layerOffset(),
+                    annotator.apply(
+                        AlternativeFinder.moveFlight(
+                                flight, move.delaySeconds(), move.layerOffset())
+                            .plan())))
+            .filter(candidate ->
+                candidate.layerOffset() == 0
+                    || !PlanValidator.exceedsTripleLimit(
+                        candidate.plan().reservations(), airspace));
+    return finder.findFirstAdmitted(
+        context, flight, candidates, ReadBound.ofExact(position), this::recordVerdict);
+  }
+
+  /** Another freeze can change which ones an exit passes, so its core does not decide. */
+  private void recordVerdict(Alternative candidate, Verdict verdict) {
+    if (verdict.conflict() instanceof Conflict conflict
+        && (conflict.rule() != Rule.FREEZE || flight.options().exit() == null)) {
+      coreByExcludedMove.put(
+          new Move(candidate.delaySeconds(), candidate.layerOffset()), conflict.core());
+    }
+  }
+
+  /** Yields a recent position, and forgets the exclusions that may not hold there. */
+  private CompletableFuture<Long> advancePosition(long previousPosition) {
+    return finder
+        .readPosition(context.withSession(previousPosition), flight)
+        .thenCompose(position -> {
+          Set<PlanId> activeIds = new HashSet<>();
+          return replica
+              .scanKeys(
+                  context,
+                  coreByExcludedMove.values().stream().flatMap(List::stream).distinct().toList(),
+                  PlanFilter.ByIds::new,
+                  ReadBound.ofExact(position),
+                  record -> {
+                    if (record.isActive()) {
+                      activeIds.add(record.decided().getId());
+                    }
+                    return true;
+                  })
+              .thenApply(_ -> {
+                boolean hasNewRules = replica.mayHaveChange(previousPosition, position);
+                coreByExcludedMove
+                    .values()
+                    .removeIf(core -> hasNewRules || !activeIds.containsAll(core));
+                return position;
+              });
+        });
+  }
+}

@@ -25,7 +25,9 @@ import com.nightjar.skyway.replica.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -190,21 +192,21 @@ final class ReadSlicer {
 
   /** A pending plan would conflict with itself, so the first slice waits for its verdict. */
   private Slices<Verdict> sliceDryRun(EncodedPlan encoded, long position) {
-    Verdict[] saved = {findSavedVerdict(encoded, position)};
-    if (saved[0] != null) {
-      return new Slices<>(0, _ -> true, () -> saved[0]);
+    if (findSavedVerdict(encoded, position) instanceof Verdict verdict) {
+      return new Slices<>(0, _ -> true, () -> verdict);
     }
+    AtomicReference<@Nullable Verdict> saved = new AtomicReference<>();
     Slices<Verdict> check = sliceRuleCheck(encoded, position);
     return new Slices<>(
         check.count() + 1,
         index -> {
           if (index > 0) {
-            return saved[0] != null || check.runSlice().test(index - 1);
+            return saved.get() != null || check.runSlice().test(index - 1);
           }
-          saved[0] = findSavedVerdict(encoded, position);
-          return saved[0] != null || !isPending(encoded, position);
+          saved.set(findSavedVerdict(encoded, position));
+          return saved.get() != null || !isPending(encoded, position);
         },
-        () -> saved[0] != null ? saved[0] : check.getValue().get());
+        () -> Objects.requireNonNullElseGet(saved.get(), check.getValue()));
   }
 
   /** Returns whether {@code plan} has an undecided attempt at or below {@code position}. */

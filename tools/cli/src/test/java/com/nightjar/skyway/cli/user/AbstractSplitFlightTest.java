@@ -27,35 +27,37 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster, and flights of several plans for it. Each test has its own latitude and operator. */
 @Timeout(180)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class AbstractSplitFlightTest {
   /** A part reserves 4 layers of this many cells for 25 slots, which is the limit of triples. */
   private static final int CELL_COUNT = 100;
 
   static final int PART_SECONDS = 25 * 60;
 
-  static SecureCluster cluster;
-  static OperatorClients clients;
-  static SkywayClient authority;
+  SecureCluster cluster;
+  OperatorClients clients;
+  SkywayClient authority;
 
   @BeforeAll
-  static void startCluster(@TempDir Path directory) throws Exception {
+  void startCluster(@TempDir Path directory) throws Exception {
     cluster = new SecureCluster(directory, 1);
     clients = new OperatorClients(cluster);
     authority = clients.getClient("authority");
   }
 
   @AfterAll
-  static void stopCluster() throws InterruptedException {
+  void stopCluster() throws InterruptedException {
     clients.close();
     cluster.nodes.stopAllNodes();
   }
 
-  static PlanId fileInFirstCell(Reservation area, Window window, boolean isEmergency) {
+  PlanId fileInFirstCell(Reservation area, Window window, boolean isEmergency) {
     Reservation reservation = new Reservation(CellSet.of(area.cells().getCell(0)), 1, window);
     return clients
         .submitPlan(
@@ -71,13 +73,13 @@ abstract class AbstractSplitFlightTest {
         .id();
   }
 
-  static PlanId delayFlight(PlanId id) {
+  PlanId delayFlight(PlanId id) {
     return clients
         .submitPlan(authority.prepareAmendments(id).shiftFlight("survey", Duration.ofMinutes(5)))
         .id();
   }
 
-  static void assertWithdrawalRefused(PlanId id) {
+  void assertWithdrawalRefused(PlanId id) {
     assertThatThrownBy(() ->
             clients.submitPlan(
                 CancelCommand.createCancellation("authority", "withdrawal", List.of(id))
@@ -85,7 +87,7 @@ abstract class AbstractSplitFlightTest {
         .hasMessageContaining("which started");
   }
 
-  static void runAllWithdrawals(Plan part) throws IOException {
+  void runAllWithdrawals(Plan part) throws IOException {
     Plan emergency = createObstacle(part, true);
     String cell = Cells.formatCell(emergency.reservations().getFirst().cells().getCell(0));
     assertThat(
@@ -110,8 +112,8 @@ abstract class AbstractSplitFlightTest {
     }
   }
 
-  static CommandResult refusePart(
-      List<Plan> parts, int partIndex, ErrorCode code, String... options) throws IOException {
+  CommandResult refusePart(List<Plan> parts, int partIndex, ErrorCode code, String... options)
+      throws IOException {
     return clients
         .createProxy(
             parts.getFirst().operator(),
@@ -125,16 +127,16 @@ abstract class AbstractSplitFlightTest {
                 .toArray(String[]::new));
   }
 
-  static CommandResult runSubmit(List<Plan> parts) throws IOException {
+  CommandResult runSubmit(List<Plan> parts) throws IOException {
     return cluster.runWithToken(
         clients.signToken(parts.getFirst().operator()), "submit", writeParts(parts));
   }
 
-  static String writeParts(List<Plan> parts) throws IOException {
+  String writeParts(List<Plan> parts) throws IOException {
     return cluster.writePlans(parts.toArray(Plan[]::new));
   }
 
-  static List<Plan> createParts(
+  List<Plan> createParts(
       int latitude, long startOffsetSeconds, int partCount, boolean isEmergency) {
     CellSet cells =
         CellSet.of(
@@ -161,7 +163,7 @@ abstract class AbstractSplitFlightTest {
   }
 
   /** Returns a flight that fills one triple of {@code part}. */
-  static Plan createObstacle(Plan part, boolean isEmergency) {
+  Plan createObstacle(Plan part, boolean isEmergency) {
     Reservation reservation = part.reservations().getFirst();
     long endSeconds = reservation.window().getEndSeconds();
     Reservation triple =
@@ -180,11 +182,11 @@ abstract class AbstractSplitFlightTest {
         List.of());
   }
 
-  static ClearanceAnswer.@Nullable Denial findDenial(Plan part) {
+  ClearanceAnswer.@Nullable Denial findDenial(Plan part) {
     return authority.confirmClearance(authority.computePlanId(part)).denial();
   }
 
-  static void freezeLastSlot(Plan part) {
+  void freezeLastSlot(Plan part) {
     Reservation triple = createObstacle(part, false).reservations().getFirst();
     Constraint freeze =
         new Constraint.Freeze(
@@ -196,12 +198,12 @@ abstract class AbstractSplitFlightTest {
   }
 
   /** Returns two full parts and a short one, as 0.2.0 imports them. */
-  static List<Plan> createUnlinkedParts(int latitude, long startOffsetSeconds) {
+  List<Plan> createUnlinkedParts(int latitude, long startOffsetSeconds) {
     List<Plan> parts = createParts(latitude, startOffsetSeconds, 3, false);
     return List.of(parts.get(0), parts.get(1), shortenPart(parts.get(2)));
   }
 
-  static Plan shortenPart(Plan part) {
+  Plan shortenPart(Plan part) {
     long startSeconds = part.findFlightWindow().getStartSeconds();
     return part.withEffects(
         Amendments.clipReservations(

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
@@ -43,7 +44,8 @@ public record Submission(
     long waitMillis,
     boolean mayReplaceAnyPlan,
     long until,
-    long authorizedVersion) {
+    long authorizedVersion,
+    boolean mayReplaceConstraints) {
   /** The request needs no authorization. */
   public static final long ANY_VERSION = Long.MAX_VALUE;
 
@@ -68,19 +70,32 @@ public record Submission(
         waitMillis,
         mayReplaceAnyPlan,
         Long.MAX_VALUE,
-        ANY_VERSION);
+        ANY_VERSION,
+        /* mayReplaceConstraints= */ true);
   }
 
   public Submission withUntil(long newUntil) {
-    return withLimits(newUntil, authorizedVersion);
+    return withLimits(newUntil, authorizedVersion, mayReplaceConstraints);
   }
 
   public Submission withAuthorizedVersion(long version) {
-    return withLimits(until, version);
+    return withLimits(until, version, mayReplaceConstraints);
   }
 
-  private Submission withLimits(long newUntil, long version) {
-    return newUntil == until && version == authorizedVersion
+  public Submission withConstraintScope(boolean hasScope) {
+    return withLimits(until, authorizedVersion, hasScope);
+  }
+
+  /** Replacing a plan needs the scope that filing it does. */
+  public static boolean needsConstraintScope(DecidedPlan target) {
+    Plan plan = target.plan().decodePlan();
+    return !plan.constraints().isEmpty() && !plan.isContingency();
+  }
+
+  private Submission withLimits(long newUntil, long version, boolean hasConstraintScope) {
+    return newUntil == until
+            && version == authorizedVersion
+            && hasConstraintScope == mayReplaceConstraints
         ? this
         : new Submission(
             encodedPlan,
@@ -95,7 +110,8 @@ public record Submission(
             waitMillis,
             mayReplaceAnyPlan,
             newUntil,
-            version);
+            version,
+            hasConstraintScope);
   }
 
   /**
@@ -113,6 +129,6 @@ public record Submission(
       return null;
     }
     return create(plan, encodedPlan, airspace, session, waitMillis, mayReplaceAnyPlan)
-        .withLimits(until, authorizedVersion);
+        .withLimits(until, authorizedVersion, mayReplaceConstraints);
   }
 }

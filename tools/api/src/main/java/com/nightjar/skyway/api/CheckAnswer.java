@@ -18,8 +18,4 @@ public record CheckAnswer(
     @Nullable ConflictAnswer conflict,
     @Nullable PlanId replacedBy,
     @Nullable PlanId current,
-    AppliedSet appliedSet) {
-  public CheckAnswer withCurrent(@Nullable PlanId newCurrent) {
-    return new CheckAnswer(id, saved, status, active, conflict, replacedBy, newCurrent, appliedSet);
-  }
-}
+    AppliedSet appliedSet) {}

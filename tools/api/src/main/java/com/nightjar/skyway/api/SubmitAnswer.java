@@ -27,9 +27,4 @@ public record SubmitAnswer(
       @Nullable ConflictAnswer conflict) {
     this(id, status, status.getActiveField(null), position, session, conflict, null, null);
   }
-
-  public SubmitAnswer withCurrent(@Nullable PlanId newCurrent) {
-    return new SubmitAnswer(
-        id, status, active, position, session, conflict, replacedBy, newCurrent);
-  }
 }

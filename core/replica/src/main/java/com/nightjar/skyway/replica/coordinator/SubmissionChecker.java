@@ -253,6 +253,13 @@ final class SubmissionChecker {
       if (!submission.mayReplaceAnyPlan()) {
         requireOwner("replaces", submission, target);
       }
+      if (!submission.mayReplaceConstraints() && Submission.needsConstraintScope(target)) {
+        throw new RequestException(
+                ErrorCode.FORBIDDEN,
+                "replaces has %s, which has constraints; replacing them needs scope constraints"
+                    .formatted(target.getId()))
+            .toStateIndependent();
+      }
       needsContents |= PlanCodec.decodeOptions(target.plan().content()).exit() != null;
     }
     if (!needsContents) {

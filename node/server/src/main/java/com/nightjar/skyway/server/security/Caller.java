@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.Submission;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.Set;
@@ -124,6 +125,14 @@ public record Caller(
     if (!isAuthority() && !mayManage(target)) {
       throw createAccessRefusal(target);
     }
+    requireScope(
+        mayReplaceConstraints() || !Submission.needsConstraintScope(target),
+        Scope.CONSTRAINTS,
+        "replacing constraints");
+  }
+
+  public boolean mayReplaceConstraints() {
+    return isAuthority() || scopes.contains(Scope.CONSTRAINTS);
   }
 
   public void authorizeLayoutChange() {
@@ -151,7 +160,12 @@ public record Caller(
   private boolean mayManage(DecidedPlan plan) {
     return mayOwnPlans()
         && isOwner(plan)
-        && (mayManageFlights() || plan.plan().decodePlan().reservations().isEmpty());
+        && (mayManageFlights() || !isFlight(plan.plan().decodePlan()));
+  }
+
+  /** A flight, or its declared overstay, is private and needs scope plans. */
+  public static boolean isFlight(Plan plan) {
+    return !plan.reservations().isEmpty() || plan.isContingency();
   }
 
   private RequestException createAccessRefusal(DecidedPlan plan) {

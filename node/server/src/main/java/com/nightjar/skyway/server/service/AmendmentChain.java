@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -7,16 +8,23 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the replacements of a flight to the one that is active. */
 final class AmendmentChain {
+
+  /** The active amendment, if any, and an applied set that includes the plans which lead to it. */
+  record Result(@Nullable PlanId current, AppliedSet appliedSet) {}
 
   private final ReplicaCalls replica;
   private final RequestContext context;
@@ -25,6 +33,7 @@ final class AmendmentChain {
   private @Nullable EncodedPlan previous;
   private @Nullable PlanId current;
   private int length;
+  private final Map<PlanId, Long> positionByVisibleId = new LinkedHashMap<>();
 
   private AmendmentChain(
       ReplicaCalls replica, RequestContext context, @Nullable PlanId firstId, long position) {
@@ -54,6 +63,21 @@ final class AmendmentChain {
       ReplicaCalls replica, RequestContext context, @Nullable PlanId id, long position) {
     AmendmentChain chain = new AmendmentChain(replica, context, id, position);
     return Futures.repeatStep(chain::readNextPlan).thenApply(_ -> chain.current);
+  }
+
+  /** Like {@link #findCurrent}, for a read that has reached {@code through}. */
+  static CompletableFuture<Result> followChain(
+      ReplicaCalls replica, RequestContext context, @Nullable PlanId id, long through) {
+    AmendmentChain chain = new AmendmentChain(replica, context, id, through);
+    return Futures.repeatStep(chain::readNextPlan)
+        .thenApply(_ -> {
+          chain.positionByVisibleId.values().removeIf(position -> position <= through);
+          return new Result(
+              chain.current,
+              new AppliedSet(
+                  Positions.formatPosition(through),
+                  List.copyOf(chain.positionByVisibleId.keySet())));
+        });
   }
 
   private CompletableFuture<Boolean> readNextPlan() {
@@ -110,6 +134,9 @@ final class AmendmentChain {
     DecidedPlan decided = state.decided();
     if (decided == null || decided.verdict().status() != Status.ADMITTED) {
       return false;
+    }
+    if (Disclosure.isIdVisible(context.caller(), decided)) {
+      positionByVisibleId.put(decided.getId(), decided.position());
     }
     if (!continuesFlight(decided)) {
       return false;

@@ -173,6 +173,10 @@ public final class ConfigurationService {
     }
   }
 
+  long getVersion() {
+    return replica.getConfiguration().getVersion();
+  }
+
   /** Completes once this node knows every change at or below {@code position}. */
   CompletableFuture<Configuration> awaitConfiguration(long position) {
     return awaitPosition(position, MAX_POLL_COUNT).thenApply(_ -> replica.getConfiguration());

@@ -4,12 +4,14 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
@@ -24,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes other operators' flights from what a caller is told. A plan that reserves airspace is
@@ -46,7 +49,7 @@ final class Disclosure {
   }
 
   static boolean isIdVisible(Caller caller, DecidedPlan plan) {
-    return caller.mayRead(plan) || !isFlight(plan.plan().decodePlan());
+    return caller.mayRead(plan) || !Caller.isFlight(plan.plan().decodePlan());
   }
 
   /** Returns the verdict with {@link PlanId#REDACTED} for each core member that is not visible. */
@@ -73,8 +76,43 @@ final class Disclosure {
             context,
             records.stream().map(record -> record.decided().verdict()),
             records.getLast().getPosition())
+        .thenCombine(findVisibleReplacements(context, records), Predicate::or)
         .thenApply(isVisible ->
             new MappedList<>(records, record -> redactRecord(context.caller(), record, isVisible)));
+  }
+
+  /** Yields {@code replacedBy}, or {@link PlanId#REDACTED} if that is another operator's flight. */
+  CompletableFuture<@Nullable PlanId> redactReplacement(
+      RequestContext context, @Nullable PlanId replacedBy) {
+    if (replacedBy == null || context.caller().mayReadAll()) {
+      return CompletableFuture.<@Nullable PlanId>completedFuture(replacedBy);
+    }
+    return findVisibleIds(
+            context, List.of(replacedBy), new ReadBound(Positions.ORIGIN, ReadBound.Mode.LATEST))
+        .<@Nullable PlanId>thenApply(
+            isVisible -> isVisible.test(replacedBy) ? replacedBy : PlanId.REDACTED);
+  }
+
+  /** A withdrawal must be reported even while the shard of its replacement does not answer. */
+  private CompletableFuture<Predicate<PlanId>> findVisibleReplacements(
+      RequestContext context, List<PlanRecord> records) {
+    List<Replacement> replacements =
+        records.stream()
+            .filter(record ->
+                record.replacement() != null && context.caller().isOwner(record.decided()))
+            .map(record -> Objects.requireNonNull(record.replacement()))
+            .toList();
+    if (replacements.isEmpty()) {
+      return CompletableFuture.completedFuture(_ -> false);
+    }
+    return RemovedPlans.recoverFrom(
+        ErrorCode.UNAVAILABLE,
+        findVisibleIds(
+            context,
+            replacements.stream().map(Replacement::id).distinct().toList(),
+            ReadBound.ofSession(
+                replacements.stream().mapToLong(Replacement::position).max().orElseThrow())),
+        _ -> CompletableFuture.completedFuture(_ -> false));
   }
 
   private CompletableFuture<Predicate<PlanId>> findVisibleMembers(
@@ -89,6 +127,11 @@ final class Disclosure {
             .flatMap(conflict -> conflict.core().stream())
             .distinct()
             .toList();
+    return findVisibleIds(context, ids, ReadBound.ofSession(position));
+  }
+
+  private CompletableFuture<Predicate<PlanId>> findVisibleIds(
+      RequestContext context, List<PlanId> ids, ReadBound bound) {
     Set<PlanId> visibleIds = ConcurrentHashMap.newKeySet();
     Set<PlanId> missingIds = ConcurrentHashMap.newKeySet();
     missingIds.addAll(ids);
@@ -100,8 +143,7 @@ final class Disclosure {
           }
         };
     return replica
-        .visitDecidedPlans(
-            context, ids, ReadBound.ofSession(position), /* isContinuation= */ true, visitor)
+        .visitDecidedPlans(context, ids, bound, /* isContinuation= */ true, visitor)
         .thenCompose(_ -> RemovedPlans.readStubs(replica, context, List.copyOf(missingIds)))
         .thenAccept(stubs -> stubs.values().forEach(stub -> visitor.accept(stub.decided())))
         .thenApply(_ -> visibleIds::contains);
@@ -113,22 +155,24 @@ final class Disclosure {
     if (caller.mayRead(decided)) {
       return new PlanRecord(
           new DecidedPlan(decided.plan(), decided.position(), verdict, decided.evidence()),
-          record.replacement());
+          redactId(record.replacement(), isVisible));
     }
     return new PlanRecord(
         new DecidedPlan(
             encodePublicPart(decided.plan()), decided.position(), verdict, Evidence.EMPTY),
-        record.replacement() == null
-            ? null
-            : new Replacement(
-                PlanId.REDACTED,
-                record.replacement().position(),
-                record.replacement().clockOffsetMicros()));
+        redactId(record.replacement(), _ -> false));
+  }
+
+  private static @Nullable Replacement redactId(
+      @Nullable Replacement replacement, Predicate<PlanId> isVisible) {
+    return replacement == null || isVisible.test(replacement.id())
+        ? replacement
+        : new Replacement(PlanId.REDACTED, replacement.position(), replacement.clockOffsetMicros());
   }
 
   private EncodedPlan encodePublicPart(EncodedPlan encoded) {
     Plan plan = encoded.decodePlan();
-    boolean isFlight = isFlight(plan);
+    boolean isFlight = Caller.isFlight(plan);
     Plan publicPart =
         new Plan(
             isFlight ? PlanId.REDACTED.toString() : plan.operator(),
@@ -143,9 +187,5 @@ final class Disclosure {
         isFlight ? PlanId.REDACTED : encoded.id(),
         PlanCodec.encodePlan(publicPart, airspace.get()).content(),
         encoded.clockOffsetMicros());
-  }
-
-  private static boolean isFlight(Plan plan) {
-    return !plan.reservations().isEmpty() || plan.isContingency();
   }
 }

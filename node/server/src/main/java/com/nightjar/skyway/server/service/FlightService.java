@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.service;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
-import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.ClosedArea;
@@ -235,17 +234,19 @@ public final class FlightService {
               decided.verdict().status() == Status.ADMITTED
                   ? denialIfAdmitted
                   : ClearanceAnswer.Denial.NOT_ADMITTED;
-          return AmendmentChain.findCurrent(
+          return AmendmentChain.followChain(
                   replica, context, replacedBy == null ? null : id, result.through())
-              .thenApply(current ->
-                  new ClearanceAnswer(
-                      id,
-                      denial == null,
-                      denial,
-                      replacedBy,
-                      current,
-                      closed,
-                      AppliedSet.of(result.through())));
+              .thenCombine(
+                  new Disclosure(airspace, replica).redactReplacement(context, replacedBy),
+                  (chain, visibleReplacement) ->
+                      new ClearanceAnswer(
+                          id,
+                          denial == null,
+                          denial,
+                          visibleReplacement,
+                          chain.current(),
+                          closed,
+                          chain.appliedSet()));
         });
   }
 }

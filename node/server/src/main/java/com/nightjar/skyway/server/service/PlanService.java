@@ -146,6 +146,10 @@ public final class PlanService {
       long waitMillis,
       long until,
       Function<SubmitAnswer, R> formatter) {
+    // The version is read first, so that the home partition notices any change that these checks
+    // miss.
+    long version = configurations.getVersion();
+    context.caller().accessCheck().run();
     EncodedPlan encoded = encodePermittedPlan(context.caller(), plan);
     Airspace current = airspace.get();
     Submission submission =
@@ -156,7 +160,9 @@ public final class PlanService {
                 context.session(),
                 context.getRemainingMillis(Math.min(waitMillis, MAX_WAIT_MILLIS)),
                 context.caller().isAuthority())
-            .withUntil(until);
+            .withUntil(until)
+            .withAuthorizedVersion(version)
+            .withConstraintScope(context.caller().mayReplaceConstraints());
     Caller caller = context.caller();
     admission.chargeCaller(
         caller,
@@ -177,8 +183,25 @@ public final class PlanService {
       return start == null
           ? CompletableFuture.completedFuture(formatter.apply(answer))
           : AmendmentChain.findCurrent(replica, context, start, result.position())
-              .thenApply(answer::withCurrent)
-              .exceptionally(_ -> answer)
+              .thenCombine(
+                  disclosure.redactReplacement(context, answer.replacedBy()),
+                  (currentId, replacedBy) ->
+                      new SubmitAnswer(
+                          answer.id(),
+                          answer.status(),
+                          answer.active(),
+                          answer.position(),
+                          answer.session(),
+                          answer.conflict(),
+                          replacedBy,
+                          currentId))
+              .exceptionally(failure -> {
+                throw new RequestException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "plan %s is saved, but its flight's current amendment is unknown here; send the same plan again, to any node: %s"
+                        .formatted(
+                            answer.id(), Failures.getRequestException(failure).getMessage()));
+              })
               .thenApply(formatter);
     });
   }
@@ -217,13 +240,24 @@ public final class PlanService {
                           AppliedSet.of(result.through()));
                     })
                 .thenCompose(answer ->
-                    AmendmentChain.findCurrent(
+                    AmendmentChain.followChain(
                             replica,
                             context,
                             AmendmentChain.findStart(
                                 answer.id(), answer.replacedBy(), answer.conflict()),
                             result.through())
-                        .thenApply(answer::withCurrent)));
+                        .thenCombine(
+                            disclosure.redactReplacement(context, answer.replacedBy()),
+                            (chain, replacedBy) ->
+                                new CheckAnswer(
+                                    answer.id(),
+                                    false,
+                                    answer.status(),
+                                    answer.active(),
+                                    answer.conflict(),
+                                    replacedBy,
+                                    chain.current(),
+                                    chain.appliedSet()))));
   }
 
   /** Yields the id that a submission of {@code plan} would report at {@code position}. */

@@ -98,7 +98,8 @@ public final class ReadService {
           return configurations
               .awaitConfiguration(
                   decided.verdict().conflict() == null ? Positions.ORIGIN : decided.position())
-              .thenCompose(_ ->
+              .thenCompose(_ -> disclosure.redactReplacement(context, result.value().replacedBy()))
+              .thenCompose(replacedBy ->
                   analyses.runAnalysis(
                       context,
                       () ->
@@ -112,7 +113,7 @@ public final class ReadService {
                                   configurations.getRules(),
                                   member -> Disclosure.isIdVisible(context.caller(), member),
                                   originPosition),
-                              result.value().replacedBy(),
+                              replacedBy,
                               createAppliedSet(result))));
         });
   }
@@ -210,7 +211,14 @@ public final class ReadService {
     if (target != null) {
       return replica
           .runStep(context, new Query.PlanById(target), bound, /* isContinuation= */ true)
-          .thenApply(result -> Map.of(target, result.value()));
+          .thenCompose(result ->
+              disclosure
+                  .redactReplacement(context, result.value().replacedBy())
+                  .thenApply(replacedBy ->
+                      Map.of(
+                          target,
+                          new PlanState(
+                              result.value().decided(), result.value().isPending(), replacedBy))));
     }
     Map<PlanId, PlanState> stateById = new ConcurrentHashMap<>();
     AtomicLong byteCount = new AtomicLong();
@@ -269,7 +277,7 @@ public final class ReadService {
           ListedPlan plan = ListedPlan.of(records.getFirst(), airspace.get(), true);
           String session =
               Positions.formatPosition(Math.max(context.session(), decided.position()));
-          return AmendmentChain.findCurrent(
+          return AmendmentChain.followChain(
                   replica,
                   context,
                   caller.mayRead(decided)
@@ -278,7 +286,7 @@ public final class ReadService {
                   Math.max(result.through(), decided.position()))
               .thenCombine(
                   Reviews.findReview(replica, context, decided, result.through()),
-                  (current, review) ->
+                  (chain, review) ->
                       new PlanAnswer(
                           id,
                           plan.status(),
@@ -291,9 +299,9 @@ public final class ReadService {
                           plan.plan(),
                           plan.evidence(),
                           plan.replacedBy(),
-                          current,
+                          chain.current(),
                           review,
-                          appliedSet));
+                          chain.appliedSet()));
         });
   }
 

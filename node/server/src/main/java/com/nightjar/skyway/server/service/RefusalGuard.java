@@ -1,13 +1,21 @@
 package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.RetentionEdit;
+import com.nightjar.skyway.model.RuleEdit;
+import com.nightjar.skyway.model.TokenIssuers;
+import com.nightjar.skyway.model.TokenKeySet;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.server.security.Authenticator;
 import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.security.Scope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -92,10 +100,28 @@ public final class RefusalGuard {
             context.session(),
             refusal ->
                 CompletableFuture.failedFuture(
-                    replica.getConfiguration().getVersion() == version
+                    replica.getConfiguration().listVersions().stream()
+                                .skip(version)
+                                .noneMatch(
+                                    later -> mayReverse(later.edit(), refusal, context.caller()))
                             && airspace.get().getCorridorCount() == corridorCount
                         ? refusal
                         : createUnconfirmedError("the configuration has changed", refusal))));
+  }
+
+  /** Rules decide verdicts only, and an archive only adds refusals. */
+  private static boolean mayReverse(
+      ConfigurationEdit edit, RequestException refusal, Caller caller) {
+    boolean concernsAccess =
+        refusal.getCode() == ErrorCode.UNAUTHENTICATED || refusal.getCode() == ErrorCode.FORBIDDEN;
+    return switch (edit) {
+      case OperatorSettings settings ->
+          concernsAccess
+              && (caller.operator() == null || settings.operator().equals(caller.operator()));
+      case TokenKeySet _, TokenIssuers _ -> refusal.getCode() == ErrorCode.UNAUTHENTICATED;
+      case LayoutEdit _ -> !concernsAccess && caller.scopes().contains(Scope.CONFIGURATION);
+      case RuleEdit _, RetentionEdit _ -> false;
+    };
   }
 
   private <T> CompletableFuture<T> confirmRefusal(

@@ -47,7 +47,7 @@ final class CurrentAnswersTest {
     server.getReplica().loseMajority();
 
     client.sendGet("/v1/plans/" + id).assertError(503, "majority");
-    assertThat(client.submitPlan(FLIGHT).current()).isNull();
+    client.sendPost("/v1/plans", FLIGHT).assertError(504, "is saved");
     assertThat(
             client
                 .sendGet("/v1/plans/" + id + "?consistency=local")

@@ -6,6 +6,7 @@ import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.TimeAgreement;
@@ -161,6 +162,19 @@ final class FinalRefusalTest {
     acme.withHeader("Origin", "null").sendPost("/v1/plans", FLIGHT).assertError(403, "Origin");
     acme.withHeader("Origin", "https://" + TestServer.HOST + ":" + server.getNode().apiPort())
         .submitPlan(FLIGHT);
+  }
+
+  @Test
+  void keepsRefusalDespiteUnrelatedChange() throws Exception {
+    server
+        .getReplica()
+        .saveBeforeNextSubmission(
+            new ConfigurationChange(
+                    0, OperatorSettings.createDefault("bolt").withAccess(true, null))
+                .toPlan("admin", "access"));
+
+    acme.sendPost("/v1/plans", TestServer.createCancellation("acme", new PlanId(1, 2, 3)))
+        .assertError(404, "target");
   }
 
   private TestClient createClient(Instant issueTime) throws Exception {

@@ -313,6 +313,10 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
           && !getHeader(planById.get(target)).operator().equals(submission.operator())) {
         throw new RequestException(ErrorCode.FORBIDDEN, "the target belongs to another operator");
       }
+      if (!submission.mayReplaceConstraints()
+          && Submission.needsConstraintScope(planById.get(target))) {
+        throw new RequestException(ErrorCode.FORBIDDEN, "the target needs scope constraints");
+      }
     }
     DecidedPlan decided = planById.get(plan.id());
     if (decided == null) {

@@ -2,12 +2,14 @@ package com.nightjar.skyway.server.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.replica.Query;
@@ -18,6 +20,7 @@ import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.server.http.TestServer;
 import com.nightjar.skyway.server.security.Caller;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class AmendmentChainTest {
@@ -53,6 +56,39 @@ final class AmendmentChainTest {
                 flight.getId(),
                 9))
         .isCompletedWithValue(null);
+  }
+
+  @Test
+  @SuppressWarnings("unchecked") // Every query reads one plan.
+  void addsAmendmentAboveReadPositionToAppliedSet() {
+    DecidedPlan flight = decidePlan(TestServer.createFlight("acme", "a", 1), 1);
+    DecidedPlan amendment = decidePlan(TestServer.createFlight("acme", "a", 2), 7);
+    Object replica =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicaService.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("runQuery")) {
+                PlanState state =
+                    arguments[0].equals(new Query.PlanById(flight.getId()))
+                        ? new PlanState(flight, false, amendment.getId())
+                        : new PlanState(amendment, false, null);
+                ((ResponseHandler<ReadResult<PlanState>>) arguments[2])
+                    .onResult(new ReadResult<>(9, state));
+              }
+              return null;
+            });
+
+    assertThat(
+            AmendmentChain.followChain(
+                new ReplicaCalls((ReplicaService) replica, TestServer.AIRSPACE, null),
+                new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, 0),
+                flight.getId(),
+                5))
+        .isCompletedWithValue(
+            new AmendmentChain.Result(
+                amendment.getId(),
+                new AppliedSet(Positions.formatPosition(5), List.of(amendment.getId()))));
   }
 
   private static DecidedPlan decidePlan(Plan plan, long position) {

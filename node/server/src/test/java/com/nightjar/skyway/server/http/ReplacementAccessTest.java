@@ -1,0 +1,99 @@
+package com.nightjar.skyway.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.server.security.Scope;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Who may replace a plan, and what its owner learns of the replacement. */
+@Timeout(60)
+final class ReplacementAccessTest {
+  private static final Plan FLIGHT = TestServer.createFlight("acme", "a", 1);
+
+  private TestServer server;
+  private TestClient acme;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws Exception {
+    server = TestServer.startSecure(directory);
+    acme = connectClient("acme", Scope.PLANS);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @Test
+  void redactsIdOfPreemptingFlightInEveryAnswer() throws Exception {
+    PlanId id = acme.submitPlan(FLIGHT).id();
+    TestClient authority = connectClient("faa", Scope.values());
+    PlanId privateId =
+        authority
+            .submitPlan(
+                TestServer.createFlight("faa", "rescue", 1)
+                    .withEffects(FLIGHT.reservations(), List.of(), List.of(id)))
+            .id();
+    PlanId lateId = acme.submitPlan(TestServer.createCancellation("acme", id)).id();
+
+    for (TestClient.Reply reply :
+        List.of(
+            acme.sendGet("/v1/plans/" + id),
+            acme.sendGet("/v1/plans/" + id + "/clearance"),
+            acme.sendGet("/v1/plans/" + id + "/explanation"),
+            acme.sendGet("/v1/plans/" + lateId + "/explanation"),
+            acme.sendGet("/v1/plans"),
+            acme.sendPost("/v1/inquiry", TestClient.AREA),
+            acme.sendPost("/v1/plans", FLIGHT),
+            acme.sendPost("/v1/plans/check", FLIGHT))) {
+      assertThat(reply.response().body()).contains("redacted").doesNotContain(privateId.toString());
+    }
+    assertThat(authority.sendGet("/v1/plans/" + id).response().body())
+        .contains(privateId.toString());
+  }
+
+  @Test
+  void replacesConstraintsOnlyWithTheirScope() throws Exception {
+    TestClient constrainer = connectClient("acme", Scope.CONSTRAINTS);
+    Plan freeze =
+        FLIGHT.withEffects(
+            List.of(),
+            List.of(new Constraint.Freeze(TestServer.WINDOW, CellSet.of(TestServer.CELL))),
+            List.of());
+    Plan cancellation = TestServer.createCancellation("acme", constrainer.submitPlan(freeze).id());
+
+    acme.sendPost("/v1/plans/check", cancellation).assertError(403, "scope constraints");
+    acme.sendPost("/v1/plans", cancellation).assertError(403, "scope constraints");
+    assertThat(constrainer.submitPlan(cancellation).status()).isEqualTo(PlanStatus.ADMITTED);
+  }
+
+  @Test
+  void tellsReplicaWhichVersionAuthorizedPlan() throws Exception {
+    CompletableFuture<Long> version = new CompletableFuture<>();
+    server
+        .getReplica()
+        .interceptSubmissions(submission -> version.complete(submission.authorizedVersion()));
+
+    acme.submitPlan(FLIGHT);
+
+    assertThat(version).isCompletedWithValue(0L);
+  }
+
+  private TestClient connectClient(String operator, Scope... scopes) throws Exception {
+    return TestClient.connect(server, HttpClient.Version.HTTP_2)
+        .withToken(server.signToken(operator, scopes));
+  }
+}

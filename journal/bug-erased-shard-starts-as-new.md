@@ -1,12 +1,14 @@
 # An erased shard starts a new history beside the other shards
 
 Reports: core 3
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of the core found it. With all its data directories empty, one of two shards made a first start, and booked the cells of a crossing flight again.
 The first-start quorum asked only the shard's own group.
 
-Nodes now pass on and store which shards have run, and a starting node asks up to 32 peers. `LostLogTest.erasedShardWaitsBecauseAnotherRemembersIt` shows it.
-A first start of several shards takes up to 3 s longer.
+Nodes now pass on and store which shards have run. A first version asked up to 32 peers for 3 s, so the bug remained while the other shards were down.
 
-The bug remains if no node of another shard answers in that time. Closing it means that a first start waits for the other shards, which was not built.
+Each member now reports that it blocks a first start until every other node of its region has answered. A first start needs all members, and so has the answer of every node of the cluster.
+`LostLogTest.erasedShardWaitsBecauseAnotherRemembersIt` shows both cases. The script with a paused shard, which failed before, passed three times.
+
+A first start of several shards now needs all their nodes, or `cluster bootstrap`. The other shards learn of a start by polling twice a second, so a shard that is erased in its first seconds leaves no evidence.

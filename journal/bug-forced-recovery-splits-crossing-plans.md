@@ -1,15 +1,30 @@
 # A forced recovery of one shard splits the plans that cross shards
 
 Reports: core 1
-Status: open
+Status: partly fixed
 
 An independent tester (a model) of the core found it. Plans and configuration changes that the forced shard lost stay decided in the other shards. Such a flight is still cleared although its cells
 in the forced shard are given away, a resend can get 504 for ever, and the shards' configuration versions differ. A forced recovery reconciles only the partitions of its own shard.
 
-No fix was built. These designs were only reasoned:
+These designs were only reasoned:
 
 | design | obstacle |
 |---|---|
 | Before its streams close, the forced shard reads the missing plans from the other shards, and appends their parts at their old positions | It needs every other shard, and a pause of the streams that survives a crash. Positions below a surviving horizon cannot be appended. A kept verdict can rest on a lost cancellation, and then overloads a cell. |
 | All shards rewind to the forced shard's last position | It loses acknowledged plans of intact shards, and needs a restart of all nodes. |
 | The forced shard waits if another shard has a plan that it lacks | Safe, but then only a restore continues. An offline command that builds a backup from a common prefix of the stores would complete it. |
+
+**Fix.** The forced member asks each other shard for its highest position, and stores the maximum as the *loss bound*, above which all new entries lie. Every replica of every
+partition then reads the other shards' decided plans up to that bound (`ShardReconciler`). It holds its watermarks below the next such plan, and takes the plan with its position and verdict.
+Nothing is appended to the log, so a crash only repeats the reading. The other shards forget the forced shard's votes on undecided attempts.
+
+A kept admission is checked against the partition's own state first. Its target may be lost, because that holds no airspace; restores and feeds accept such a plan.
+
+**Test.** `ForcedShardScheduleTest`, whose eight scripted cases failed before. The tester's script then showed none of its three symptoms in three runs. Under random load, 251 further seeds passed,
+of which 2 ended as described below. A first version counted a lost target as a contradiction.
+
+**Cost.** A forced recovery waits until every other shard runs or is forced too. After one, frames and log checkpoints have 32 more bytes, and the log has a new operation. The copy was not timed.
+
+**What remains.** If a lost cancellation made room for a crossing plan, the old flight and that plan are both active. Serving would overbook the cell, and the shard cannot know which flight was cancelled, so it
+waits and names the plan. `lab/known-bugs/run.py rests_on_lost_plan` shows it. Two cases are only reasoned: a surviving entry can get another vote than before the loss while the other shard has acted on the
+first, and a replica that is down during the recovery may be the only one that decided a plan, which the digests then report.

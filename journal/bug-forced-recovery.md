@@ -1,7 +1,7 @@
 # A forced recovery never resumes, or discards the survivor
 
 Reports: recovery 2, recovery 3, known 15, recovery retest 1, recovery retest 2, recovery retest 6, last 2
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of recovery found the first two. With the option on the survivors only, as documented, the empty majority waited for ever.
 With it on all nodes, the empty ones started an empty history if the survivor was over 2 s late, and the survivor's message advised erasing it. It was known
@@ -24,7 +24,13 @@ documented new directory, unless it ends at or below the origin. A store without
 
 The first version only made a superseded member ignore frames. A second tester showed that its own frames still carried incarnations that sent a voter back into recovery, and kept it from
 being suspended. It now sends nothing, and members ignore a witness of a lower epoch.
-That tester also made an empty member copy a superseded disk while the voters were paused. Such a copy is now superseded too, so that node needs a new directory instead of exiting at each start.
+That tester also made an empty member copy a superseded disk while the voters were paused. Such a copy is now superseded too.
 
-A further independent tester (a model) of recovery showed that an empty node which copied only the survivor, and starts after the forced recovery, now counts as superseded. `EpochGuard` applies to
-every member with a ballot. Nothing is lost, and no fix has been tried.
+A further independent tester (a model) of recovery showed that an empty node which copied only the survivor, and starts after the forced recovery, counted as superseded. `EpochGuard` applied to
+every member with a ballot.
+
+A forced recovery now records a hash of the log tails that it continues, and a member that has never voted joins if its logs have that hash. Any other such member exits once, and its next start moves the copy to
+`superseded-N`. `lab/known-bugs/run.py superseded` runs both testers' scripts, which failed before.
+
+A review suspected that two forced recoveries from different survivors get the same epoch. `ForcedQuorumTest.laterForcedRecoverySupersedesEarlierOneOfSameEpoch` reproduced it: when the first survivor returned,
+a member stopped on conflicting committed entries. The log and every frame now carry the recovery's service time, and the later recovery supersedes the earlier. Clocks that were set back between the two reverse that order.

@@ -1,6 +1,6 @@
 # A survivor that missed a layout change deletes the last copy
 
-Reports: recovery retest 3, last 1
+Reports: recovery retest 3, last 1, t-ops 1
 Status: partly fixed
 
 An independent tester (a model) of the recovery fixes found it. One node missed a layout change, and the other disks were then lost. The erased nodes knew the new layout from their
@@ -16,3 +16,5 @@ The data stays, but `--force-recovery` does not return to an earlier generation,
 A further independent tester (a model) of recovery showed that a removed node which saw the change begin, but missed its switch, still deleted its data when erased peers told it the layout.
 `LayoutManager.hasMissedChange` held only if the node knew no successor. A removed node now deletes its data only if it was drained or saw the switch.
 `lab/known-bugs/run.py after-removal` runs that tester's script, which failed before.
+
+That rule also kept the copy on a node that an aborted change had added, as a tester of the operator's tools found. A stopping node now always deletes abandoned successors; the same table runs that script.

@@ -29,7 +29,9 @@ final class EpochGuard {
     if (other.isAfter(own) && ownBallot != 0) {
       // Only the forced member's frames show an inclusion, so a later frame can reverse this.
       member.isSuperseded =
-          !isIncluded(frame) && !(other.epoch() == own.epoch() + 1 && endsAtOrigin(frame));
+          !isIncluded(frame)
+              && !(other.epoch() == own.epoch() + 1
+                  && (endsAtOrigin(frame) || isCopyOfSurvivor(other)));
     } else if (!own.isAfter(other) && frame.report().isVoting()) {
       member.forcedMask = MemberMasks.removeMember(member.forcedMask, peer);
     }
@@ -48,6 +50,14 @@ final class EpochGuard {
       position = Math.max(position, stream.findMaxPosition());
     }
     return position <= frame.report().originPosition();
+  }
+
+  /** Returns whether this disk has only fetched the very logs that {@code recovery} continued. */
+  private boolean isCopyOfSurvivor(ForcedRecovery recovery) {
+    long storedPosition = Math.max(member.releasedPosition, member.highestStoredPosition);
+    return !member.isWitness
+        && ForcedRecovery.hashTails(streams) == recovery.tailHash()
+        && streams.stream().allMatch(stream -> storedPosition <= stream.findMaxPosition());
   }
 
   private long findOwnBallot() {

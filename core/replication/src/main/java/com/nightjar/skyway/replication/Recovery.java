@@ -38,6 +38,7 @@ final class Recovery {
   private OptionalLong lossBound = OptionalLong.of(0);
 
   private boolean hasForcedQuorum;
+  private boolean isFounder;
 
   Recovery(
       MemberState member,
@@ -130,7 +131,8 @@ final class Recovery {
         hasRun(),
         message.listNames(member.getDurableSuspendedMask()),
         isAwaitingProxies,
-        member.isSuperseded);
+        member.isSuperseded,
+        isFounder);
   }
 
   /** A successor's stores fill before its first start, so its lost data proves nothing. */
@@ -236,6 +238,7 @@ final class Recovery {
     }
     if (quorum.isComplete(hasPromise()) && isQuorumConfirmed(satisfied)) {
       if (!hasPromise()) {
+        isFounder = true;
         adoptHighestStore(satisfied);
       }
       return true;
@@ -269,7 +272,8 @@ final class Recovery {
           new ForcedRecovery(
               Math.max(epoch, previous.epoch()),
               Math.max(clock.getServiceMicros(), previous.timeMicros() + 1),
-              Math.max(lossBound.orElseThrow(), previous.lossBound()));
+              Math.max(lossBound.orElseThrow(), previous.lossBound()),
+              ForcedRecovery.hashTails(streams));
     }
   }
 

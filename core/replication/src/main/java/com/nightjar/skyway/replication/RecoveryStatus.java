@@ -13,6 +13,7 @@ import java.util.List;
  *     this member might have to wait for it
  * @param isSuperseded the group went through a forced recovery without this disk, whose plans may
  *     differ from the group's
+ * @param isFounder this process took part in the first start of its group
  */
 public record RecoveryStatus(
     long incarnation,
@@ -20,7 +21,8 @@ public record RecoveryStatus(
     boolean hasRun,
     List<String> suspendedMembers,
     boolean isAwaitingProxies,
-    boolean isSuperseded) {
+    boolean isSuperseded,
+    boolean isFounder) {
   public static final RecoveryStatus UNKNOWN =
-      new RecoveryStatus(0, false, false, List.of(), false, false);
+      new RecoveryStatus(0, false, false, List.of(), false, false, false);
 }

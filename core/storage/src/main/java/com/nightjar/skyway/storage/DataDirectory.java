@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import com.nightjar.skyway.model.Positions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.StringReader;
@@ -36,6 +37,14 @@ public final class DataDirectory implements Closeable {
   private static final String STATE_DIRECTORY_NAME = "state";
   private static final String SET_ASIDE_PREFIX = "corrupt-";
 
+  /** Holds {@link #getRestoredPosition}, if format 1 restored the directory. */
+  private static final String RESTORED_POSITION_KEY = "format_1_restored_position";
+
+  private static final String SUPERSEDED_PREFIX = "superseded-";
+
+  /** An empty file in a state directory that the next start sets aside. */
+  private static final String SUPERSEDED_FILE_NAME = "superseded";
+
   /** An empty file that exists once the log has a durable record. */
   private static final String LOG_USED_FILE_NAME = "log-used";
 
@@ -46,6 +55,7 @@ public final class DataDirectory implements Closeable {
   private final NodeIdentity identity;
   private final FileChannel lockChannel;
   private Set<String> format1Fingerprints = Set.of();
+  private long restoredPosition = Positions.ORIGIN;
 
   private DataDirectory(Path root, NodeIdentity identity, FileChannel lockChannel) {
     this.identity = identity;
@@ -137,6 +147,31 @@ public final class DataDirectory implements Closeable {
     return target;
   }
 
+  /** Records that the state is only a copy of a history that a forced recovery has ended. */
+  public void markSuperseded() throws IOException {
+    DurableFiles.replaceFile(getStateDirectory().resolve(SUPERSEDED_FILE_NAME), new byte[0]);
+  }
+
+  /** Moves the closed log and stores into a new subdirectory after {@link #markSuperseded}. */
+  public void moveSupersededDataAside() throws IOException {
+    if (Files.exists(getStateDirectory().resolve(SUPERSEDED_FILE_NAME))) {
+      DurableFiles.renameFile(getStateDirectory(), findUnusedPath(SUPERSEDED_PREFIX));
+    }
+  }
+
+  /** Raises {@link CorruptDataException} if reads of a file of the log or a store keep failing. */
+  public void requireReadableState() throws IOException {
+    ReadCheck.requireReadableFiles(getStateDirectory());
+  }
+
+  /**
+   * Returns a position that the stores pass only if their group runs. Format 1 recorded no origin
+   * for a restored cluster.
+   */
+  public long getRestoredPosition() {
+    return restoredPosition;
+  }
+
   /** Returns a path in this directory whose name is {@code prefix} and the lowest unused number. */
   Path findUnusedPath(String prefix) {
     int number = 1;
@@ -215,6 +250,9 @@ public final class DataDirectory implements Closeable {
     Properties properties = new Properties();
     properties.setProperty("format_version", Integer.toString(FORMAT_VERSION));
     properties.setProperty(FINGERPRINTS_KEY, String.join(",", format1Fingerprints));
+    if (restoredPosition != Positions.ORIGIN) {
+      properties.setProperty(RESTORED_POSITION_KEY, Long.toString(restoredPosition));
+    }
     properties.setProperty("cluster_id", identity.clusterId().toString());
     properties.setProperty("node_name", identity.nodeName());
     properties.setProperty("shard_map", identity.formatShardMap());
@@ -235,6 +273,7 @@ public final class DataDirectory implements Closeable {
         return properties;
       }
       var _ = UUID.fromString(properties.getProperty("cluster_id", ""));
+      var _ = Long.parseLong(properties.getProperty(RESTORED_POSITION_KEY, "0"));
       return version > 0
               && properties.containsKey("node_name")
               && properties.containsKey("shard_map")
@@ -269,6 +308,10 @@ public final class DataDirectory implements Closeable {
         version.equals("1") || Boolean.parseBoolean(properties.getProperty(UPGRADED_KEY))
             ? Format1Files.listFingerprints(getLogDirectory(), getStoreDirectory())
             : Set.copyOf(List.of(properties.getProperty(FINGERPRINTS_KEY, "").split(",", -1)));
+    restoredPosition =
+        version.equals("1")
+            ? Format1Files.findRestoredPosition(root.resolve(IDENTITY_FILE_NAME), getLogDirectory())
+            : Long.parseLong(properties.getProperty(RESTORED_POSITION_KEY, "0"));
     if (Integer.parseInt(version) < FORMAT_VERSION) {
       // An older program must refuse the directory, or it would set the newer files aside as
       // corrupt.

@@ -50,6 +50,18 @@ public record Lineage(UUID sessionKey, List<LostRange> lostRanges) {
     }
   }
 
+  /** Extends the range that ends at {@code originPosition} up to {@code startPosition}. */
+  public Lineage extendLoss(long originPosition, long startPosition) {
+    return new Lineage(
+        sessionKey,
+        lostRanges.stream()
+            .map(range ->
+                range.before() == originPosition && startPosition > originPosition
+                    ? new LostRange(range.after(), startPosition)
+                    : range)
+            .toList());
+  }
+
   public void writeTo(BinaryWriter writer) {
     writer
         .writeLong(sessionKey.getMostSignificantBits())

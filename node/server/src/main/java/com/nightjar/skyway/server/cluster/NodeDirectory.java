@@ -2,11 +2,15 @@ package com.nightjar.skyway.server.cluster;
 
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.Directories;
+import com.nightjar.skyway.storage.DurableFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -19,6 +23,7 @@ import java.util.stream.Stream;
  * holds one for each later generation.
  */
 public record NodeDirectory(Path root) {
+  private static final String START_POSITION_FILE_NAME = "start-position";
   private static final String GENERATION_PREFIX = "generation-";
   private static final Pattern GENERATION_NAME =
       Pattern.compile(GENERATION_PREFIX + "([0-9]{1,9})-([0-9a-f-]{36})");
@@ -46,6 +51,23 @@ public record NodeDirectory(Path root) {
 
   public void writeLayouts(ClusterLayouts layouts) throws IOException {
     LayoutFile.writeLayouts(root, layouts);
+  }
+
+  /** Returns a position that precedes the first start of a restored cluster, or the origin. */
+  public long readStartPosition() throws IOException {
+    Path file = root.resolve(START_POSITION_FILE_NAME);
+    byte[] content = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    long position = ByteBuffer.wrap(Arrays.copyOf(content, Long.BYTES)).getLong();
+    // The peers replace a damaged file.
+    return Arrays.equals(content, encodeStartPosition(position)) ? position : Positions.ORIGIN;
+  }
+
+  public void writeStartPosition(long position) throws IOException {
+    DurableFiles.replaceFile(root.resolve(START_POSITION_FILE_NAME), encodeStartPosition(position));
+  }
+
+  private static byte[] encodeStartPosition(long position) {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(position).putLong(~position).array();
   }
 
   public Path getGenerationPath(Layout layout) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints that report and change the layout. It is thread-safe. */
@@ -22,14 +23,14 @@ final class LayoutEndpoints {
 
   private final LayoutService layouts;
   private final String nodeName;
-  private final Lineage lineage;
+  private final Supplier<Lineage> lineage;
   private final Executor workers;
   private volatile @Nullable ClusterDocument clusterDocument;
 
   LayoutEndpoints(ApiServices services) {
     layouts = services.config().layouts();
     nodeName = services.config().nodeName();
-    lineage = services.config().lineage();
+    lineage = services.config().lineageSource();
     workers = services.workers();
   }
 
@@ -43,8 +44,8 @@ final class LayoutEndpoints {
               layout.topology(),
               layout.shardMap(),
               layout.generation(),
-              lineage.sessionKey(),
-              lineage.formatLostRanges());
+              lineage.get().sessionKey(),
+              lineage.get().formatLostRanges());
       document = new ClusterDocument(layout.id(), ByteBuffer.wrap(AnswerJson.formatAnswer(answer)));
       clusterDocument = document;
     }

@@ -4,7 +4,6 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.MalformedDataException;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
@@ -254,11 +253,9 @@ public record ClusterBuilder(
     List<EncodedPlan> targets = new ArrayList<>();
     for (PlanId id : plan.replaces()) {
       DecidedPlan target = stores.get(shardMap.getHomePartition(id)).findPlanById(id);
+      // A missing target was archived, or lost in a forced recovery.
       if (target != null) {
         targets.add(target.plan());
-      } else if (stores.getFirst().getBase().range().isEmpty()) {
-        throw new MalformedDataException(
-            "plan %s replaces %s, which does not precede it".formatted(decided.getId(), id));
       }
     }
     return shardMap.listPartitions(Zones.listPlanZones(decided.getId(), plan, targets, airspace));

@@ -45,6 +45,7 @@ public final class StoppedCluster implements History, Closeable {
   private final Path dataRoot;
   private final List<DiskPlanStore> stores = new ArrayList<>();
   private final Resources resources = new Resources();
+  private final List<Long> startPositions = new ArrayList<>();
   private long through;
 
   /** Opens the directories in {@code dataRoot} that are named after the nodes. */
@@ -91,7 +92,14 @@ public final class StoppedCluster implements History, Closeable {
 
   @Override
   public Lineage findLineage() {
-    return cluster.getLineage();
+    return cluster
+        .getLineage()
+        .extendLoss(
+            cluster.getOrigin().position(),
+            startPositions.stream()
+                .filter(position -> position != Positions.ORIGIN)
+                .min(Long::compare)
+                .orElse(Positions.ORIGIN));
   }
 
   @Override
@@ -165,6 +173,7 @@ public final class StoppedCluster implements History, Closeable {
     long requiredPosition = originPosition;
     List<LogInspector> logs = new ArrayList<>();
     for (DataDirectory directory : directories) {
+      originPosition = Math.max(originPosition, directory.getRestoredPosition());
       logs.add(inspectLog(directory));
       requiredPosition = Math.max(requiredPosition, logs.getLast().getRequiredPosition());
     }
@@ -218,6 +227,7 @@ public final class StoppedCluster implements History, Closeable {
       }
       NodeDirectory directory = new NodeDirectory(dataRoot.resolve(node.name()));
       requireCurrentLayout(directory);
+      startPositions.add(directory.readStartPosition());
       Path root = directory.getGenerationPath(cluster.getLayouts().current());
       if (DataDirectory.isInitialized(root)) {
         directories.add(

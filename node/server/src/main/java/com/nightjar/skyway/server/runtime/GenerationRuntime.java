@@ -8,6 +8,7 @@ import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.replication.RecoveryStatus;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's replica in one generation: its files, threads and peer connections. */
 final class GenerationRuntime {
+  /** A later frame of the forced member can still include this one. */
+  private static final int MAX_SUPERSEDED_CHECK_COUNT = 6;
+
   private final Layout layout;
   private final ReplicaConfig config;
   private final FailureLatch failure;
@@ -48,6 +52,7 @@ final class GenerationRuntime {
   private final EventLoop bulkLoop;
   private final QueuedReplicaService service;
   private final List<StallDetector> stallDetectors = new ArrayList<>();
+  private int supersededCheckCount;
 
   /** Loads the replica from {@code dataDirectory}. */
   GenerationRuntime(
@@ -192,6 +197,22 @@ final class GenerationRuntime {
     replica.sequencer().startRecovery();
     workers.startThreads();
     protocolLoop.getThread().startThread();
+  }
+
+  /**
+   * Ends the node if it has only copied a history that a forced recovery has ended. Its next start
+   * keeps that copy, and is that of an empty disk.
+   */
+  void checkSupersededCopy() throws IOException {
+    RecoveryStatus recovery = getRegistry().getReport().replication().recovery();
+    supersededCheckCount =
+        recovery.isSuperseded() && !recovery.isWitness() ? supersededCheckCount + 1 : 0;
+    if (supersededCheckCount == MAX_SUPERSEDED_CHECK_COUNT) {
+      dataDirectory.markSuperseded();
+      failure.reportFailure(
+          "this node must start again, which moves its data to superseded-N",
+          new IOException("it has copied a log from before a forced recovery"));
+    }
   }
 
   /** Fails the health check, and later the node, if the log or one of the threads stalls. */

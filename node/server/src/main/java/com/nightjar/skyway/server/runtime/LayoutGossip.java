@@ -35,7 +35,8 @@ final class LayoutGossip {
   private record Summary(
       ClusterLayouts.Summary layouts,
       Map<String, AgedStage> reports,
-      List<Integer> startedShards) {}
+      List<Integer> startedShards,
+      long startPosition) {}
 
   private record AgedStage(Stage stage, long ageNanos) {}
 
@@ -44,6 +45,7 @@ final class LayoutGossip {
   private final PeerListener listener;
   private final String nodeName;
   private final StartedShards startedShards;
+  private final RestoredStart restoredStart;
   private final Supplier<ClusterLayouts> ownLayouts;
   private final Map<String, Report> reportsByNode = new ConcurrentHashMap<>();
   private final Set<String> polledAbsentNames = ConcurrentHashMap.newKeySet();
@@ -53,7 +55,9 @@ final class LayoutGossip {
       PeerListener listener,
       String nodeName,
       Supplier<ClusterLayouts> ownLayouts,
-      StartedShards startedShards) {
+      StartedShards startedShards,
+      RestoredStart restoredStart) {
+    this.restoredStart = restoredStart;
     this.startedShards = startedShards;
     this.listener = listener;
     this.nodeName = nodeName;
@@ -115,7 +119,11 @@ final class LayoutGossip {
 
   private Summary createSummary() {
     ClusterLayouts.Summary layouts = ownLayouts.get().createSummary();
-    return new Summary(layouts, listReports(layouts.successorId()), startedShards.listShards());
+    return new Summary(
+        layouts,
+        listReports(layouts.successorId()),
+        startedShards.listShards(),
+        restoredStart.getPosition());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {
@@ -131,6 +139,7 @@ final class LayoutGossip {
 
       if (own.clusterId().equals(summary.layouts().clusterId())) {
         startedShards.addShards(summary.startedShards());
+        restoredStart.addPosition(summary.startPosition());
       }
       if (own.isBehind(summary.layouts())) {
         receiver.accept(queryPeer(peer, LayoutDocument.FULL, ClusterLayouts.class));

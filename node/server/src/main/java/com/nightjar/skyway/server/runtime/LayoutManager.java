@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replication.ReplicationStatus;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.NodeLayoutCopy;
 import com.nightjar.skyway.server.transport.PeerListener;
@@ -69,6 +70,7 @@ final class LayoutManager {
   private final NodeApi api;
   private final CompletableFuture<ClusterLayouts> removal = new CompletableFuture<>();
   private final StartedShards startedShards;
+  private final RestoredStart restoredStart;
   private final LayoutGossip gossip;
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
@@ -103,7 +105,10 @@ final class LayoutManager {
         directory.root(), settings.cluster().getClusterId(), settings.nodeName());
     layouts = directory.readLayouts(settings.cluster());
     startedShards = new StartedShards(directory.root());
-    gossip = new LayoutGossip(listener, settings.nodeName(), this::getLayouts, startedShards);
+    restoredStart = new RestoredStart(settings.cluster(), directory);
+    gossip =
+        new LayoutGossip(
+            listener, settings.nodeName(), this::getLayouts, startedShards, restoredStart);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
     if (!directory.isInitialized()) {
@@ -121,6 +126,19 @@ final class LayoutManager {
 
   ClusterLayouts getLayouts() {
     return layouts;
+  }
+
+  /** Any thread may call it. */
+  Lineage getLineage() {
+    recordOwnLaunch();
+    return restoredStart.getLineage();
+  }
+
+  private void recordOwnLaunch() {
+    GenerationRuntime oldest = generations.listReplicas().getFirst();
+    if (oldest.getLayout().generation() == 0) {
+      restoredStart.addOwnLaunch(oldest.getRegistry().getReport().replication());
+    }
   }
 
   Generations getGenerations() {
@@ -235,6 +253,8 @@ final class LayoutManager {
     }
     if (isRemoved() && !hasMissedChange && !failure.hasFailed()) {
       directory.deleteOtherGenerations(layouts);
+    } else if (!failure.hasFailed()) {
+      directory.deleteAbandonedSuccessors(layouts);
     }
   }
 
@@ -318,18 +338,23 @@ final class LayoutManager {
     }
     adoptLayouts(layouts.abandonSuccessors(listAbandonedIds()));
     for (GenerationRuntime replica : generations.listReplicas()) {
+      replica.checkSupersededCopy();
       replica
           .listAbsentMembers()
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
     deletePredecessors();
     boolean isShardUnknown = recordStartedShards();
+    recordOwnLaunch();
+    boolean isStartUnconfirmed =
+        restoredStart.storePosition(generations.getService().getStatus().replication().isVoting());
     if (isFirstStartBlocked) {
       checkFirstStart();
     }
     // A healthy node without a change in progress asks nobody else.
     if (isPollRequested.getAndSet(false)
         || isShardUnknown
+        || isStartUnconfirmed
         || successor != null
         || generations.getService().getGenerationStatus().hasKnownEnd()
         || !generations.getService().getStatus().replication().hasMajority()) {

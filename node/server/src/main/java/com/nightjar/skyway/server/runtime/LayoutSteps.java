@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.service.LayoutService;
 import com.nightjar.skyway.server.service.RecoveryService;
 import java.io.IOException;
@@ -32,6 +33,10 @@ final class LayoutSteps implements LayoutService {
   LayoutSteps(LayoutManager manager) {
     this.manager = manager;
     this.generations = manager.getGenerations();
+  }
+
+  Lineage getLineage() {
+    return manager.getLineage();
   }
 
   @Override

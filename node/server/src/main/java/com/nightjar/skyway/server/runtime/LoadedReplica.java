@@ -16,6 +16,7 @@ import com.nightjar.skyway.storage.Resources;
 import com.nightjar.skyway.storage.StoreRewinder;
 import com.nightjar.skyway.storage.WriteAheadLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,8 +44,9 @@ record LoadedReplica(
   static LoadedReplica load(
       ReplicaConfig config, DataDirectory directory, PeerTransport transport, FailureLatch failure)
       throws IOException {
+    directory.moveSupersededDataAside();
     try {
-      return readState(config, directory, transport, failure);
+      return readCheckedState(config, directory, transport, failure);
     } catch (CorruptDataException corruption) {
       if (config.getRegionCount() == 1 && !config.recovery().isForced()) {
         throw new IOException(
@@ -68,6 +70,22 @@ record LoadedReplica(
     try (Resources files = new Resources()) {
       storesByPartition.values().forEach(files::addResource);
       files.addResource(environment.getLog());
+    }
+  }
+
+  /** Reports a failure as corruption if a file is unreadable. */
+  private static LoadedReplica readCheckedState(
+      ReplicaConfig config, DataDirectory directory, PeerTransport transport, FailureLatch failure)
+      throws IOException {
+    try {
+      return readState(config, directory, transport, failure);
+    } catch (IOException | UncheckedIOException error) {
+      try {
+        directory.requireReadableState();
+      } catch (IOException | UncheckedIOException checkError) {
+        error.addSuppressed(checkError);
+      }
+      throw error;
     }
   }
 
@@ -132,7 +150,9 @@ record LoadedReplica(
       loads.forEach(LoadedReplica::requireSuccess);
       if (directory.detectLostLog(isLogEmpty.get())
           || directory.hasDataSetAside()
-          || requiresLog(stores.values(), config)) {
+          || requiresLog(
+              stores.values(),
+              Math.max(config.recovery().originPosition(), directory.getRestoredPosition()))) {
         sequencer.markDataLost();
       }
       environment.attachLog(log);
@@ -150,9 +170,8 @@ record LoadedReplica(
   }
 
   /** Returns whether a store has advanced beyond the origin, which takes a group that runs. */
-  private static boolean requiresLog(Collection<DiskPlanStore> stores, ReplicaConfig config) {
-    return stores.stream()
-        .anyMatch(store -> store.getDurableAppendPosition() > config.recovery().originPosition());
+  private static boolean requiresLog(Collection<DiskPlanStore> stores, long originPosition) {
+    return stores.stream().anyMatch(store -> store.getDurableAppendPosition() > originPosition);
   }
 
   /** The load's threads yield to other nodes on the machine. */

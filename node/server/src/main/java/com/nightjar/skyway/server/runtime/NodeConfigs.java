@@ -10,7 +10,6 @@ import com.nightjar.skyway.server.cluster.ClusterOrigin;
 import com.nightjar.skyway.server.cluster.SecurityFiles;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.service.ApiConfig;
-import com.nightjar.skyway.server.service.LayoutService;
 import com.nightjar.skyway.server.transport.PeerAddress;
 import com.nightjar.skyway.server.transport.PeerTls;
 import com.nightjar.skyway.server.transport.TransportConfig;
@@ -108,11 +107,11 @@ final class NodeConfigs {
         settings.logger());
   }
 
-  ApiConfig createApiConfig(LayoutService layouts) throws IOException {
+  ApiConfig createApiConfig(LayoutSteps layouts) throws IOException {
     return new ApiConfig(
         layouts,
         cluster.getOrigin().position(),
-        cluster.getLineage(),
+        layouts::getLineage,
         settings.nodeName(),
         getListenHost(getNode(layouts.getServingLayout())),
         loadApiSecurity());

@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record ApiConfig(
     LayoutService layouts,
     long originPosition,
-    Lineage lineage,
+    Supplier<Lineage> lineageSource,
     String nodeName,
     String listenHost,
     @Nullable ApiSecurity security,
@@ -28,20 +29,25 @@ public record ApiConfig(
   public ApiConfig(
       LayoutService layouts,
       long originPosition,
-      Lineage lineage,
+      Supplier<Lineage> lineageSource,
       String nodeName,
       String listenHost,
       @Nullable ApiSecurity security) {
     this(
         layouts,
         originPosition,
-        lineage,
+        lineageSource,
         nodeName,
         listenHost,
         security,
         Integer.getInteger(
             "skyway.api.threads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4)),
         Duration.ofMinutes(2));
+  }
+
+  /** Returns the current lineage, whose last lost range grows at a restored cluster's start. */
+  public Lineage lineage() {
+    return lineageSource.get();
   }
 
   public Topology.Node getNode() {

@@ -97,7 +97,7 @@ final class ConnectionHandler extends ByteToMessageDecoder {
     PeerPath path = link.getPath(received.pathIndex());
     ChannelGroup peerChannels = endpoint.getContext().getPeerChannels(received.sourceNode());
     context.pipeline().addBefore(context.name(), null, new SilenceDetector(peerChannels));
-    path.attachChannel(channel, request != null);
+    path.attachChannel(channel, request != null, received.startNonce());
   }
 
   private void deliverFrame(VerifiedPeer sender, Frame frame) {

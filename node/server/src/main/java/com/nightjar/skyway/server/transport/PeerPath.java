@@ -41,6 +41,8 @@ final class PeerPath {
   private boolean isPaced;
   private @Nullable Channel outboundChannel;
   private @Nullable Channel inboundChannel;
+  private long outboundNonce;
+  private long inboundNonce;
 
   PeerPath(TrafficEndpoint endpoint, int peerNode, int pathIndex) {
     TransportConfig config = endpoint.getContext().getConfig();
@@ -69,6 +71,9 @@ final class PeerPath {
   void sendFrame(ByteBuf frame, boolean mayWait) {
     Channel channel = selectChannel();
     if (channel != null) {
+      if (!mayWait) {
+        copyToOtherProcess(frame);
+      }
       sendOnChannel(channel, frame);
       return;
     }
@@ -82,7 +87,7 @@ final class PeerPath {
   }
 
   /** Adopts a connection after its handshake, closing the one that it supersedes. */
-  void attachChannel(Channel channel, boolean isOutbound) {
+  void attachChannel(Channel channel, boolean isOutbound, long startNonce) {
     Channel superseded = isOutbound ? outboundChannel : inboundChannel;
     if (superseded != null) {
       var _ = superseded.close();
@@ -90,8 +95,10 @@ final class PeerPath {
     minRoundTripMicros = Long.MAX_VALUE;
     if (isOutbound) {
       outboundChannel = channel;
+      outboundNonce = startNonce;
     } else {
       inboundChannel = channel;
+      inboundNonce = startNonce;
     }
     writeWaitingFrames();
   }
@@ -119,6 +126,17 @@ final class PeerPath {
 
   long getRepairedSegmentCount() {
     return repairedSegmentCount;
+  }
+
+  /** Two processes under the peer's name learn of each other only from replication frames. */
+  private void copyToOtherProcess(ByteBuf frame) {
+    Channel other = prefersOutbound ? inboundChannel : outboundChannel;
+    if (outboundNonce != inboundNonce
+        && other != null
+        && other.isActive()
+        && !other.equals(selectChannel())) {
+      endpoint.writeFrame(other, frame.retainedDuplicate());
+    }
   }
 
   private void sendOnChannel(Channel channel, ByteBuf frame) {

@@ -80,7 +80,7 @@ public final class TestServer implements AutoCloseable {
         new ApiConfig(
             new FixedLayout(topology, airspace),
             Positions.ORIGIN,
-            new Lineage(new UUID(0, 0), List.of()),
+            () -> new Lineage(new UUID(0, 0), List.of()),
             node.name(),
             node.host(),
             security,

@@ -17,6 +17,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ShardBalancer;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
@@ -107,8 +108,26 @@ final class ChangeRequest {
         && Set.copyOf(readAdditions(current)).equals(Set.copyOf(change.addedCorridors()))
         && (!requestsNewMap()
             || ChangeRecord.readRecord(clusterDirectory, change.id())
-                .filter(this::matchesMapOptions)
-                .isPresent());
+                .map(this::matchesMapOptions)
+                .orElseGet(() ->
+                    matchesMap(current.shardMap(), Objects.requireNonNull(layouts.successor()))));
+  }
+
+  /** Judges a change without a record, as from release 0.2.0, by its result. */
+  private boolean matchesMap(ShardMap currentMap, Layout successor) {
+    ShardMap newMap = successor.shardMap();
+    Integer partitionCount = partitions.getPartitionsPerShard();
+    return (!isRebalanceRequested || !newMap.equals(currentMap))
+        && (partitionCount == null || mayResultFromOption(successor, partitionCount));
+  }
+
+  /** One shard gets fewer partitions if it has too few metros, whose number traffic can raise. */
+  private static boolean mayResultFromOption(Layout layout, int partitionsPerShard) {
+    ShardMap minimalMap =
+        new ShardBalancer(layout.airspace()).createShardMap(layout.topology(), partitionsPerShard);
+    int count = layout.shardMap().getPartitionCount();
+    return minimalMap.getPartitionCount() <= count
+        && count <= partitionsPerShard * minimalMap.shardCount();
   }
 
   private boolean matchesMapOptions(ChangeRecord record) {

@@ -18,6 +18,7 @@ import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.storage.DataDirectory;
+import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.DurableFiles;
 import com.nightjar.skyway.storage.LogListener;
 import com.nightjar.skyway.storage.NodeIdentity;
@@ -138,6 +139,26 @@ class FormatFixtureTest {
               })
           .hasMessageContaining("format 1 data of another data directory");
     }
+  }
+
+  @Test
+  void format1DirectoryWithEmptiedLogIsNoRestoredOne() throws Exception {
+    try (FileSystem fixture =
+        FileSystems.newFileSystem(Path.of(getClass().getResource("/format-1.zip").toURI()))) {
+      copyEntries(fixture.getPath("/"), directory);
+    }
+    Path log = directory.resolve("data/r0-0/state/log");
+    Directories.deleteTree(log);
+    Files.createDirectory(log);
+
+    assertThat(
+            runCommand(
+                1,
+                "backup",
+                "--cluster=" + directory.resolve("cluster"),
+                "--data-root=" + directory.resolve("data"),
+                "--output=" + directory.resolve("offline")))
+        .contains("acknowledged plans may be missing");
   }
 
   /** Writes a fixture with some plans in the store, and later ones only in the log. */

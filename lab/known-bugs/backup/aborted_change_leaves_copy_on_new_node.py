@@ -14,7 +14,11 @@ REFERENCE = "flight-that-the-new-node-copies"
 
 
 def list_copies(directory):
-    return [str(file.relative_to(directory)) for file in directory.rglob("plans.blocks") if REFERENCE.encode() in file.read_bytes()]
+    return [
+        str(file.relative_to(directory))
+        for file in directory.rglob("plans.blocks")
+        if REFERENCE.encode() in file.read_bytes()
+    ]
 
 
 def check_abort():

@@ -77,7 +77,7 @@ groups:
           description: "That node is down, slow or cut off. Its clients wait for an extra hop."
 
       - alert: SkywayPlansRefused
-        expr: rate(skyway_refused_plans_total[5m]) > 0.01 * rate(skyway_submitted_plans_total[5m])
+        expr: rate(skyway_api_refused_submissions_total[5m]) > 0.01 * rate(skyway_api_submissions_total[5m])
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -85,7 +85,7 @@ groups:
           description: "It is overloaded, has no majority, or gets invalid plans. Check its HTTP responses by status."
 
       - alert: SkywayOutcomesUnknown
-        expr: increase(skyway_unknown_outcomes_total[2m]) > 0
+        expr: increase(skyway_api_unknown_outcomes_total[2m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -13,7 +13,7 @@ import { formatTime } from "./format.js";
 import { readWithdrawal } from "./withdrawals.js";
 
 /** A review is stored as an excluded cancellation with such a reference. */
-const REVIEW_REFERENCE = /^(dismissed|revised as [0-9a-f]{48})$/;
+const REVIEW_REFERENCE = /^(dismissed|revised as [0-9a-f]{48})( after [0-9a-f]{16})?$/;
 
 /** The label and kind of an active flight's badge, by the `denial` of its clearance. */
 const BADGE_BY_DENIAL = {

@@ -64,8 +64,7 @@ final class BlockReader implements Closeable {
   }
 
   /** Returns whether a block may have been freed. The one at the end of the range never is. */
-  boolean isBlockRemoved(long index) {
-    ArchivedRange range = getRemovedRange.get();
+  boolean isBlockRemoved(long index, ArchivedRange range) {
     long lastPosition = readDescriptor(index).lastPosition();
     return lastPosition < range.through()
         && range
@@ -84,7 +83,7 @@ final class BlockReader implements Closeable {
     try {
       if (!DurableFiles.readFully(dataChannel, buffer, descriptor.offset())
           || DurableFiles.computeChecksum(buffer, 0, buffer.limit()) != descriptor.checksum()) {
-        if (isBlockRemoved(findBlockIndex(descriptor.lastPosition()))) {
+        if (isBlockRemoved(findBlockIndex(descriptor.lastPosition()), getRemovedRange.get())) {
           return PlanBlock.createEmpty();
         }
         throw new CorruptDataException(

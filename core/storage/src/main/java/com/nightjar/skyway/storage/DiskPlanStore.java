@@ -101,7 +101,15 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     durableBase = base;
     this.blocks = new BlockReader(directory, () -> base.range());
     this.stubs = stubs;
-    reclaimer = new SpaceReclaimer(directory, blocks, index, stubs);
+    reclaimer =
+        new SpaceReclaimer(
+            directory,
+            blocks,
+            index,
+            stubs,
+            corruption ->
+                failureHandler.accept(
+                    BackgroundWorker.convertFailure(markers.recordCorruption(corruption))));
     this.worker = new BackgroundWorker("store", failureHandler);
     orderedPlans = new OrderedPlans(shardMap, partition, checkpoint, blocks, index, markers);
     this.through = checkpoint.through();

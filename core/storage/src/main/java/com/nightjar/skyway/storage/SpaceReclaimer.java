@@ -3,13 +3,18 @@ package com.nightjar.skyway.storage;
 import com.nightjar.skyway.model.ArchivedRange;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /**
  * Writes the stubs of a store's archived plans, and frees their disk space, on its own thread.
- * Every step can be repeated, so a restart resumes the work. A failure loses nothing, and is only
- * logged.
+ * Every step can be repeated, so a restart resumes the work. A failed write loses nothing, and is
+ * repeated.
  */
 final class SpaceReclaimer implements AutoCloseable {
   /** The file system locks a file while it punches a hole, so that is done in small steps. */
@@ -18,34 +23,45 @@ final class SpaceReclaimer implements AutoCloseable {
   /** A hole that continues another overlaps it by this much, since only whole pages are freed. */
   private static final long OVERLAP_BYTES = 64 << 10;
 
+  private static final long RETRY_DELAY_SECONDS = 5;
+
   private final Path dataFile;
   private final BlockReader blocks;
   private final PlanIndex index;
   private final StubTable stubs;
+  private final Consumer<CorruptDataException> corruptionHandler;
   private final BackgroundWorker worker;
   private long requestedStubsThrough;
   private volatile long writtenStubsThrough;
   private long requestedThrough;
   private volatile long freedThrough;
-  private volatile boolean isClosed;
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
 
-  SpaceReclaimer(Path directory, BlockReader blocks, PlanIndex index, StubTable stubs) {
+  SpaceReclaimer(
+      Path directory,
+      BlockReader blocks,
+      PlanIndex index,
+      StubTable stubs,
+      Consumer<CorruptDataException> corruptionHandler) {
+    this.corruptionHandler = corruptionHandler;
     dataFile = directory.resolve(BlockWriter.DATA_FILE_NAME);
     this.blocks = blocks;
     this.index = index;
     this.stubs = stubs;
     freedThrough = index.readFreedThrough();
     requestedThrough = freedThrough;
-    worker = new BackgroundWorker("store-reclaim", this::logFailure);
+    worker =
+        new BackgroundWorker(
+            "store-reclaim", failure -> logFailure(failure, "a restart tries again"));
   }
 
   /**
    * Starts freeing {@code range}, which a checkpoint has made durable. The store thread calls it.
    */
   void requestRange(ArchivedRange range) {
-    if (range.through() > requestedThrough && !isClosed) {
+    if (range.through() > requestedThrough && !isClosed()) {
       requestedThrough = range.through();
-      var _ = worker.submitTask(() -> freeRange(range));
+      submitWithRetries(() -> freeRange(range));
     }
   }
 
@@ -54,7 +70,7 @@ final class SpaceReclaimer implements AutoCloseable {
     // Of the ranges that arrive during a scan, only the last needs one.
     if (through > requestedStubsThrough && writtenStubsThrough == requestedStubsThrough) {
       requestedStubsThrough = through;
-      var _ = worker.submitTask(() -> writeStubs(scanner, through));
+      submitWithRetries(() -> writeStubs(scanner, through));
     }
     return writtenStubsThrough >= through;
   }
@@ -66,8 +82,8 @@ final class SpaceReclaimer implements AutoCloseable {
   /** Abandons the work in progress. It follows the store's last checkpoint. */
   @Override
   public void close() {
-    if (!isClosed) {
-      isClosed = true;
+    if (!isClosed()) {
+      closeSignal.countDown();
       index.cancelCompactions();
       worker.close();
     }
@@ -84,24 +100,25 @@ final class SpaceReclaimer implements AutoCloseable {
   }
 
   private void requireOpen() throws InterruptedIOException {
-    if (isClosed) {
+    if (isClosed()) {
       throw new InterruptedIOException("the store is closed");
     }
   }
 
   private long freeRange(ArchivedRange range) throws IOException {
-    punchBlocks(range.through());
-    index.deleteRemovedKeys(range, () -> isClosed);
+    punchBlocks(range);
+    index.deleteRemovedKeys(range, this::isClosed);
     freedThrough = range.through();
     return freedThrough;
   }
 
-  private void punchBlocks(long through) throws IOException {
+  /** The store may already have a later range, which is not durable yet. */
+  private void punchBlocks(ArchivedRange range) throws IOException {
     try (SparseFile file = new SparseFile(dataFile)) {
       long runOffset = 0;
-      long endIndex = Math.min(blocks.findBlockIndex(through), blocks.getBlockCount() - 1);
+      long endIndex = Math.min(blocks.findBlockIndex(range.through()), blocks.getBlockCount() - 1);
       for (long blockIndex = 0; blockIndex <= endIndex; blockIndex++) {
-        if (blockIndex == endIndex || !blocks.isBlockRemoved(blockIndex)) {
+        if (blockIndex == endIndex || !blocks.isBlockRemoved(blockIndex, range)) {
           BlockDescriptor kept = blocks.readDescriptor(blockIndex);
           punchRun(file, runOffset, kept.offset());
           runOffset = kept.offset() + kept.byteCount();
@@ -117,10 +134,38 @@ final class SpaceReclaimer implements AutoCloseable {
     }
   }
 
-  private void logFailure(IOException failure) {
-    if (!isClosed) {
+  private void submitWithRetries(Callable<?> task) {
+    var _ =
+        worker.submitTask(() -> {
+          boolean isFinished = false;
+          while (!isFinished) {
+            isFinished = tryTask(task) || closeSignal.await(RETRY_DELAY_SECONDS, TimeUnit.SECONDS);
+          }
+          return true;
+        });
+  }
+
+  /** Returns false if {@code task} should be repeated. */
+  private boolean tryTask(Callable<?> task) throws Exception {
+    try {
+      task.call();
+    } catch (CorruptDataException corruption) {
+      corruptionHandler.accept(corruption);
+    } catch (IOException | UncheckedIOException failure) {
+      logFailure(failure, "the node tries again");
+      return false;
+    }
+    return true;
+  }
+
+  private boolean isClosed() {
+    return closeSignal.getCount() == 0;
+  }
+
+  private void logFailure(Exception failure, String consequence) {
+    if (!isClosed()) {
       LoggerFactory.getLogger(SpaceReclaimer.class)
-          .error("Cannot free the archived plans in {}; a restart tries again", dataFile, failure);
+          .error("Cannot free the archived plans in {}; {}", dataFile, consequence, failure);
     }
   }
 }

@@ -19,12 +19,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class StorePruningTest {
@@ -77,6 +84,27 @@ class StorePruningTest {
       pruneStore(copy, store.getBase());
       assertThat(listLastSummaries(copy)).isEqualTo(summaries);
       assertThat(listStubs(copy)).isEqualTo(listStubs(store));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stubs/LOCK/obstacle", "index/deletions.table/obstacle"})
+  void repeatsFreeingAfterFailedWrite(String obstacleName) throws Exception {
+    try (DiskPlanStore store = openStore("store");
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      TestPlans.appendPlans(store, plans);
+      Path obstacle = Files.createDirectories(root.resolve("store").resolve(obstacleName));
+      Future<?> pruning = executor.submit(() -> pruneStore(store, createBase(store, 9500)));
+      try {
+        assertThatThrownBy(() -> pruning.get(2, TimeUnit.SECONDS))
+            .isInstanceOf(TimeoutException.class);
+
+        Directories.deleteTree(obstacle.getParent());
+
+        pruning.get(60, TimeUnit.SECONDS);
+      } finally {
+        pruning.cancel(true);
+      }
     }
   }
 

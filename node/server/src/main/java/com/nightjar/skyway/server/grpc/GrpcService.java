@@ -53,7 +53,8 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
   @Override
   public void submitPlan(
       SkywayProto.SubmitRequest request, StreamObserver<SkywayProto.Verdict> observer) {
-    answerUnary(request, observer, context -> startSubmission(request, context));
+    answerUnary(
+        request, observer, /* isSubmission= */ true, context -> startSubmission(request, context));
   }
 
   @Override
@@ -63,7 +64,11 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     return new SubmitStream(
         observer,
         starter,
-        request -> starter.startOperation(request, context -> startSubmission(request, context)));
+        request ->
+            services
+                .submissions()
+                .recordOutcome(
+                    starter.startOperation(request, context -> startSubmission(request, context))));
   }
 
   @Override
@@ -174,6 +179,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     answerUnary(
         request,
         observer,
+        /* isSubmission= */ true,
         context ->
             (request.hasMaxDelaySeconds()
                     ? flights.submitDelayedFlight(
@@ -354,12 +360,20 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       Message request,
       StreamObserver<T> observer,
       Function<RequestContext, CompletableFuture<T>> operation) {
+    answerUnary(request, observer, /* isSubmission= */ false, operation);
+  }
+
+  private <T> void answerUnary(
+      Message request,
+      StreamObserver<T> observer,
+      boolean isSubmission,
+      Function<RequestContext, CompletableFuture<T>> operation) {
     CallStarter starter = new CallStarter(services, eventLoops.next());
     // With a cancel handler, gRPC drops the answer to a cancelled call instead of raising.
     ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
+    CompletableFuture<T> answer = starter.startOperation(request, operation);
     var _ =
-        starter
-            .startOperation(request, operation)
+        (isSubmission ? services.submissions().recordOutcome(answer) : answer)
             .handle((message, failure) -> {
               if (failure == null) {
                 observer.onNext(message);

@@ -36,6 +36,10 @@ final class RequestTrace {
         && route != Route.REVIEW_PLAN;
   }
 
+  boolean isSubmission() {
+    return route == Route.SUBMIT_PLAN || route == Route.SUBMIT_FLIGHT;
+  }
+
   @Nullable String getOperator() {
     return operator;
   }

@@ -123,6 +123,9 @@ final class Router {
       counterByStatus.set(result.status(), counter);
     }
     counter.increment();
+    if (trace.isSubmission()) {
+      services.submissions().recordStatus(result.status());
+    }
     return requestLog.recordResponse(trace, result);
   }
 

@@ -16,6 +16,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.http.TestServer;
+import com.nightjar.skyway.server.security.ApiSecurity;
 import com.nightjar.skyway.server.security.Scope;
 import com.nightjar.skyway.server.security.TokenSigner;
 import io.grpc.Grpc;
@@ -26,6 +27,10 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -101,6 +106,39 @@ class GrpcApiTest {
         .hasSameElementsAs(PlanEncoder.encodePlan(plan).getConstraintsList());
     assertThat(Positions.formatPosition(server.getReplica().getLastSession()))
         .isEqualTo(verdict.getSession());
+  }
+
+  @Test
+  void countsRefusedSubmissionsOfBothApis() throws Exception {
+    acme.submitPlan(createSubmission(createFlight("acme", "valid", 1)).build());
+    assertThatThrownBy(
+        () -> acme.submitPlan(createSubmission(createFlight("rival", "forbidden", 1)).build()));
+
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(
+                ApiSecurity.createClientContext(server.getSecurityFiles().getCaCertificate()))
+            .build()) {
+      String origin = "https://" + TestServer.HOST + ":" + server.getNode().apiPort();
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder()
+              .header("Authorization", "Bearer " + server.signToken("faa", Scope.values()));
+      client.send(
+          request
+              .copy()
+              .uri(URI.create(origin + "/v1/plans"))
+              .POST(HttpRequest.BodyPublishers.ofString("{}"))
+              .build(),
+          HttpResponse.BodyHandlers.discarding());
+
+      assertThat(
+              client
+                  .send(
+                      request.uri(URI.create(origin + "/metrics")).build(),
+                      HttpResponse.BodyHandlers.ofString())
+                  .body())
+          .contains("skyway_api_submissions_total 3", "skyway_api_refused_submissions_total 2");
+    }
   }
 
   @Test

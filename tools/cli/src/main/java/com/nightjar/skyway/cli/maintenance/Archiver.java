@@ -96,6 +96,7 @@ final class Archiver {
 
   /** Returns the position through which the cluster's plans are then archived. */
   long archivePlans() throws IOException, InterruptedException {
+    deletePartialFiles();
     if (Files.exists(pendingMarker)) {
       completePendingFile();
     }
@@ -134,6 +135,17 @@ final class Archiver {
       }
     }
     Files.delete(pendingMarker);
+  }
+
+  /** A killed run leaves one. The caller holds the directory's lock. */
+  private void deletePartialFiles() throws IOException {
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(
+            file.toAbsolutePath().resolveSibling(""), "{.,}plans-*.archive.*.partial")) {
+      for (Path path : paths) {
+        Files.delete(path);
+      }
+    }
   }
 
   private void rewriteFile(Path path, RefreshedArchive refreshed) throws IOException {

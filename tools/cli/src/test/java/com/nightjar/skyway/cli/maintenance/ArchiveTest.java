@@ -200,7 +200,11 @@ class ArchiveTest extends ArchiveFixture {
           new RunningCluster(new RunningCluster(source.client, null), flown.position(), summary));
       PlanId withdrawal = source.client.submitPlan(createCancellation(flown.getId())).id();
 
+      Path partial = Files.createFile(archive.resolve("plans-0000000000000000.archive.1.partial"));
+
       assertThat(runArchive(0, 50)).contains("Archived 2 plans");
+
+      assertThat(partial).doesNotExist();
 
       assertThat(runInquiry(0, 98, "--archive=" + archive, "--json"))
           .contains(withdrawal.toString());

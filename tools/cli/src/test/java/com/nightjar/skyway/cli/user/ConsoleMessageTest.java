@@ -7,6 +7,7 @@ import static com.nightjar.skyway.cli.user.ConsoleFixture.formatConstraint;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.formatFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.model.PlanId;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -65,6 +66,12 @@ final class ConsoleMessageTest {
     for (int index = 0; index < 25; index++) {
       quarantinePlan("newer " + index);
     }
+    // The record of a review whose revision was never saved. The next record's reference names it.
+    fixture.submitPlan(
+        "inspector",
+        "revised as " + new PlanId(1, 2, 3),
+        PlanStatus.EXCLUDED,
+        "\"replaces\": [\"%s\"]".formatted(oldest));
     fixture.getClient("inspector").reviewPlan(oldest, null);
     fixture.signIn(browser, 0, "inspector", "quarantine");
     browser.waitForText("#queue .card:last-child", "oldest", "Dismissed by inspector");

@@ -1,0 +1,54 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.RequestException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Counts the answers to authenticated submissions of plans and flights, over HTTP and gRPC. It is
+ * thread-safe.
+ */
+public final class SubmissionMetrics {
+  private final Counter submissions;
+  private final Counter refusals;
+  private final Counter unknownOutcomes;
+
+  SubmissionMetrics(MeterRegistry registry) {
+    submissions =
+        Counter.builder("skyway.api.submissions")
+            .description("Plans and flights that this node has answered")
+            .register(registry);
+    refusals =
+        Counter.builder("skyway.api.refused.submissions")
+            .description("Submissions that were refused and not saved")
+            .register(registry);
+    unknownOutcomes =
+        Counter.builder("skyway.api.unknown.outcomes")
+            .description("Submissions that were answered with 504")
+            .register(registry);
+  }
+
+  public void recordStatus(int httpStatus) {
+    submissions.increment();
+    if (httpStatus == ErrorCode.OUTCOME_UNKNOWN.getHttpStatus()) {
+      unknownOutcomes.increment();
+    } else if (httpStatus >= 400) {
+      refusals.increment();
+    }
+  }
+
+  /** Returns {@code submission}, after recording its outcome. */
+  public <T> CompletableFuture<T> recordOutcome(CompletableFuture<T> submission) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    // whenComplete would wrap each refusal in an exception with a stack trace.
+    var _ =
+        submission.handle((answer, failure) -> {
+          RequestException error = failure == null ? null : Failures.getRequestException(failure);
+          recordStatus(error == null ? 200 : error.getCode().getHttpStatus());
+          return error == null ? result.complete(answer) : result.completeExceptionally(error);
+        });
+    return result;
+  }
+}

@@ -13,3 +13,8 @@ Fix: the authority may dry-run reservations and constraints, and Check compares 
 omit reviews, and the messages name their cause. The count of exclusions comes from `/v1/state` and still includes reviews; its label now says so.
 
 Test: `ConsoleMessageTest`. Cost: a longer first read of the quarantine page.
+
+Reading the code showed that the console still listed a review as an exclusion if it followed a failed one, whose position its reference names. The same test now covers that.
+
+The count stays open, because the contract fixes it: a review is a saved plan whose verdict, `excluded`, never changes, and `/v1/state` counts the listed plans by verdict.
+Even a plain cancellation of a quarantined plan is a review. A separate count of reviews would be a new field of every stored summary, which old data cannot supply for archived plans.

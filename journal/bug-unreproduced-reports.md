@@ -9,7 +9,6 @@ The project's earlier measurements and reviews recorded these. No reproduction o
 |---|---|
 | known 20 | Several collapses at 40,000 operations/s, some after five regions rejoined, have no established cause. [The lock-out](bug-costly-plan-locks-out-node.md) may have been one. A slow rejoining node refuses plans until the load falls. |
 | known 24 | A copy with a lower session can put a pending plan below the client's session. |
-| known 16 | A node that a layout change added, restarted empty, opens its API early and answers 503 for some seconds. |
 
-The other part of known 16 was an error of `lab/promise-check`, which expected a clearance until the end of a flight's last slot. It now uses the flight's exact end, as the nodes do.
+One part of known 16 is [fixed](bug-added-node-opens-api-early.md). The other was an error of `lab/promise-check`, which expected a clearance until the end of a flight's last slot. It now uses the flight's exact end, as the nodes do.
 [The solver's exception](bug-solver-null-pointer.md) has its own file.

@@ -62,7 +62,12 @@ public final class NodeRuntime {
     if (configs.getPeerTls() instanceof PeerTls tls) {
       monitor.watchSecurityFiles(configs::reloadSecurityFiles, tls.getServerContext());
     }
-    if (isRejoining) {
+    // The cluster directory of a node that a layout change added can predate the switch.
+    boolean joinsRunningGroup =
+        isRejoining
+            || (!settings.cluster().getLayouts().current().hasNode(settings.nodeName())
+                && layoutManager.getLayouts().current().hasNode(settings.nodeName()));
+    if (joinsRunningGroup) {
       startListening();
       layoutManager.startReplicas();
       startListener.accept(this);
@@ -70,7 +75,7 @@ public final class NodeRuntime {
       isRecovering.set(false);
     }
     prepared.join();
-    if (!isRejoining) {
+    if (!joinsRunningGroup) {
       startListening();
       if (mayHaveOutdatedLayout) {
         layoutManager.waitForOffers();
@@ -79,7 +84,7 @@ public final class NodeRuntime {
     ApiConfig apiConfig = configs.createApiConfig(new LayoutSteps(layoutManager));
     api.startServer(
         () -> ApiServer.start(apiConfig, generations.getService(), monitor.getRegistry(), logger));
-    if (!isRejoining) {
+    if (!joinsRunningGroup) {
       layoutManager.startReplicas();
       startListener.accept(this);
     }

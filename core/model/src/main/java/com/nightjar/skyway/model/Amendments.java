@@ -3,7 +3,11 @@ package com.nightjar.skyway.model;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +19,24 @@ public final class Amendments {
   private final Plan flight;
   private final long currentSlotStartNanos;
   private final int noiseDb;
+  private final Supplier<List<Reservation>> readRoute;
 
   /** Prepares changes of {@code flight} at the time {@code now}. */
   public Amendments(PlanId flightId, Plan flight, Instant now, Airspace airspace) {
+    this(flightId, flight, now, airspace, flight::reservations);
+  }
+
+  /**
+   * {@code readRoute} gives the flight's reservations with the passed ones that its amendments
+   * omitted.
+   */
+  public Amendments(
+      PlanId flightId,
+      Plan flight,
+      Instant now,
+      Airspace airspace,
+      Supplier<List<Reservation>> readRoute) {
+    this.readRoute = readRoute;
     this.flightId = flightId;
     this.flight = flight;
     // Under the current rules, an absent level would count as the default.
@@ -52,16 +71,45 @@ public final class Amendments {
             : airspace.getSlotStartNanos(getSlot(replacement.getFiledMicros(), airspace) + 1));
   }
 
+  /**
+   * Returns the reservations of {@code amendment} with the part of {@code targetRoute} that it
+   * omits as passed.
+   */
+  public static List<Reservation> restoreRoute(Plan amendment, List<Reservation> targetRoute) {
+    Window window = Objects.requireNonNull(amendment.findFlightWindow());
+    long targetEndNanos =
+        targetRoute.stream()
+            .mapToLong(reservation -> reservation.window().endNanos())
+            .max()
+            .orElseThrow();
+    List<Reservation> shifted = shiftReservations(targetRoute, window.endNanos() - targetEndNanos);
+
+    return Set.copyOf(clipReservations(shifted, window))
+            .equals(Set.copyOf(amendment.reservations()))
+        ? shifted
+        : Stream.concat(
+                clipReservations(targetRoute, new Window(0, window.startNanos())).stream(),
+                amendment.reservations().stream())
+            .toList();
+  }
+
+  private static List<Reservation> shiftReservations(
+      List<Reservation> reservations, long shiftNanos) {
+    return reservations.stream()
+        .map(reservation ->
+            new Reservation(
+                reservation.cells(),
+                reservation.layerMask(),
+                reservation.window().shiftWindow(shiftNanos)))
+        .toList();
+  }
+
   /** Returns the amendment that moves the flight by {@code shift}, which may be negative. */
   public Plan shiftFlight(String reference, Duration shift) {
+    // A delay moves passed reservations into the present.
     List<Reservation> shifted =
-        flight.reservations().stream()
-            .map(reservation ->
-                new Reservation(
-                    reservation.cells(),
-                    reservation.layerMask(),
-                    reservation.window().shiftWindow(shift.toNanos())))
-            .toList();
+        shiftReservations(
+            shift.isPositive() ? readRoute.get() : flight.reservations(), shift.toNanos());
     Plan amendment = replaceReservations(reference, shifted);
     if (amendment.reservations().isEmpty()) {
       throw RequestException.createInvalid(

@@ -52,6 +52,12 @@ public final class FlightParts {
     return isDerived || ids.contains(id) ? ids : List.of();
   }
 
+  /** Returns the parts that {@code plan} names, if it is one of them. */
+  public static List<PlanId> listLinkedIds(PlanId id, Plan plan) {
+    List<PlanId> ids = plan.options().annotations().flightParts();
+    return ids.contains(id) ? ids : List.of();
+  }
+
   /** Returns the parts of one flight, of which those that begin later state its start. */
   public static List<Plan> addFlightStart(List<Plan> parts) {
     long startNanos =

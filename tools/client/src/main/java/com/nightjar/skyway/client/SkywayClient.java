@@ -195,11 +195,21 @@ public final class SkywayClient implements AutoCloseable {
 
   /** Reads a decided flight, and returns the builder of the plans that change it now. */
   public Amendments prepareAmendments(PlanId flightId) {
-    Plan flight = readPlan(flightId).plan();
-    if (flight == null) {
-      throw new RequestException(ErrorCode.UNAVAILABLE, "plan " + flightId + " has no verdict yet");
+    return prepareAmendments(readPlan(flightId), readServiceTime());
+  }
+
+  /** Returns the builder of the plans that change a decided flight at {@code time}. */
+  public Amendments prepareAmendments(PlanAnswer flight, Instant time) {
+    if (!(flight.plan() instanceof Plan plan)) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE, "plan " + flight.id() + " has no verdict yet");
     }
-    return new Amendments(flightId, flight, readServiceTime(), layout.getAirspace(flight));
+    return new Amendments(
+        flight.id(),
+        plan,
+        time,
+        layout.getAirspace(plan),
+        () -> RouteReader.readRoute(this, flight));
   }
 
   /**

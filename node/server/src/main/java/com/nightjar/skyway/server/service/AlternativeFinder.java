@@ -75,10 +75,12 @@ final class AlternativeFinder {
           long delaySlotCount =
               clampDelay(flight, maxDelaySeconds, replica.getTimeNanos()) / slotSeconds;
           return SilenceResolver.resolveSilence(replica, pinned, flight, airspace.get())
-              .thenCompose(resolved ->
-                  new AlternativeSearch(
-                          airspace.get(), replica, this, pinned, resolved, delaySlotCount)
-                      .findAlternatives(position));
+              .thenCombine(
+                  plans.authorizeTargets(pinned, flight),
+                  (resolved, targets) ->
+                      new AlternativeSearch(
+                          airspace.get(), replica, this, pinned, resolved, targets, delaySlotCount))
+              .thenCompose(search -> search.findAlternatives(position));
         });
   }
 
@@ -179,27 +181,34 @@ final class AlternativeFinder {
    * Returns the offsets that keep the flight within the airspace's layers: 0, 1, -1, 2 and so on.
    */
   Stream<Integer> listLayerOffsets(Plan flight) {
+    Window window = Objects.requireNonNull(flight.findFlightWindow());
     int layerCount = airspace.get().getConfig().layerCount();
     return IntStream.range(1 - layerCount, layerCount)
         .filter(offset ->
             flight.reservations().stream()
-                .mapToLong(Reservation::layerMask)
-                .allMatch(mask -> {
+                .allMatch(reservation -> {
+                  long mask = reservation.layerMask();
                   int highest = Long.SIZE - 1 - Long.numberOfLeadingZeros(mask);
                   return highest + offset < layerCount
-                      && (isClimb(mask) ? highest : Long.numberOfTrailingZeros(mask)) + offset >= 0;
+                      && (isClimb(reservation, window) ? highest : Long.numberOfTrailingZeros(mask))
+                              + offset
+                          >= 0;
                 }))
         .boxed()
         .sorted(Comparator.comparingInt(offset -> Math.abs(4 * offset - 1)));
   }
 
   static Alternative moveFlight(Plan flight, long delaySeconds, int layerOffset) {
+    Window window = Objects.requireNonNull(flight.findFlightWindow());
     List<Reservation> reservations =
         flight.reservations().stream()
             .map(reservation ->
                 new Reservation(
                     reservation.cells(),
-                    moveLayers(reservation.layerMask(), layerOffset),
+                    moveLayers(
+                        reservation.layerMask(),
+                        layerOffset,
+                        layerOffset != 0 && isClimb(reservation, window)),
                     reservation.window().shiftWindow(delaySeconds * Window.NANOS_PER_SECOND)))
             .toList();
     return new Alternative(
@@ -207,12 +216,17 @@ final class AlternativeFinder {
   }
 
   /** A take-off or landing keeps its connection to the ground. */
-  private static long moveLayers(long layerMask, int offset) {
+  private static long moveLayers(long layerMask, int offset, boolean isClimb) {
     long moved = offset >= 0 ? layerMask << offset : layerMask >>> -offset;
-    return isClimb(layerMask) ? moved | (moved - 1) : moved;
+    return isClimb ? moved | (moved - 1) : moved;
   }
 
-  private static boolean isClimb(long layerMask) {
-    return (layerMask & 0b11) == 0b11;
+  /** A flight in layer 0 takes off in its first reservations, and lands in its last. */
+  private static boolean isClimb(Reservation reservation, Window flightWindow) {
+    boolean isOutermost =
+        reservation.window().startNanos() == flightWindow.startNanos()
+            || reservation.window().endNanos() == flightWindow.endNanos();
+    long groundMask = isOutermost ? 0b1 : 0b11;
+    return (reservation.layerMask() & groundMask) == groundMask;
   }
 }

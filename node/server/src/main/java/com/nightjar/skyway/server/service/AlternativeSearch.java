@@ -4,21 +4,27 @@ import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Conflict;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.ReadBound;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -43,6 +49,12 @@ final class AlternativeSearch {
   private final Plan flight;
   private final long delaySlotCount;
   private final Map<Move, List<PlanId>> coreByExcludedMove = new HashMap<>();
+  private final Window currentSlot;
+  private final long startNanos;
+
+  /** Where the aircraft is, if the flight amends an airborne one without a gap. */
+  private final List<Reservation> presentReservations;
+
   private int positionCount;
 
   AlternativeSearch(
@@ -51,6 +63,7 @@ final class AlternativeSearch {
       AlternativeFinder finder,
       RequestContext context,
       Plan flight,
+      List<EncodedPlan> targets,
       long delaySlotCount) {
     this.airspace = airspace;
     this.replica = replica;
@@ -58,6 +71,18 @@ final class AlternativeSearch {
     this.context = context;
     this.flight = flight;
     this.delaySlotCount = delaySlotCount;
+    long nowNanos = replica.getTimeNanos();
+    currentSlot = airspace.alignWindow(new Window(nowNanos, nowNanos + 1));
+    startNanos = Objects.requireNonNull(flight.findFlightWindow()).startNanos();
+    presentReservations =
+        targets.stream()
+            .filter(target ->
+                startNanos <= currentSlot.endNanos()
+                    && !PreemptionPlans.withdrawsTarget(flight, target))
+            .flatMap(target ->
+                Amendments.clipReservations(target.decodePlan().reservations(), currentSlot)
+                    .stream())
+            .toList();
   }
 
   CompletableFuture<AlternativesAnswer> findAlternatives(long position) {
@@ -106,18 +131,34 @@ final class AlternativeSearch {
             .filter(move -> !coreByExcludedMove.containsKey(move))
             .map(move ->
                 new Alternative(
-                    move.delaySeconds(),
-                    move.layerOffset(),
-                    annotator.apply(
-                        AlternativeFinder.moveFlight(
-                                flight, move.delaySeconds(), move.layerOffset())
-                            .plan())))
+                    move.delaySeconds(), move.layerOffset(), annotator.apply(moveFlight(move))))
             .filter(candidate ->
-                candidate.layerOffset() == 0
+                (candidate.layerOffset() == 0 && presentReservations.isEmpty())
                     || !PlanValidator.exceedsTripleLimit(
                         candidate.plan().reservations(), airspace));
     return finder.findFirstAdmitted(
         context, flight, candidates, ReadBound.ofExact(position), this::recordVerdict);
+  }
+
+  /** An aircraft in the air keeps its present cells until the moved route begins. */
+  private Plan moveFlight(Move move) {
+    Plan moved =
+        AlternativeFinder.moveFlight(flight, move.delaySeconds(), move.layerOffset()).plan();
+    if (move.equals(new Move(0, 0))) {
+      return moved;
+    }
+    Window wait =
+        new Window(
+            currentSlot.startNanos(),
+            Math.max(
+                currentSlot.endNanos(),
+                startNanos + move.delaySeconds() * Window.NANOS_PER_SECOND));
+    Stream<Reservation> held =
+        presentReservations.stream()
+            .map(
+                reservation -> new Reservation(reservation.cells(), reservation.layerMask(), wait));
+    return moved.withEffects(
+        Stream.concat(held, moved.reservations().stream()).toList(), List.of(), moved.replaces());
   }
 
   /** Another freeze can change which ones an exit passes, so its core does not decide. */

@@ -21,7 +21,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -108,13 +110,18 @@ public final class AmendCommand implements Callable<Integer> {
   private int amendFlight(SkywayClient client, UndecidedRunFile runFile) throws IOException {
     List<PlanAnswer> plans = selector.readPlans(client, connection);
     Instant now = client.readServiceTime();
-    UndecidedRunFile.Run earlierRun = runFile.findRun(now);
-    for (PlanAnswer plan : plans) {
-      if (earlierRun != null
-          && plan.id().equals(earlierRun.flightId())
-          && findSavedAmendment(client, plan, earlierRun.time()) instanceof Plan saved) {
-        output.printWarning("the run at %s has filed this change".formatted(earlierRun.time()));
-        return ChangeSubmitter.submitChange(client, saved, output);
+    if (runFile.findRun(now) instanceof UndecidedRunFile.Run run
+        && plans.stream().anyMatch(plan -> plan.id().equals(run.flightId()))) {
+      List<PlanAnswer> parts = run.partIds().stream().map(client::readPlan).toList();
+      Map<PlanId, Plan> savedById = new HashMap<>();
+      for (PlanAnswer part : parts) {
+        if (findSavedAmendment(client, part, run.time()) instanceof Plan saved) {
+          savedById.put(part.id(), saved);
+        }
+      }
+      if (!savedById.isEmpty()) {
+        output.printWarning("completing the run at " + run.time());
+        return submitRun(client, runFile, run, parts, savedById);
       }
     }
     if (findRepeatableTarget(plans) instanceof PlanAnswer target
@@ -122,15 +129,61 @@ public final class AmendCommand implements Callable<Integer> {
       return ChangeSubmitter.submitChange(client, saved, output);
     }
     PlanAnswer flight = PlanSelector.selectActiveFlight(plans);
-    int exitCode =
-        ChangeSubmitter.submitChange(client, createAmendment(flight, client, now), output);
+    List<PlanAnswer> parts = listAffectedParts(client, flight, now);
+    UndecidedRunFile.Run run =
+        new UndecidedRunFile.Run(flight.id(), now, parts.stream().map(PlanAnswer::id).toList());
+    return submitRun(client, runFile, run, parts, Map.of());
+  }
+
+  /** Returns the parts in an order in which none is moved into the airspace of another. */
+  private List<PlanAnswer> listAffectedParts(SkywayClient client, PlanAnswer flight, Instant now) {
+    Plan plan = Objects.requireNonNull(flight.plan());
+    if (routePlan != null || plan.options().annotations().flightParts().isEmpty()) {
+      return List.of(flight);
+    }
+    int shiftSeconds = Objects.requireNonNullElse(change.shiftSeconds, 0);
+    Instant start =
+        change.releaseTime != null
+            ? change.releaseTime.resolveTime(now)
+            : now.minusSeconds(shiftSeconds);
+    SavedFlights flights = new SavedFlights(client);
+    List<PlanAnswer> parts =
+        flights.readLinkedParts(flights.readVersions(flight.id(), plan)).stream()
+            .filter(part ->
+                part.id().equals(flight.id())
+                    || Objects.requireNonNull(
+                                Objects.requireNonNull(part.plan()).findFlightWindow())
+                            .getEndSeconds()
+                        > start.getEpochSecond())
+            .toList();
+    if (parts.stream().noneMatch(part -> part.id().equals(flight.id()))) {
+      return List.of(flight);
+    }
+    return shiftSeconds < 0 ? parts : parts.reversed();
+  }
+
+  private int submitRun(
+      SkywayClient client,
+      UndecidedRunFile runFile,
+      UndecidedRunFile.Run run,
+      List<PlanAnswer> parts,
+      Map<PlanId, Plan> savedById) {
+    List<PartAmendments.Step> steps =
+        parts.stream()
+            .map(part ->
+                new PartAmendments.Step(
+                    part,
+                    Objects.requireNonNullElseGet(
+                        savedById.get(part.id()), () -> createAmendment(part, client, run.time()))))
+            .toList();
+    int exitCode = new PartAmendments(client, output, steps).submitAmendments(run.flightId());
     if (exitCode == Output.EXIT_UNDECIDED) {
       try {
-        runFile.writeRun(new UndecidedRunFile.Run(flight.id(), now));
+        runFile.writeRun(run);
       } catch (IOException error) {
         output.printWarning(
-            "this run is not recorded (%s), so repeat it with the id %s"
-                .formatted(error, flight.id()));
+            "this run is not recorded (%s), so check %s before you repeat it"
+                .formatted(error, run.partIds()));
       }
     }
     return exitCode;
@@ -214,7 +267,7 @@ public final class AmendCommand implements Callable<Integer> {
     Airspace airspace = client.getAirspace();
     Plan flight = Objects.requireNonNull(answer.plan());
     String reference = Objects.requireNonNullElse(newReference, flight.reference());
-    Amendments amendments = new Amendments(answer.id(), flight, now, airspace);
+    Amendments amendments = client.prepareAmendments(answer, now);
     if (change.shiftSeconds != null) {
       return amendments.shiftFlight(reference, Duration.ofSeconds(change.shiftSeconds));
     }

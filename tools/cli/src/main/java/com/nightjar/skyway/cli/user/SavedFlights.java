@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.FlightStarts;
+import com.nightjar.skyway.model.PartIndex;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -19,14 +20,18 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -38,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** Looks up what one plan does not tell of its flight: the other parts, and the take-off. */
 final class SavedFlights {
   private static final int MAX_CONCURRENT_READ_COUNT = 32;
+  private static final int MAX_VERSION_COUNT = 1024;
 
   /** The active plans of one flight, and whether it has started. */
   record Flight(List<PlanId> activeIds, boolean hasStarted) {}
@@ -46,6 +52,7 @@ final class SavedFlights {
 
   private final SkywayClient client;
   private final Map<Label, Map<PlanId, Flight>> splitFlightsByLabel = new ConcurrentHashMap<>();
+  private final Map<PlanId, Flight> linkedFlightById = new ConcurrentHashMap<>();
   private volatile boolean isListingUnavailable;
   private volatile @Nullable Airspace firstAirspace;
 
@@ -83,6 +90,7 @@ final class SavedFlights {
    */
   List<Flight> findFlights(List<ListedPlan> plans, String filer) {
     splitFlightsByLabel.clear();
+    linkedFlightById.clear();
     return plans.stream()
         .gather(
             Gatherers.mapConcurrent(
@@ -100,9 +108,121 @@ final class SavedFlights {
             && !isWithdrawable(id, filer))) {
       return new Flight(List.of(id), true);
     }
-    return splitFlightsByLabel
-        .computeIfAbsent(new Label(plan.operator(), plan.reference()), this::findSplitFlights)
-        .getOrDefault(id, new Flight(List.of(id), false));
+    if (linkedFlightById.get(id) instanceof Flight flight) {
+      return flight;
+    }
+    List<PlanAnswer> parts;
+    Map<PlanId, Plan> versions;
+    try {
+      versions = readVersions(id, plan);
+      parts = readLinkedParts(versions);
+    } catch (RequestException error) {
+      requireCode(error, ErrorCode.UNAVAILABLE);
+      return new Flight(List.of(id), true);
+    }
+    if (!parts.isEmpty()) {
+      Map<PlanId, Plan> activePlanById = new LinkedHashMap<>();
+      parts.forEach(part -> activePlanById.put(part.id(), Objects.requireNonNull(part.plan())));
+      activePlanById.put(id, plan);
+      boolean hasStarted =
+          parts.stream()
+              .anyMatch(part ->
+                  hasStarted(
+                      part.id(),
+                      Objects.requireNonNull(part.plan()),
+                      Objects.requireNonNull(part.filedAt())));
+      addFlight(activePlanById, hasStarted, linkedFlightById);
+      return Objects.requireNonNull(linkedFlightById.get(id));
+    }
+    return versions.values().stream()
+        .map(version -> new Label(version.operator(), version.reference()))
+        .flatMap(label ->
+            Stream.ofNullable(
+                splitFlightsByLabel.computeIfAbsent(label, this::findSplitFlights).get(id)))
+        .findFirst()
+        .orElse(new Flight(List.of(id), false));
+  }
+
+  /** Returns a flight and the operator's flights that it amends, newest first. */
+  Map<PlanId, Plan> readVersions(PlanId id, Plan plan) {
+    Map<PlanId, Plan> versions = new LinkedHashMap<>(Map.of(id, plan));
+    Deque<Plan> queue = new ArrayDeque<>(List.of(plan));
+    while (versions.size() < MAX_VERSION_COUNT && queue.poll() instanceof Plan version) {
+      for (PlanId targetId : version.replaces()) {
+        if (!(version.isEmergency() && version.options().sparesTarget(targetId))
+            && findOwnFlight(targetId, plan.operator()) instanceof PlanAnswer target) {
+          versions.put(targetId, Objects.requireNonNull(target.plan()));
+          queue.add(Objects.requireNonNull(target.plan()));
+        }
+      }
+    }
+    return versions;
+  }
+
+  /**
+   * Returns the active plans, in time order, of a flight whose {@code versions} state its parts.
+   */
+  List<PlanAnswer> readLinkedParts(Map<PlanId, Plan> versions) {
+    if (versions.values().stream()
+        .allMatch(plan -> plan.options().annotations().flightParts().isEmpty())) {
+      return List.of();
+    }
+    String operator = versions.values().iterator().next().operator();
+    Map<PlanId, PlanAnswer> partById = new TreeMap<>();
+    for (PlanId partId : listPartIds(versions, operator)) {
+      PlanAnswer part = findOwnFlight(partId, operator);
+      if (part != null
+          && part.status() == PlanStatus.ADMITTED
+          && part.current() instanceof PlanId currentId) {
+        part = findOwnFlight(currentId, operator);
+      }
+      if (part != null && PlanSelector.isActiveFlight(part)) {
+        partById.put(part.id(), part);
+      }
+    }
+    return partById.values().stream()
+        .sorted(
+            Comparator.comparingLong(part ->
+                Objects.requireNonNull(Objects.requireNonNull(part.plan()).findFlightWindow())
+                    .startNanos()))
+        .toList();
+  }
+
+  /** Only a listing finds an extension. The stated parts need no other shard than their own. */
+  private Set<PlanId> listPartIds(Map<PlanId, Plan> versions, String operator) {
+    PartIndex index = new PartIndex(client.getAirspace());
+    Set<PlanId> listedIds = new HashSet<>();
+    versions.values().stream()
+        .map(Plan::reference)
+        .distinct()
+        .flatMap(reference -> Stream.ofNullable(listPlansIfAvailable(operator, reference)))
+        .flatMap(List::stream)
+        .forEach(listed -> {
+          index.addPlan(listed.toRecord(client.getAirspace()));
+          listedIds.add(listed.id());
+        });
+    Set<PlanId> partIds =
+        new HashSet<>(
+            index
+                .findFlight(versions.keySet().stream().filter(listedIds::contains).toList())
+                .partIds());
+    versions.forEach((id, plan) -> partIds.addAll(FlightParts.listLinkedIds(id, plan)));
+    return partIds;
+  }
+
+  private @Nullable PlanAnswer findOwnFlight(PlanId id, String operator) {
+    try {
+      PlanAnswer answer = findPlan(id, client::readLocalPlan);
+      return answer != null
+              && answer.plan() instanceof Plan plan
+              && plan.operator().equals(operator)
+              && !plan.reservations().isEmpty()
+          ? answer
+          : null;
+    } catch (RequestException error) {
+      requireCode(error, ErrorCode.FORBIDDEN);
+      return null;
+    }
   }
 
   /** Lets a node verify a stated {@code flight_start}, which holds if it cannot. */
@@ -263,6 +383,11 @@ final class SavedFlights {
         }
       }
     }
+    addFlight(activePlanById, hasStarted, flightById);
+  }
+
+  private static void addFlight(
+      Map<PlanId, Plan> activePlanById, boolean hasStarted, Map<PlanId, Flight> flightById) {
     // No emergency or constraint is withdrawn only because another part is.
     List<PlanId> ordinaryIds =
         activePlanById.entrySet().stream()

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
@@ -13,7 +15,6 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -36,7 +37,13 @@ final class SplitFlight {
 
   SplitFlight(SkywayClient client, List<Plan> parts, boolean isPreempting) {
     this.client = client;
-    this.parts = new ArrayList<>(FlightParts.linkParts(parts, client.getAirspace()));
+    List<PlanId> ids = parts.stream().map(client::computePlanId).toList();
+    // The file may have only some of the flight's parts.
+    boolean isLinked =
+        parts.stream()
+            .allMatch(part -> part.options().annotations().flightParts().containsAll(ids));
+    this.parts =
+        new ArrayList<>(isLinked ? parts : FlightParts.linkParts(parts, client.getAirspace()));
     this.isPreempting = isPreempting;
   }
 
@@ -65,16 +72,22 @@ final class SplitFlight {
         && hasError(submitter.apply(parts.getFirst()), ErrorCode.INVALID_REQUEST)) {
       parts.removeFirst();
     }
-    // A part that fails its dry run goes first, so that no other holds or preempts airspace in
-    // vain.
+    // A part that fails its dry run goes first, and those that preempt flights go last, so that
+    // none
+    // holds or preempts airspace in vain.
     List<Plan> orderedParts = new ArrayList<>(parts);
     String startPosition = "";
-    for (int index = 0; index < parts.size(); index++) {
-      Report check = checker.apply(parts.get(index));
+    for (Plan part : parts) {
+      Report check = checker.apply(part);
       startPosition = check.json().at("/applied_set/through").asText(startPosition);
       if (check.exitCode() != CommandLine.ExitCode.OK) {
-        Collections.swap(orderedParts, 0, index);
+        orderedParts.remove(part);
+        orderedParts.addFirst(part);
         break;
+      }
+      if (check.json().has("replaces")) {
+        orderedParts.remove(part);
+        orderedParts.addLast(part);
       }
     }
     List<Report> reports = new ArrayList<>();
@@ -95,9 +108,27 @@ final class SplitFlight {
                   report,
                   "the flight may be incomplete, with other parts active; submit it again",
                   Output.EXIT_UNDECIDED)
-              : resolveFailure(report));
+              : reportPreemptions(resolveFailure(report), reports));
     }
     return reports;
+  }
+
+  private static Report reportPreemptions(Report failure, List<Report> admittedParts) {
+    List<String> ids =
+        admittedParts.stream()
+            .flatMap(report ->
+                AnswerJson.MAPPER
+                    .<JsonNode>valueToTree(report.json())
+                    .path("replaces")
+                    .valueStream())
+            .map(JsonNode::asText)
+            .toList();
+    if (ids.isEmpty()) {
+      return failure;
+    }
+    failure.json().putPOJO("withdrawn", ids);
+    return appendLine(
+        failure, "its other parts have withdrawn " + String.join(" ", ids), failure.exitCode());
   }
 
   private boolean hasEnded(Plan part) {

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ final class UndecidedRunFile {
   private static final Duration MAX_AGE = Duration.ofHours(1);
 
   /** What a run resolved its reference and its relative times to. */
-  record Run(PlanId flightId, Instant time) {}
+  record Run(PlanId flightId, Instant time, List<PlanId> partIds) {}
 
   private final Path path;
 
@@ -37,16 +38,24 @@ final class UndecidedRunFile {
 
   @Nullable Run findRun(Instant now) throws IOException {
     List<String> lines = Files.exists(path) ? Files.readAllLines(path) : List.of();
-    if (lines.size() != 2) {
+    if (lines.size() < 3) {
       return null;
     }
-    Run run = new Run(UsageException.parseId(lines.getFirst()), Instant.parse(lines.getLast()));
+    Run run =
+        new Run(
+            UsageException.parseId(lines.getFirst()),
+            Instant.parse(lines.get(1)),
+            lines.stream().skip(2).map(UsageException::parseId).toList());
     return run.time().plus(MAX_AGE).isAfter(now) ? run : null;
   }
 
   void writeRun(Run run) throws IOException {
     Files.createDirectories(Objects.requireNonNull(path.getParent()));
-    Files.write(path, List.of(run.flightId().toString(), run.time().toString()));
+    Files.write(
+        path,
+        Stream.concat(Stream.of(run.flightId(), run.time()), run.partIds().stream())
+            .map(Object::toString)
+            .toList());
   }
 
   void deleteRun() throws IOException {

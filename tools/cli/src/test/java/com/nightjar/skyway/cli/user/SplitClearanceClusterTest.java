@@ -175,4 +175,14 @@ class SplitClearanceClusterTest extends AbstractSplitFlightTest {
 
     assertThat(findDenial(amendment)).isEqualTo(ClearanceAnswer.Denial.CLOSED);
   }
+
+  @Test
+  void batchOfPartsKeepsLinksOfWholeFlight() throws IOException {
+    List<Plan> parts =
+        FlightParts.linkParts(createParts(58, 1800, 3, false), authority.getAirspace());
+
+    assertThat(runSubmit(parts.subList(0, 2)).exitCode()).isZero();
+
+    assertThat(findDenial(parts.getFirst())).isEqualTo(ClearanceAnswer.Denial.NOT_ADMITTED);
+  }
 }

@@ -301,6 +301,7 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
   @Test
   void cancelsPartThatPreemptedInEarlierRun() throws IOException {
     List<Plan> parts = createParts(25, 1800, 2, true);
+    clients.submitPlan(createObstacle(shortenPart(parts.getLast()), false));
     clients.submitPlan(createObstacle(parts.getFirst(), false));
     assertThat(refusePart(parts, 1, ErrorCode.UNAVAILABLE, "--preempt").exitCode())
         .isEqualTo(Output.EXIT_UNDECIDED);
@@ -392,5 +393,53 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
                 .runAs("authority", "operator", "plans", flight.operator(), "--withdraw")
                 .output())
         .startsWith("withdrawn");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renamedPartIsWithdrawnOnlyWithItsFlight(boolean hasStarted) throws IOException {
+    int latitude = hasStarted ? 58 : 59;
+    List<Plan> parts = createParts(latitude, 600, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    List<PlanId> ids = clients.listActiveIds(parts.getFirst());
+    PlanId firstId =
+        clients
+            .submitPlan(
+                authority
+                    .prepareAmendments(ids.getFirst())
+                    .shiftFlight("survey", Duration.ofMinutes(hasStarted ? -11 : -1)))
+            .id();
+    PlanId lastId =
+        clients
+            .submitPlan(
+                authority.prepareAmendments(ids.getLast()).shiftFlight("renamed", Duration.ZERO))
+            .id();
+
+    cluster.runAs(
+        "authority",
+        "close-area",
+        "--withdraw",
+        "--at=" + latitude + ",-100",
+        "--start=+50m",
+        "--end=+3h");
+
+    assertThat(List.of(firstId, lastId))
+        .allMatch(id -> authority.readPlan(id).active() == hasStarted);
+  }
+
+  @Test
+  void splitEmergencyPreemptsOnlyAfterItsOtherPartsAreAdmitted() throws IOException {
+    List<Plan> parts = createParts(60, 1800, 2, true);
+    PlanId obstacleId = clients.submitPlan(createObstacle(parts.getFirst(), false)).id();
+
+    CommandResult result =
+        clients
+            .createProxy(
+                parts.getFirst().operator(),
+                _ -> clients.submitPlan(createObstacle(parts.getLast(), true)))
+            .runCommand("submit", "--preempt", writeParts(parts));
+
+    assertThat(result.exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
+    assertThat(authority.readPlan(obstacleId).active()).isTrue();
   }
 }

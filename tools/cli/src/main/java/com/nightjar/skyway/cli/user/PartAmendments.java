@@ -1,0 +1,130 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.client.InactivePlanException;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Files one change for each part of a flight, and undoes them if one is not admitted. */
+final class PartAmendments {
+  record Step(PlanAnswer part, Plan amendment) {}
+
+  private final SkywayClient client;
+  private final Output output;
+  private final List<Step> steps;
+
+  /** The admitted amendments of the leading steps. */
+  private final List<PlanId> admittedIds = new ArrayList<>();
+
+  PartAmendments(SkywayClient client, Output output, List<Step> steps) {
+    this.client = client;
+    this.output = output;
+    this.steps = steps;
+  }
+
+  /**
+   * Prints the outcome of the part {@code namedId} or of one that fails, and returns the exit code.
+   */
+  int submitAmendments(PlanId namedId) {
+    if (steps.size() == 1) {
+      return ChangeSubmitter.submitChange(client, steps.getFirst().amendment(), output);
+    }
+    try {
+      return ChangeSubmitter.submitChange(client, submitSteps(namedId).amendment(), output);
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.OUTCOME_UNKNOWN
+          && admittedIds.isEmpty()
+          && steps.getFirst().part().replacedBy() == null) {
+        throw error;
+      }
+      output.printWarning(
+          error.getMessage()
+              + "; only some parts of the flight may be changed, so run the command again");
+      return Output.EXIT_UNDECIDED;
+    }
+  }
+
+  /** Returns the step to report. */
+  private Step submitSteps(PlanId namedId) {
+    if (steps.getFirst().part().replacedBy() == null) {
+      for (Step step : steps) {
+        if (!passesDryRun(step.amendment())
+            && submitPlan(step.amendment()).status() != PlanStatus.ADMITTED) {
+          return step;
+        }
+      }
+    }
+    for (Step step : steps) {
+      SubmitAnswer answer = submitPlan(step.amendment());
+      if (answer.status() != PlanStatus.ADMITTED) {
+        undoSteps();
+        return step;
+      }
+      admittedIds.add(answer.id());
+    }
+    output.printWarning(
+        "%d parts of the flight are changed, by the plans %s".formatted(steps.size(), admittedIds));
+    return steps.stream()
+        .filter(step -> step.part().id().equals(namedId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private boolean passesDryRun(Plan amendment) {
+    List<PlanId> partIds = steps.stream().map(step -> step.part().id()).toList();
+    return amendment.reservations().isEmpty()
+        || partIds.size() > PlanValidator.MAX_REPLACES_COUNT
+        || client
+                .checkPlan(
+                    amendment.withEffects(
+                        amendment.reservations(), amendment.constraints(), partIds))
+                .status()
+            == PlanStatus.ADMITTED;
+  }
+
+  private void undoSteps() {
+    for (int index = admittedIds.size() - 1; index >= 0; index--) {
+      PlanAnswer part = steps.get(index).part();
+      Plan plan = Objects.requireNonNull(part.plan());
+      Plan original =
+          client
+              .prepareAmendments(part, client.readServiceTime())
+              .replaceReservations(plan.reference(), plan.reservations());
+      SubmitAnswer answer =
+          submitPlan(
+              original.withEffects(
+                  original.reservations(),
+                  original.constraints(),
+                  List.of(admittedIds.get(index))));
+      if (answer.status() != PlanStatus.ADMITTED && answer.current() == null) {
+        output.printWarning(
+            "the amendments %s cannot be undone, so the flight has a gap"
+                .formatted(admittedIds.subList(0, index + 1)));
+        return;
+      }
+    }
+  }
+
+  /** An amendment that an earlier run has undone still counts as admitted. */
+  private SubmitAnswer submitPlan(Plan plan) {
+    try {
+      SubmitAnswer answer = client.submitPlan(plan);
+      if (answer.status() == PlanStatus.PENDING) {
+        throw new RequestException(
+            ErrorCode.OUTCOME_UNKNOWN, "plan " + answer.id() + " is pending");
+      }
+      return answer;
+    } catch (InactivePlanException error) {
+      return new SubmitAnswer(error.getId(), PlanStatus.ADMITTED, null, "", null);
+    }
+  }
+}

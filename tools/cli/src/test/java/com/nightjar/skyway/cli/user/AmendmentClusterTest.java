@@ -1,0 +1,197 @@
+package com.nightjar.skyway.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes and alternatives leave no gap in what a flight holds. */
+class AmendmentClusterTest extends AbstractSplitFlightTest {
+  @Test
+  void twoShiftsOfAirborneFlightEqualTheirSum() throws IOException {
+    Plan flight = createRoute(20, -600, 20);
+    PlanId id = clients.submitPlan(flight).id();
+    Plan expected = authority.prepareAmendments(id).shiftFlight("route", Duration.ofSeconds(480));
+
+    for (int count = 0; count < 2; count++) {
+      assertThat(
+              cluster
+                  .runAs(flight.operator(), "amend", "--reference=route", "--shift-s=240")
+                  .exitCode())
+          .isZero();
+    }
+
+    Window remainder =
+        authority
+            .getAirspace()
+            .alignWindow(
+                Window.ofSeconds(
+                    authority.readServiceTime().getEpochSecond() + 10,
+                    expected.findFlightWindow().getEndSeconds()));
+    assertThat(authority.readPlan(authority.readPlan(id).current()).plan().reservations())
+        .containsAll(Amendments.clipReservations(expected.reservations(), remainder));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"21, 600", "22, -600"})
+  void shiftMovesEveryPartOnce(int latitude, int shiftSeconds) throws IOException {
+    List<Plan> parts = createParts(latitude, 1800, 3, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    AtomicInteger submissionCount = new AtomicInteger();
+    SubmissionProxy proxy =
+        clients.createProxy(
+            parts.getFirst().operator(),
+            _ -> {
+              if (submissionCount.incrementAndGet() == 2) {
+                throw SubmissionProxy.createFailure(ErrorCode.UNAVAILABLE);
+              }
+            });
+    String[] command = {
+      "amend", authority.computePlanId(parts.getFirst()).toString(), "--shift-s=" + shiftSeconds
+    };
+
+    assertThat(proxy.runCommand(command).exitCode()).isEqualTo(Output.EXIT_UNDECIDED);
+    assertThat(proxy.runCommand(command).exitCode()).isZero();
+    assertThat(proxy.runCommand(command).exitCode()).isZero();
+
+    assertThat(listActiveWindows(parts.getFirst()))
+        .containsExactlyInAnyOrderElementsOf(
+            parts.stream()
+                .map(part ->
+                    part.findFlightWindow().shiftWindow(shiftSeconds * Window.NANOS_PER_SECOND))
+                .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void excludedShiftLeavesEveryPartAsItWas(boolean isRace) throws IOException {
+    int latitude = isRace ? 23 : 24;
+    List<Plan> parts = createParts(latitude, 1800, 3, false);
+    Plan elsewhere = createParts(latitude + 10, 1800, 3, false).get(1);
+    List<Plan> route =
+        List.of(
+            parts.getFirst(),
+            parts.get(1).withEffects(elsewhere.reservations(), List.of(), List.of()));
+    assertThat(runSubmit(route).exitCode()).isZero();
+    Plan obstacle = createObstacle(shortenPart(parts.get(1)), false);
+    if (!isRace) {
+      clients.submitPlan(obstacle);
+    }
+
+    CommandResult result =
+        clients
+            .createProxy(parts.getFirst().operator(), _ -> clients.submitPlan(obstacle))
+            .runCommand(
+                "amend", authority.computePlanId(route.getLast()).toString(), "--shift-s=600");
+
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(Output.EXIT_NOT_ADMITTED);
+    assertThat(listActiveWindows(parts.getFirst()))
+        .containsExactlyInAnyOrderElementsOf(route.stream().map(Plan::findFlightWindow).toList());
+  }
+
+  @Test
+  void releaseFreesLaterParts() throws IOException {
+    List<Plan> parts = createParts(25, -60, 3, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    Plan first = parts.getFirst();
+
+    assertThat(
+            cluster
+                .runAs(
+                    first.operator(),
+                    "amend",
+                    authority.computePlanId(first).toString(),
+                    "--release-after=+5m")
+                .exitCode())
+        .isZero();
+
+    assertThat(listActiveWindows(first)).hasSize(1);
+  }
+
+  @Test
+  void alternativesOfAirborneFlightKeepItsPresentCells() {
+    Plan flight = createRoute(26, -600, 20);
+    Reservation hover =
+        new Reservation(flight.reservations().getFirst().cells(), 0b100, flight.findFlightWindow());
+    PlanId id = clients.submitPlan(flight.withEffects(List.of(hover), List.of(), List.of())).id();
+    long nowSeconds = authority.readServiceTime().getEpochSecond();
+    Reservation next =
+        new Reservation(
+            flight.reservations().getLast().cells(),
+            0b100,
+            Window.ofSeconds(nowSeconds, nowSeconds + 300));
+    clients.submitPlan(flight.withEffects(List.of(next), List.of(), List.of()));
+
+    AlternativesAnswer answer =
+        clients
+            .getClient(flight.operator())
+            .findAlternatives(
+                flight.withEffects(List.of(next), List.of(), List.of(id)), Duration.ofMinutes(10));
+
+    assertThat(List.of(answer.delay(), answer.layer()))
+        .allSatisfy(alternative ->
+            assertThat(alternative.plan().reservations())
+                .anyMatch(reservation ->
+                    reservation.cells().equals(hover.cells())
+                        && reservation.layerMask() == hover.layerMask()
+                        && reservation.window().getEndSeconds()
+                            >= nowSeconds + alternative.delaySeconds()));
+  }
+
+  @Test
+  void layerAlternativeOfLowFlightKeepsItsTakeOff() {
+    Plan flight = createRoute(27, 600, 3);
+    SkywayClient client = clients.getClient(flight.operator());
+    clients.submitPlan(
+        flight.withEffects(flight.reservations().subList(1, 2), List.of(), List.of()));
+    assertThat(client.findAlternatives(flight, Duration.ZERO).layer().layerOffset()).isOne();
+
+    clients.submitPlan(
+        flight.withEffects(flight.reservations().subList(0, 1), List.of(), List.of()));
+
+    assertThat(client.findAlternatives(flight, Duration.ZERO).layer()).isNull();
+  }
+
+  private List<Window> listActiveWindows(Plan label) {
+    return clients.listActiveIds(label).stream()
+        .map(id -> authority.readPlan(id).plan().findFlightWindow())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns a flight that fills layer 0 of another cell in each slot. */
+  private static Plan createRoute(int latitude, long startOffsetSeconds, int slotCount) {
+    long startSeconds = Instant.now().getEpochSecond() / 60 * 60 + startOffsetSeconds;
+    List<Reservation> route =
+        LongStream.range(0, slotCount)
+            .mapToObj(slot ->
+                new Reservation(
+                    CellSet.of(Cells.H3.latLngToCell(latitude, -100 + slot / 100.0, 9)),
+                    1,
+                    Window.ofSeconds(startSeconds + 60 * slot, startSeconds + 60 * slot + 60)))
+            .toList();
+    return new Plan(
+        "operator-" + latitude, "route", 4, Noise.UNSTATED, false, route, List.of(), List.of());
+  }
+}

@@ -19,10 +19,10 @@ const MAX_FLIGHT_COUNT = 1000;
 /** No flight ends later than this after now. */
 const FLIGHT_HORIZON_MILLIS = 30 * 86_400_000;
 
-/** Returns the active plans of which `listParts` returns a part that overlaps the rest of `closure`. */
+/** Returns the active plans of which `listParts` returns a part that overlaps `closure`. */
 async function listPlansInside(closure, listParts, kind) {
   const nowMillis = getServiceMillis();
-  const startMillis = Math.max(nowMillis, Date.parse(closure.start));
+  const startMillis = Date.parse(closure.start);
   const endMillis = Math.min(
     nowMillis + FLIGHT_HORIZON_MILLIS,
     Date.parse(closure.end) || Infinity,
@@ -51,17 +51,17 @@ function listClosures(plan) {
   return (plan.constraints ?? []).filter(isClosure);
 }
 
-/** Returns the ids of the other plans that close a part of what the plan of `entry` closes. */
-async function listOtherClosureIds({ id, plan }) {
+/** Returns the ids of the other plans that close a part of `closures`, which are those of plan `id`. */
+async function listOtherClosureIds(id, closures) {
   const pages = await Promise.all(
-    listClosures(plan).map((closure) => listPlansInside(closure, listClosures, "constraints")),
+    closures.map((closure) => listPlansInside(closure, listClosures, "constraints")),
   );
   const ids = new Set(pages.flatMap(({ plans }) => plans.map((other) => other.id)));
   return [...ids].filter((otherId) => otherId !== id);
 }
 
-async function describeOtherClosures(entry) {
-  const ids = await listOtherClosureIds(entry);
+async function describeOtherClosures(entry, closures) {
+  const ids = await listOtherClosureIds(entry.id, closures);
   return (
     ids.length > 0 &&
     createNotice(
@@ -71,15 +71,15 @@ async function describeOtherClosures(entry) {
   );
 }
 
-/** Returns `closure` with the window of the slots that it covers. */
+/** Returns `closure` with the window of the slots that it still covers. */
 function alignToSlots(closure, airspace) {
   const slotMillis = airspace.slot_seconds * 1000;
-  const alignTime = (time, round) =>
-    time && new Date(round(Date.parse(time) / slotMillis) * slotMillis).toISOString();
+  const alignTime = (millis, round) =>
+    new Date(round(millis / slotMillis) * slotMillis).toISOString();
   return {
     ...closure,
-    start: alignTime(closure.start, Math.floor),
-    end: alignTime(closure.end, Math.ceil),
+    start: alignTime(Math.max(getServiceMillis(), Date.parse(closure.start)), Math.floor),
+    end: closure.end && alignTime(Date.parse(closure.end), Math.ceil),
   };
 }
 
@@ -107,10 +107,10 @@ async function createFlightList(entry, closures) {
   ];
 }
 
-async function reopenArea({ id, plan }, identity) {
+async function reopenArea({ id, plan }, closures, identity) {
   const effects = `${formatQuantity(plan.constraints.length, "constraint")} and ${formatQuantity(plan.reservations?.length ?? 0, "reservation")}`;
   if (confirm(`Withdraw this plan, with its ${effects}?`)) {
-    const isOnlyClosure = await listOtherClosureIds({ id, plan }).then(
+    const isOnlyClosure = await listOtherClosureIds(id, closures).then(
       (ids) => ids.length === 0,
       () => false,
     );
@@ -129,7 +129,7 @@ export async function createClosureCard(entry, { airspace, identity }, onChange)
   if (closures.length === 0) {
     return false;
   }
-  const otherClosures = await describeOtherClosures(entry).catch(createErrorMessage);
+  const otherClosures = await describeOtherClosures(entry, closures).catch(createErrorMessage);
   if (!entry.active) {
     return otherClosures && createCard("Other closures", otherClosures);
   }
@@ -139,7 +139,7 @@ export async function createClosureCard(entry, { airspace, identity }, onChange)
   const mayReopen =
     identity.isAuthority || (identity.mayConstrain && entry.operator === identity.operator);
   const onReopen = () =>
-    reopenArea(entry, identity)
+    reopenArea(entry, closures, identity)
       .catch((error) => alert(error.message))
       .then(onChange);
   return createCard(

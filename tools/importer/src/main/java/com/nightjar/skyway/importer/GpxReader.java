@@ -47,11 +47,42 @@ final class GpxReader {
                   child, segments.stream().map(segment -> segment.listChildren("trkpt")).toList())
               .ifPresent(features::add);
         }
-        case "wpt" -> context.addWarning("wpt elements are skipped: they have no order");
+        case "wpt" -> readMarker(child);
         default -> {}
       }
     }
     return features;
+  }
+
+  private boolean hasClosures() {
+    return context.options().polygonRole() == AreaRole.CLOSURE
+        && !ClosureGeometry.hasRouteOptions(context.options());
+  }
+
+  private void readMarker(XmlElement point) {
+    if (!context.isFootprintOnly() && !hasClosures()) {
+      context.addWarning("wpt elements are skipped: they have no order");
+      return;
+    }
+    String name = point.readName("point");
+    context.readFeature(
+        name,
+        true,
+        () -> {
+          FreeFormAttributes.checkPointNames(point.path(), listExtensionNames(point), context);
+          ClosureGeometry.addMarkers(name, List.of(readLocation(point)), List.of(), context);
+        });
+  }
+
+  private static List<String> listExtensionNames(XmlElement owner) {
+    return owner
+        .streamDescendants()
+        .filter(element -> element.getName().equals("extensions"))
+        .flatMap(XmlElement::streamDescendants)
+        .filter(element -> !isStyle(element))
+        .map(XmlElement::getName)
+        .distinct()
+        .toList();
   }
 
   private Optional<Feature> readFeature(XmlElement route, List<List<XmlElement>> segments) {
@@ -63,13 +94,13 @@ final class GpxReader {
     if (context.isFootprintOnly()) {
       return Optional.of(readArea(route, segments));
     }
+    if (hasClosures()) {
+      return context
+          .readArea(
+              route.readName("area"), AreaRole.CLOSURE, () -> readArea(route, segments).volumes())
+          .map(Feature.class::cast);
+    }
     if (context.options().polygonRole() == AreaRole.CLOSURE) {
-      if (!ClosureGeometry.hasRouteOptions(context.options())) {
-        return context
-            .readArea(
-                route.readName("area"), AreaRole.CLOSURE, () -> readArea(route, segments).volumes())
-            .map(Feature.class::cast);
-      }
       context.addWarning(ClosureGeometry.LINES_AS_FLIGHTS_WARNING);
     }
     return Optional.of(readRoute(route, segments, points));
@@ -134,17 +165,7 @@ final class GpxReader {
           List.of(FreeFormAttributes.Quantity.TIME, FreeFormAttributes.Quantity.SPEED));
     }
     FreeFormAttributes.checkRouteNames(
-        route.path(),
-        route
-            .streamDescendants()
-            .filter(element -> element.getName().equals("extensions"))
-            .flatMap(XmlElement::streamDescendants)
-            .filter(element -> !isStyle(element))
-            .map(XmlElement::getName)
-            .distinct()
-            .toList(),
-        quantities,
-        context);
+        route.path(), listExtensionNames(route), quantities, context);
     boolean hasHeights = hasFlightHeights(points);
     List<Waypoint> waypoints = new ArrayList<>();
     for (List<XmlElement> segment : segments) {

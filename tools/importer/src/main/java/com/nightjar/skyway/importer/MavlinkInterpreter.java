@@ -76,8 +76,8 @@ final class MavlinkInterpreter {
   /** The lower bound of ArduPlane's AIRSPEED_MIN, in m/s. A fixed wing cruises faster. */
   private static final double MIN_FIXED_WING_SPEED = 5;
 
-  /** ArduPlane's default AIRSPEED_CRUISE, in m/s. */
-  private static final double FIXED_WING_CRUISE_SPEED = 12;
+  /** The upper bound of ArduCopter's WPNAV_SPEED, in m/s. */
+  private static final double MAX_ROTORCRAFT_SPEED = 20;
 
   private static final int PARAMETER_COUNT = 7;
   private static final int MAX_TURN_COUNT = 1000;
@@ -109,7 +109,7 @@ final class MavlinkInterpreter {
             .reduce(statedSpeed == null ? 0 : statedSpeed, Math::max);
     boolean isTooSlow = statedSpeed != null && maxSpeed <= MIN_FIXED_WING_SPEED;
     Airframe airframe =
-        maxSpeed >= FIXED_WING_CRUISE_SPEED ? Airframe.PROBABLE_FIXED_WING : Airframe.UNKNOWN;
+        maxSpeed > MAX_ROTORCRAFT_SPEED ? Airframe.PROBABLE_FIXED_WING : Airframe.UNKNOWN;
     for (JsonField item : items) {
       int command = (int) item.getField("command").readNumber(0);
       String pattern = item.getField("complexItemType").readName("");
@@ -238,6 +238,10 @@ final class MavlinkInterpreter {
   }
 
   private double readLoiterRadius(JsonField radius) {
+    if (airframe == Airframe.UNKNOWN) {
+      // A probable rotorcraft stays where it is, so consecutive default radii do not add up.
+      return Math.max(readRadius(radius), readCircleRadius(radius) - path.getOffsetRadius());
+    }
     return airframe == Airframe.ROTORCRAFT ? readRadius(radius) : readCircleRadius(radius);
   }
 

@@ -101,6 +101,10 @@ final class MissionPath {
     hasLanded = false;
   }
 
+  double getOffsetRadius() {
+    return offsetRadiusMeters;
+  }
+
   void setOffsetRadius(double meters) {
     offsetRadiusMeters = meters;
   }
@@ -276,6 +280,13 @@ final class MissionPath {
       throw RequestException.createInvalid(
           "%s returns to launch, which may lead to %s; replace it with waypoints and a landing",
           returnItemPath, alternateDestination);
+    }
+    if (airframe == MavlinkInterpreter.Airframe.PROBABLE_FIXED_WING) {
+      context.addWarning(
+          "the take-off pitch, landing pattern or speed suggests a fixed wing, so its climb and turns are covered too");
+    } else if (airframe == MavlinkInterpreter.Airframe.UNKNOWN) {
+      context.addWarning(
+          "the aircraft is taken as a rotorcraft; give a fixed wing a take-off pitch");
     }
     List<Waypoint> route = airframe.hasWings() ? widenTurns() : waypoints;
     return new Feature.Route(

@@ -1,7 +1,9 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.Reservation;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,10 +24,14 @@ final class PlanLabels {
   private static final Set<String> DEFAULT_NAMES =
       Set.of("mission", "route", "area", "operational intent", "Untitled Path", "Untitled Polygon");
 
+  /** What identifies a plan among those with one stated reference. */
+  private record Key(
+      String reference, List<Reservation> reservations, List<Constraint> constraints) {}
+
   private final ImportContext context;
   private final @Nullable String reference;
   private final Map<String, Integer> countByName = new HashMap<>();
-  private final Set<Plan> labelledPlans = new HashSet<>();
+  private final Set<Key> usedKeys = new HashSet<>();
 
   /** Whether {@code submit} would take a further plan with {@link #reference} for a next part. */
   private boolean isLastPlanFull;
@@ -43,7 +49,17 @@ final class PlanLabels {
       return createPlans.apply(numberName(name, countByName.merge(name, 1, Integer::sum)));
     }
     List<Plan> plans = createPlans.apply(reference);
-    if (isLastPlanFull || plans.stream().anyMatch(labelledPlans::contains)) {
+    // An exit identifies the parts of a split closure by their references alone.
+    boolean isSplit = plans.size() > 1;
+    List<Key> keys =
+        plans.stream()
+            .map(plan ->
+                new Key(
+                    plan.reference(),
+                    plan.reservations(),
+                    isSplit ? List.of() : plan.constraints()))
+            .toList();
+    if (isLastPlanFull || keys.stream().anyMatch(usedKeys::contains)) {
       String name = numberName(reference, 1 + countByName.merge(reference, 1, Integer::sum));
       context.addWarning(
           "\"%.128s\" gets the reference \"%.128s\", which separates it from an earlier plan"
@@ -51,7 +67,7 @@ final class PlanLabels {
       isLastPlanFull = false;
       return createPlans.apply(name);
     }
-    labelledPlans.addAll(plans);
+    usedKeys.addAll(keys);
     if (!plans.isEmpty()) {
       isLastPlanFull = FlightParts.isFull(plans.getLast(), context.airspace());
     }

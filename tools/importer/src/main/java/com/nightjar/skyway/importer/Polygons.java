@@ -17,7 +17,6 @@ import org.locationtech.jts.geom.IntersectionMatrix;
 import org.locationtech.jts.geom.LinearRing;
 import org.locationtech.jts.geom.Location;
 import org.locationtech.jts.geom.Polygon;
-import org.locationtech.jts.geom.util.GeometryFixer;
 import org.locationtech.jts.index.quadtree.Quadtree;
 import org.locationtech.jts.noding.MCIndexNoder;
 import org.locationtech.jts.noding.SegmentIntersector;
@@ -25,6 +24,7 @@ import org.locationtech.jts.noding.SegmentString;
 import org.locationtech.jts.noding.SegmentStringUtil;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
+import org.locationtech.jts.operation.polygonize.Polygonizer;
 import org.locationtech.jts.operation.relateng.RelateNG;
 
 /** Converts rings of vertices to shapes, and repairs invalid ones. */
@@ -114,8 +114,11 @@ final class Polygons {
         .toList();
   }
 
+  /** Returns every area that {@code ring} encloses, whatever its winding number. */
   private static Geometry fillRing(LinearRing ring) {
-    return GeometryFixer.fix(Shape.FACTORY.createPolygon(ring));
+    Polygonizer polygonizer = new Polygonizer();
+    polygonizer.add(OverlayNGRobust.union(ring));
+    return OverlayNGRobust.union(polygonizer.getGeometry());
   }
 
   /** A ring that shares an edge with the outline may be another version of it. */

@@ -70,11 +70,7 @@ final class Volume4dReader {
    */
   private List<Feature.Area> readUnnamedLists(JsonField root) {
     Map<String, String> elementPathByVolumePath = new HashMap<>();
-    for (JsonField element : root.findObjectsWithField(List.of("ordinal"))) {
-      findVolumes(element).stream()
-          .filter(volume -> !volume.path().endsWith("]"))
-          .forEach(volume -> elementPathByVolumePath.put(volume.path(), element.path()));
-    }
+    addNumberedElements(root, elementPathByVolumePath);
     Map<String, List<JsonField>> volumesByPath = new LinkedHashMap<>();
     for (JsonField volume : findVolumes(root)) {
       String elementPath = elementPathByVolumePath.getOrDefault(volume.path(), volume.path());
@@ -94,6 +90,24 @@ final class Volume4dReader {
     return features;
   }
 
+  /** Adds each innermost element with an {@code ordinal} that wraps exactly one volume. */
+  private static void addNumberedElements(
+      JsonField value, Map<String, String> elementPathByVolumePath) {
+    for (JsonField element : value.findObjectsWithField(List.of("ordinal"))) {
+      List<JsonField> fields =
+          element.node().propertyStream().map(field -> element.getField(field.getKey())).toList();
+      List<JsonField> volumes = fields.stream().filter(field -> field.hasField("volume")).toList();
+      if (volumes.size() == 1 && isInConstraint(volumes.getFirst()) == isInConstraint(element)) {
+        elementPathByVolumePath.put(volumes.getFirst().path(), element.path());
+      }
+      fields.forEach(field -> addNumberedElements(field, elementPathByVolumePath));
+    }
+  }
+
+  private static boolean isInConstraint(JsonField value) {
+    return value.path().contains("constraint");
+  }
+
   private static boolean isLine(JsonField object) {
     return object.getField("type").readName("").equals("LineString");
   }
@@ -107,12 +121,14 @@ final class Volume4dReader {
         new CellCover(context.airspace().getCellResolution(), CellCover.MAX_CELL_COUNT);
     Set<Long> flightCells = new HashSet<>();
     for (Feature.Area area : areas) {
-      if (area.role() != AreaRole.CLOSURE) {
-        area.volumes()
-            .forEach(volume -> cover.coverShape(volume.shape()).stream().forEach(flightCells::add));
-      }
+      area.volumes()
+          .forEach(volume -> cover.coverShape(volume.shape()).stream().forEach(flightCells::add));
     }
+    boolean hasClosures = context.isFootprintOnly() || areas.stream().anyMatch(Feature::isClosure);
     for (JsonField line : lines) {
+      if (hasClosures || isInConstraint(line)) {
+        throw line.createError("a Volume4D");
+      }
       List<Coordinate> points =
           line.getField("coordinates").readPositions().stream()
               .map(location -> new Coordinate(location.lng, location.lat))
@@ -155,7 +171,7 @@ final class Volume4dReader {
 
   /** ConstraintDetails has type and geozone, and OperationalIntentDetails has neither. */
   private AreaRole readRole(JsonField owner) {
-    if (owner.path().contains("constraint")
+    if (isInConstraint(owner)
         || owner.hasField("constraint")
         || owner.hasField("geozone")
         || (owner.hasField("type") && owner.hasField("volumes"))) {

@@ -166,6 +166,25 @@ class CompleteClosureTest {
   }
 
   @Test
+  void closesTheCentreOfOneRingWithTwoOppositeLaps() throws IOException {
+    String ring =
+        "[[7,46],[7.04,46],[7.04,46.04],[7,46.04],[7,46],[7.0001,46.0401],[7.0401,46.0401],[7.0401,46.0001],[7,46]]";
+    assertThat(coverAreas(createFeature("", "LineString", ring)))
+        .contains(ImportFixture.findCell(46.02, 7.02));
+  }
+
+  @Test
+  void reportsAGpxWaypointOutsideEveryOutline() throws IOException {
+    fixture.polygonRole = AreaRole.CLOSURE;
+    fixture.importText(
+        """
+        <gpx><wpt lat="45" lon="7"/><rte><rtept lat="46" lon="7"/><rtept lat="46" lon="7.04"/>
+        <rtept lat="46.04" lon="7"/><rtept lat="46" lon="7"/></rte></gpx>
+        """);
+    assertThat(fixture.warnings).anyMatch(warning -> warning.contains("NOT CLOSED"));
+  }
+
+  @Test
   void reportsAVolumeOutsideEveryZone() throws IOException {
     String volume = "{'horizontalProjection':" + DISTANT_POLYGON + "}";
     importJson("[" + ZoneImportTest.ED_269 + "," + volume + "]");

@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -211,15 +212,15 @@ class MissionCoverTest {
 
   @Test
   void takesATakeOffPitchAsTheSignOfAFixedWing() throws IOException {
-    fixture.speed = 10.0;
+    fixture.speed = 20.0;
     assertThat(fixture.importTriples(WAYPOINT_FILE.replace("\t22\t0", "\t22\t15")))
         .contains(createTriple(47.4, 8.492, 60, 30));
     assertThat(listLayers(fixture.importTriples(WAYPOINT_FILE), 47.4, 8.492)).isEmpty();
   }
 
   @Test
-  void coversAFixedWingWithoutAPitchAtItsCruiseSpeed() throws IOException {
-    fixture.speed = 20.0;
+  void coversAFixedWingWithoutAPitchAtASpeedThatNoCopterFlies() throws IOException {
+    fixture.speed = 22.0;
     assertThat(fixture.importTriples(WAYPOINT_FILE)).contains(createTriple(47.4, 8.492, 60, 30));
     assertThat(fixture.importTriples(WAYPOINT_FILE.replace("\t22\t0", "\t22\t15")))
         .isEqualTo(fixture.importTriples(WAYPOINT_FILE));
@@ -262,6 +263,14 @@ class MissionCoverTest {
     assertThat(listLayers(triples, 47.4, 8.549)).containsExactly(0, 1, 2, 3);
     assertThat(listLayers(triples, 47.4, 8.62)).containsExactly(3);
     assertThat(listLayers(triples, 47.4, 8.649)).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void keepsTheRadiusOfConsecutiveHoldsWithoutAPosition() throws IOException {
+    int genericType = 0;
+    String holds = String.join(",", Collections.nCopies(10, createItem(19, "10,0,0,0,0,0,70")));
+    assertThat(listLayers(importItems(ARDUPILOT, genericType, EAST, holds, LAND), 47.4, 8.549))
+        .isEmpty();
   }
 
   @Test

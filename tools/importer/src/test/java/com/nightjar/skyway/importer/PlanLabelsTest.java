@@ -31,6 +31,22 @@ class PlanLabelsTest {
   }
 
   @Test
+  void separatesThePartsOfTwoSplitClosures() throws IOException {
+    fixture.reference = "zones";
+    String features =
+        Stream.of(7, 9)
+            .map(
+                "{'type':'Feature','geometry':{'type':'Polygon','coordinates':[[[%1$d,46],[%1$d.5,46],[%1$d.5,46.4],[%1$d,46.4]]]}}"
+                    ::formatted)
+            .collect(Collectors.joining(",", "{'type':'FeatureCollection','features':[", "]}"));
+
+    assertThat(fixture.importText(features.replace('\'', '"')))
+        .extracting(Plan::reference)
+        .hasSizeGreaterThan(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void givesTheStatedReferenceToEveryFlightButARepetition() throws IOException {
     fixture.reference = "order";
     fixture.altitudeMeters = 45.0;

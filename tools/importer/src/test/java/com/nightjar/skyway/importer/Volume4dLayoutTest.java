@@ -50,6 +50,28 @@ class Volume4dLayoutTest {
         .hasMessageContaining("trajectory");
   }
 
+  @Test
+  void keepsNumberedFlightsAndTheirConstraintsSeparate() throws IOException {
+    String legs =
+        "'legs':[{'ordinal':0,'extent':%s},{'ordinal':1,'extent':%s}]"
+            .formatted(FIRST_VOLUME, SECOND_VOLUME);
+    assertThat(importJson("[{'ordinal':0,%s},{'ordinal':1,%s}]".formatted(legs, legs))).hasSize(2);
+    assertThat(
+            ImportFixture.listClosedCells(
+                importJson(
+                    "[{'ordinal':0,'extent':%s,'constraint':%s}]"
+                        .formatted(FIRST_VOLUME, SECOND_VOLUME))))
+        .contains(ImportFixture.findCell(46, 7.004));
+  }
+
+  @Test
+  void refusesALineInAFileWithConstraints() {
+    String line = "{'type':'LineString','coordinates':[[7,46],[7.001,46],[7,46.001],[7,46]]}";
+    assertThatThrownBy(() ->
+            importJson("{'flight':{%s},'constraints':[{%s},%s]}".formatted(EXTENTS, EXTENTS, line)))
+        .hasMessageContaining("constraints[1]");
+  }
+
   private List<Plan> importJson(String json) throws IOException {
     return fixture.importText(json.replace('\'', '"'));
   }

@@ -12,7 +12,7 @@ Only words changed where a sentence omitted an intended rule of another page. Th
 | 2 | Saved only when acknowledged | No conflict once "acknowledged" means on a majority of disks: an answer can be lost after that. api.md now uses the word so. |
 | 3 | Only conflicting plans are ordered | The contract requires a position for every plan. architecture.md now says that nobody agrees on that order, and what waits for it. |
 | 4 | Resending after an archive | See [bug-archive-second-verdict.md](bug-archive-second-verdict.md). |
-| 5 | `wait_ms=0` | An entry above a layout change's switch is void even on a majority of disks. An earlier 202 could therefore lose an acknowledged plan, which the brief forbids. api.md now has the changelog's rule. |
+| 5 | `wait_ms=0` | An entry above a layout change's switch is void even on a majority of disks. An earlier 202 could therefore lose an acknowledged plan, which the brief forbids. api.md now has the changelog's rule. That deviates from the contract, which the brief outranks. |
 | 6 | Reads without a majority | A cut-off node's 404 or empty listing could be false, so 503 stays. api.md omitted that `consistency=local` keeps a feed open. |
 | 7 | Old windows | The contract lets the manual add rules, and requires that a flight can be amended within what it holds. Unchanged. |
 | 8 | Amendments | flights.md omitted `target_inactive`, and meant the inquiry by "the record". |

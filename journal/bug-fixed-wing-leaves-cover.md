@@ -10,12 +10,12 @@ warning.
 Cause: the turn radius ignored the angle and the speed, and `.waypoints` names no airframe.
 
 Fix: a turn holds its chord at a radius that grows with the speed, and a fixed wing gets 5 m more above and below. A take-off pitch, a landing
-pattern or a speed from ArduPlane's default cruise of 12 m/s marks a probable fixed wing, for which both airframes are covered. Attributes of routes are also checked against common words of other
+pattern or a speed above ArduCopter's limit of 20 m/s marks a probable fixed wing, for which both airframes are covered. Attributes of routes are also checked against common words of other
 European languages. No autopilot was run.
 
 Still open: a slower fixed wing's `.waypoints` with a pitch of 0 is the same file as an ordinary copter's. Covering both would add a disc of ten times the
-take-off height to every copter mission. No word list is complete either, and refusing every unknown attribute would refuse most GIS exports.
+take-off height to every copter mission. We tried that from 12 m/s, and undid it: an independent tester (a model) of the importers showed a public copter mission
+that grew from 169 to 1,585 triples. The import now reports the airframe that it assumes. No word list is complete either, and refusing every unknown attribute would refuse most GIS exports.
 `lower_limit` stays unread, but its polygon takes all layers.
 
-Tests: `MissionCoverTest` and `AttributeCheckTest`. Cost: a wider cover, and so a new plan id. A fixed wing now holds at least two layers of 30 m,
-and so does a copter's `.waypoints` from 12 m/s. The copter of `takesATakeOffPitchAsTheSignOfAFixedWing` therefore flies 10 m/s instead of 20.
+Tests: `MissionCoverTest` and `AttributeCheckTest`. Cost: a wider cover, and so a new plan id. A fixed wing now holds at least two layers of 30 m.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The open parts of journal/bug-fixed-wing-leaves-cover.md.
 
-1. A fixed wing's .waypoints with a take-off pitch of 0, at under 12 m/s, lacks its climb. Control: a pitch of 15.
+1. A fixed wing's .waypoints with a take-off pitch of 0, at up to 20 m/s, lacks its climb. Control: a pitch of 15.
 2. A wait of 600 s under a word that no list has is only warned of. Control: the word "wartezeit".
 """
 
@@ -27,8 +27,8 @@ def list_checks(is_control):
         create_item(16, point=offset_point(HOME, 600), altitude=45),
         create_item(21, point=HOME),
     ]
-    result = import_file(create_waypoint_file(HOME, items), "--start", format_time(), "--speed-mps", 11)
-    yield check_position(result, offset_point(HOME, -700), 70, 64, is_refusal_correct=not is_control)
+    result = import_file(create_waypoint_file(HOME, items), "--start", format_time(), "--speed-mps", 20)
+    yield check_position(result, offset_point(HOME, -700), 70, 35, is_refusal_correct=not is_control)
 
     route = create_feature(
         "LineString", [list(HOME)[::-1], list(TURN_POINT)[::-1]], **{"wartezeit" if is_control else "varakozas": 600}

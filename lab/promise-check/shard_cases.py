@@ -35,6 +35,8 @@ class ShardCases(Cases):
     async def check_shard_without_majority(self):
         healthy_cells, failed_cells = await self.list_cells_by_shard()
         cells, stopped_nodes = [healthy_cells[0], failed_cells[-1]], self.nodes[3::2]
+        earlier_plan = create_flight({"cells": cells, **create_window(43200)})
+        await self.expect_verdict("a plan for both shards before the outage", "admitted", earlier_plan)
         await self.cluster.stop_nodes(stopped_nodes)
         crossing_plan, client = create_full_flight(cells), self.cluster.clients[self.nodes[0]]
         result = await client.send_request("POST", "/v1/plans", self.cluster.create_headers("acme"), crossing_plan, 5)

@@ -32,7 +32,17 @@ public record ArchivedRange(long through, long cutoffSeconds, List<Long> keptPos
    *
    * @param configurationThrough no change at or below it removes the target
    */
-  public static long getLastSafePosition(long targetPosition, long configurationThrough) {
+  public static long getLastSafePosition(DecidedPlan target, long configurationThrough) {
+    // Only a cutoff after the target's filing and end removes it. A later end fits no position.
+    long endSeconds =
+        Math.min(
+            PlanCodec.decodeLatestEndSeconds(target.plan().content()),
+            Long.MAX_VALUE / convertSeconds(1) - MIN_AGE_SECONDS);
+    return getLastSafePosition(
+        Math.max(target.position(), convertSeconds(endSeconds)), configurationThrough);
+  }
+
+  private static long getLastSafePosition(long targetPosition, long configurationThrough) {
     return Math.max(
         configurationThrough + GRACE_PERIOD, targetPosition + convertSeconds(MIN_AGE_SECONDS));
   }

@@ -19,8 +19,10 @@ public record ReadBound(long position, Mode mode) {
     /** It is at least as high, and covers every plan that was acknowledged before the request. */
     LATEST,
     /**
-     * A listing has what the partitions with a majority have stored, also above undecided plans. It
-     * is incomplete: lower plans may turn up later.
+     * A listing has what the partitions have stored, also above undecided plans. It is incomplete:
+     * lower plans may turn up later. Every partition must have reached the bound's position; with
+     * the origin, one that does not answer is left out, and the result is stale. A decided plan by
+     * id comes from any partition that has it, perhaps without its replacement.
      */
     UNORDERED
   }

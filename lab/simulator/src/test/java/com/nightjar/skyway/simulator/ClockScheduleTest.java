@@ -168,6 +168,37 @@ final class ClockScheduleTest {
         .isCloseTo(Positions.getMicros(script.awaitResult(first).position()), within(10_000L));
   }
 
+  @ParameterizedTest
+  @CsvSource({"2100", "3000", "8000", "45000"})
+  void savesCrossingPlanFromShardWhoseClocksAreBehind(long skewMillis) {
+    script.cluster.setClocksAhead(
+        script.cluster.listGroup(script.getNode(1, 0)), 1000 * skewMillis);
+    script.loop.runFor(15 * SECOND_MICROS);
+
+    for (int homeShard = 0; homeShard < 2; homeShard++) {
+      List<Reservation> route =
+          List.of(
+              new Reservation(
+                  CellSet.of(script.getCell(homeShard)), 1, createWindowAfter(HOUR_MICROS)),
+              new Reservation(
+                  CellSet.of(script.getCell(1 - homeShard)),
+                  1,
+                  createWindowAfter(2 * HOUR_MICROS)));
+      var submission =
+          script
+              .simulator
+              .getHistory()
+              .submitPlan(
+                  node,
+                  script.createPlan(1, route, List.of()),
+                  Positions.ORIGIN,
+                  skewMillis + 2000,
+                  _ -> {});
+      script.loop.runFor(1000 * skewMillis);
+      assertThat(script.awaitStatus(submission)).isEqualTo(Status.ADMITTED);
+    }
+  }
+
   @Test
   void takesPlansAsSoonAsItServesAfterRestartOfAllNodes() {
     script.cluster.getNodes().forEach(SimulatedNode::restartNode);

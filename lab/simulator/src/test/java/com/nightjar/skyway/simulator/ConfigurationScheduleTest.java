@@ -36,6 +36,8 @@ final class ConfigurationScheduleTest {
 
   @Test
   void stampsChangeAgainWhenOwnerOfPartFails() {
+    // An excluded change lets the home partition hear from the other shard.
+    assertThat(decidePlan(createChange(7, 5))).isEqualTo(Status.EXCLUDED);
     int otherShard = 1 - script.cluster.getAirspace().getShardMap().getShard(Zones.CONFIGURATION);
     var change = script.sendPlan(script.getNode(1 - otherShard, 0), createChange(0, 5));
     script.getNode(otherShard, 0).crashNode();

@@ -185,6 +185,7 @@ final class LayoutScheduleTest {
   void predecessorAnswersNothingAboveUndecidedHandover() {
     ScriptedCluster script = new ScriptedCluster(3, 2);
     LayoutChange change = prepareChange(script, 3, 1);
+    script.connectShards();
     script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
     LayoutEdit edit =
         new LayoutEdit(

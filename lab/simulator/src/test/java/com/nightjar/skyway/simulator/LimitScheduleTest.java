@@ -188,6 +188,7 @@ final class LimitScheduleTest {
 
   /** Sends a plan across both shards, and drops all votes. */
   private void sendUndecidablePlan() {
+    script.connectShards();
     script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
     script.sendPlan(node, script.createFlight(1, script.getCell(0), script.getCell(1)));
     script.sendPlan(

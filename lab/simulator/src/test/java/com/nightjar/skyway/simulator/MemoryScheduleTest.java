@@ -190,6 +190,7 @@ final class MemoryScheduleTest {
 
   @Test
   void countsFootprintsOfDeferredPlans() {
+    script.connectShards();
     script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
     for (int shard = 0; shard < 2; shard++) {
       script.sendPlan(script.getNode(shard, 0), script.createFlight(1, cell, script.getCell(1)));

@@ -102,6 +102,18 @@ final class ScriptedCluster {
     return answer;
   }
 
+  /**
+   * Lets each node hear from the other shards, so that it stamps the next crossing plan at once.
+   */
+  void connectShards() {
+    for (SimulatedNode node : cluster.getNodes()) {
+      for (int shard = 0; shard < cluster.getTopology().getShardCount(); shard++) {
+        sendQuery(node, new Query.Occupancy(CellSet.of(getCell(shard)), WINDOW));
+      }
+    }
+    loop.runFor(SECOND_MICROS / 4);
+  }
+
   /** Removes the message filter and checks every promise. Returns the nodes' summed counters. */
   Map<String, Long> checkPromises() {
     cluster.getNetwork().setFilter((_, _, _) -> false);

@@ -132,6 +132,7 @@ final class ShardOutageTest {
    * Sends a plan of 2 units across both shards, and crashes shard 1 before any vote is delivered.
    */
   private void startOutage(boolean isPartCommitted) {
+    script.connectShards();
     script
         .cluster
         .getNetwork()

@@ -115,6 +115,7 @@ final class ShardScheduleTest {
 
   @Test
   void decidesSecondAttemptAfterFirstIsVoidInOneShard() {
+    script.connectShards();
     script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.PROPOSAL);
     History.Exchange<Submission, Acknowledgement> exchange =
         script.sendPlan(script.getNode(0, 0), script.createFlight(3, firstCell, secondCell));
@@ -169,6 +170,7 @@ final class ShardScheduleTest {
 
   @Test
   void restampsPartThatArrivesBelowItsStreamsWatermark() {
+    script.connectShards();
     // The stamping node's first message waits while the other shard's stream advances.
     script.cluster.getNetwork().setCategoryDelay(MessageCategory.PROPOSAL, 30_000);
     History.Exchange<Submission, Acknowledgement> exchange =
@@ -182,6 +184,7 @@ final class ShardScheduleTest {
 
   @Test
   void doesNotReportVoidAttemptAsPending() {
+    script.connectShards();
     script
         .cluster
         .getNetwork()

@@ -3,6 +3,7 @@ package com.nightjar.skyway.client;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,24 +14,33 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdicts and replacements after a position, in position order and each once. While a shard
- * has no majority, a withdrawal or closure also arrives early. After a failure it resumes on
- * another node. One thread reads it; any thread may close it.
+ * The verdicts and replacements after a position, each once. They are in position order, except
+ * that a withdrawal or closure arrives early while a lower plan stays undecided. After a failure it
+ * resumes on another node. One thread reads it; any thread may close it.
  */
 public final class Feed implements AutoCloseable {
   private static final String EVENT_PREFIX = "event:";
   private static final String DATA_PREFIX = "data:";
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
 
-  private record Connection(URI endpoint, InputStream body, BufferedReader lines) {
+  /** A node that cannot serve a feed ends it sooner than this. */
+  private static final Duration MIN_STABLE_DURATION = Duration.ofSeconds(30);
+
+  private record EventKey(FeedEvent.Type type, String planPosition) {}
+
+  private record Connection(URI endpoint, InputStream body, BufferedReader lines, long openNanos) {
     /** Closes the body and not the reader, whose lock a blocked read holds. */
     void closeBody() {
       try {
@@ -49,6 +59,13 @@ public final class Feed implements AutoCloseable {
   /** A node sends a progress event each second, so silence means a failure. */
   private final Duration idleTimeout;
 
+  /** The ids that the early events above {@link #position} have named. */
+  private final Map<EventKey, Set<PlanId>> earlyIdsByEvent = new HashMap<>();
+
+  /** The nodes that have ended the feed since it last advanced or had a stable connection. */
+  private final Set<URI> failedEndpoints = new HashSet<>();
+
+  private long failoverDeadlineNanos;
   private @Nullable String position;
   private @Nullable FeedEvent firstEvent;
   private boolean isSessionChecked;
@@ -84,7 +101,8 @@ public final class Feed implements AutoCloseable {
    * Blocks until the next event, which may be a progress event. Its position resumes the feed.
    *
    * @return null once the feed is closed
-   * @throws RequestException if no node sends an event within the timeout
+   * @throws RequestException if no node sends an event within the timeout, or every node keeps
+   *     ending the feed for that long
    */
   public @Nullable FeedEvent takeEvent() throws InterruptedException {
     long deadlineNanos = createDeadlineNanos();
@@ -124,14 +142,49 @@ public final class Feed implements AutoCloseable {
   /** Returns whether the event is new. An early one has a lower position than its plan. */
   private boolean acceptEvent(FeedEvent event) {
     ListedPlan plan = event.plan();
-    if (position != null && event.position().compareTo(position) <= 0) {
-      return plan != null && plan.position().compareTo(position) > 0;
+    boolean advances = isAbovePosition(event.position());
+    boolean isNew =
+        plan == null ? advances : isAbovePosition(plan.position()) && recordIds(event, plan);
+    if (advances) {
+      position = event.position();
+      failedEndpoints.clear();
+      // An early event does not advance the session, with which reads would wait for the feed.
+      for (EventKey key : List.copyOf(earlyIdsByEvent.keySet())) {
+        if (!isAbovePosition(key.planPosition())) {
+          session.advanceToken(key.planPosition());
+          earlyIdsByEvent.remove(key);
+        }
+      }
     }
-    position = event.position();
-    if (plan != null) {
-      session.advanceToken(position);
+    return isNew;
+  }
+
+  private boolean isAbovePosition(String other) {
+    return position == null || other.compareTo(position) > 0;
+  }
+
+  /** Returns false if an earlier connection has sent all that {@code event} says. */
+  private boolean recordIds(FeedEvent event, ListedPlan plan) {
+    Set<PlanId> ids = new HashSet<>(Objects.requireNonNullElse(event.replaced(), List.of()));
+    ids.addAll(Objects.requireNonNullElse(event.covered(), List.of()));
+    Set<PlanId> known =
+        earlyIdsByEvent.putIfAbsent(new EventKey(event.type(), plan.position()), ids);
+    return known == null || known.addAll(ids);
+  }
+
+  /**
+   * Returns whether the timeout has passed since the first failure, and this node has failed
+   * before. Failed nodes are tried in turn, so every other node has then been tried.
+   */
+  private boolean recordFailure() {
+    if (System.nanoTime() - connection.openNanos() > MIN_STABLE_DURATION.toNanos()) {
+      failedEndpoints.clear();
     }
-    return true;
+    if (failedEndpoints.isEmpty()) {
+      failoverDeadlineNanos = sender.createDeadlineNanos();
+    }
+    return !failedEndpoints.add(connection.endpoint())
+        && System.nanoTime() - failoverDeadlineNanos > 0;
   }
 
   private void reopenConnection(long deadlineNanos) throws InterruptedException {
@@ -139,7 +192,7 @@ public final class Feed implements AutoCloseable {
     RequestSender.sleepWithJitter(RECONNECT_DELAY);
     if (!isClosed) {
       sender.reportFailure(connection.endpoint());
-      if (System.nanoTime() - deadlineNanos > 0) {
+      if (recordFailure() || System.nanoTime() - deadlineNanos > 0) {
         throw new RequestException(
             ErrorCode.UNAVAILABLE,
             "no node has sent an event within the timeout; the feed of %s ended with %s"
@@ -182,7 +235,8 @@ public final class Feed implements AutoCloseable {
     return new Connection(
         RequestSender.getEndpoint(response),
         response.body(),
-        new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8)));
+        new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8)),
+        System.nanoTime());
   }
 
   /**

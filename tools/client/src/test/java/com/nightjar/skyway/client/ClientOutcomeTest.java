@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.ErrorAnswer;
+import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,6 +177,54 @@ class ClientOutcomeTest {
           .hasMessageContaining("stalled");
     }
     assertThat(cluster.requests.stream().map(MockCluster.Request::node).distinct()).hasSize(6);
+  }
+
+  @Test
+  void reportsErrorThatFollowsProgressEventAtEveryNode() {
+    cluster.responder =
+        (_, exchange) ->
+            writeEvent(
+                exchange,
+                """
+                data: {"type":"progress","position":"%s"}
+
+                event: error
+                data: {"error":{"code":"unavailable","message":"stalled"}}\
+                """
+                    .formatted(POSITION));
+    try (Feed feed = client.openFeed(POSITION)) {
+      assertThatThrownBy(feed::takeEvent)
+          .isInstanceOf(RequestException.class)
+          .hasMessageContaining("stalled");
+    }
+    assertThat(cluster.requests.stream().map(MockCluster.Request::node).distinct()).hasSize(6);
+  }
+
+  @Test
+  void deliversEarlyWithdrawalOnceAcrossConnections() throws InterruptedException {
+    String planPosition = Positions.formatPosition(7);
+    String withdrawal =
+        """
+        data: {"type":"replacement","position":"%%s","plan":{"position":"%s"},"replaced":["%s"]}
+
+        """
+            .formatted(planPosition, new PlanId(1, 2, 3));
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    cluster.responder =
+        (_, exchange) ->
+            writeEvent(
+                exchange,
+                withdrawal.formatted(POSITION)
+                    + (isFirst.getAndSet(false)
+                        ? ""
+                        : withdrawal.formatted(planPosition)
+                            + "data: {\"type\":\"progress\",\"position\":\"%s\"}"
+                                .formatted(Positions.formatPosition(8))));
+    try (Feed feed = client.openFeed(POSITION)) {
+      assertThat(List.of(feed.takeEvent().type(), feed.takeEvent().type()))
+          .containsExactly(FeedEvent.Type.REPLACEMENT, FeedEvent.Type.PROGRESS);
+    }
+    assertThat(client.getSession().getToken()).isEqualTo(planPosition);
   }
 
   @Test

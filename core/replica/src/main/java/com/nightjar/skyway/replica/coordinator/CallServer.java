@@ -9,12 +9,19 @@ import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
+import java.util.HashSet;
+import java.util.Set;
 
 /** Runs other coordinators' requests on one worker's partitions, and sends the outcomes back. */
 public final class CallServer {
+  private record CallKey(int node, int worker, long callId) {}
+
   private final NodeEnvironment environment;
   private final Outbox outbox;
   private final PartitionService ownPartitions;
+
+  /** The other nodes' calls without an answer. A caller repeats each of them every second. */
+  private final Set<CallKey> openCalls = new HashSet<>();
 
   public CallServer(NodeEnvironment environment, Outbox outbox, PartitionService ownPartitions) {
     this.environment = environment;
@@ -43,12 +50,22 @@ public final class CallServer {
 
   private <T> void startRequest(
       int node, PeerMessage.Request message, PartitionRequest<T> request) {
+    CallKey key = new CallKey(node, message.callerWorker(), message.callId());
+    if (!openCalls.add(key)) {
+      return;
+    }
     ownPartitions.callPartition(
         message.partition(),
         request,
         ResponseHandlers.createHandler(
-            result -> sendResult(node, message, request, result),
-            error -> sendError(node, message, error)));
+            result -> {
+              openCalls.remove(key);
+              sendResult(node, message, request, result);
+            },
+            error -> {
+              openCalls.remove(key);
+              sendError(node, message, error);
+            }));
   }
 
   private <T> void sendResult(

@@ -19,6 +19,7 @@ import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
+import com.nightjar.skyway.replica.peer.PeerProbes;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ public final class Coordinator implements PartitionService {
   private final NodeEnvironment environment;
   private final PartitionService ownPartitions;
   private final RemoteCalls remoteCalls;
+  private final PeerProbes peerProbes;
   private final SubmissionChecker checker;
   private final PlanRouter planRouter;
   private final QueryRouter queryRouter;
@@ -54,6 +56,7 @@ public final class Coordinator implements PartitionService {
     layout = registry.getLayout();
     shardMap = config.shardMap();
     remoteCalls = new RemoteCalls(config, worker, registry, directory, outbox);
+    peerProbes = directory.getPeerProbes();
     airspace = config.airspace();
     resources = new WorkerResources(registry::getMonotonicMicros, environment::reportDefect);
     checker = new SubmissionChecker(config, registry, this, resources);
@@ -144,6 +147,11 @@ public final class Coordinator implements PartitionService {
           request.getWorker(partition, layout),
           new WorkerMessage.Call<>(partition, request, worker, handler));
     }
+  }
+
+  @Override
+  public boolean isReachedOnlyByPeers(int partition) {
+    return peerProbes.isReachedOnlyByPeers(shardMap.getPartitionShard(partition));
   }
 
   public void receiveResponse(int senderNode, PeerMessage.Response response) {

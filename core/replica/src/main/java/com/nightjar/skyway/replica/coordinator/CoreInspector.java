@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
@@ -12,6 +13,7 @@ import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.message.PartitionRequest;
@@ -86,9 +88,7 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
       ReadBound bound,
       long excludedPosition,
       ResponseHandler<Optional<PlanId>> memberHandler) {
-    calls.callPartition(
-        shardMap.getHomePartition(id),
-        new PartitionRequest.Read<>(new Query.PlanById(id), bound),
+    ResponseHandler<ReadResult<PlanState>> stateHandler =
         ResponseHandlers.createHandler(
             result -> {
               DecidedPlan member = result.value().decided();
@@ -106,7 +106,15 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
                 readArchivedMember(id, memberHandler);
               }
             },
-            memberHandler::onError));
+            memberHandler::onError);
+    if (bound.equals(ReadBound.NONE)) {
+      new PlanCopyFinder(shardMap, calls).findPlan(id, stateHandler);
+    } else {
+      calls.callPartition(
+          shardMap.getHomePartition(id),
+          new PartitionRequest.Read<>(new Query.PlanById(id), bound),
+          stateHandler);
+    }
   }
 
   private void readArchivedMember(PlanId id, ResponseHandler<Optional<PlanId>> memberHandler) {

@@ -131,9 +131,7 @@ final class PlanRouter {
             handler);
         return;
       }
-      until =
-          Math.min(
-              until, ArchivedRange.getLastSafePosition(target.position(), configurationThrough));
+      until = Math.min(until, ArchivedRange.getLastSafePosition(target, configurationThrough));
       after = Math.max(after, target.position());
       targetPlans.add(target.plan());
     }

@@ -2,11 +2,12 @@ package com.nightjar.skyway.replica.coordinator;
 
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
@@ -16,7 +17,6 @@ import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.QueryCodec;
 import com.nightjar.skyway.replica.status.StatusRegistry;
-import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /** Sends a query to the partitions that it concerns, at one position, and merges their answers. */
 final class QueryRouter {
-  private static final PartitionRequest.Read<Long> PROGRESS_PROBE =
+  static final PartitionRequest.Read<Long> PROGRESS_PROBE =
       new PartitionRequest.Read<>(new Query.AppendPosition(), ReadBound.NONE);
 
   private static final int MIN_PARTITION_PAGE_SIZE = 128;
@@ -87,7 +87,7 @@ final class QueryRouter {
       case AT_LEAST -> readAtLeast(query, partitions, bound.position(), handler);
       case EXACT -> readSnapshot(query, partitions, bound, handler);
       case LATEST -> readLatest(query, partitions, bound.position(), handler);
-      case UNORDERED -> readUnordered(query, partitions, handler);
+      case UNORDERED -> readUnordered(query, partitions, bound.position(), handler);
     }
   }
 
@@ -115,6 +115,20 @@ final class QueryRouter {
     if (partitions.length == 1) {
       calls.callPartition(
           partitions[0], new PartitionRequest.Read<>(query, ReadBound.ofSession(session)), handler);
+      return;
+    }
+    if (query instanceof Query.Listing listing) {
+      // How far a partition can answer depends on the filter.
+      readPartitions(
+          partitions,
+          new PartitionRequest.Read<>(listing.selectPage(listing.after(), 0), ReadBound.NONE),
+          probes ->
+              readSnapshot(
+                  query,
+                  partitions,
+                  ReadBound.ofExact(Math.max(session, findLowestThrough(probes))),
+                  handler),
+          handler);
       return;
     }
     readPartitions(
@@ -152,39 +166,16 @@ final class QueryRouter {
             }));
   }
 
-  /** Leaves out each partition that is stale or does not answer. */
+  @SuppressWarnings("unchecked") // Each case has the type argument of its query.
   private <T> void readUnordered(
-      Query<T> query, int[] partitions, ResponseHandler<ReadResult<T>> handler) {
-    Map<Integer, Long> positionByPartition = new TreeMap<>();
-    ResponseHandler<Integer> joiningHandler =
-        ResponseHandlers.createJoiningHandler(
-            partitions.length,
-            _ -> {
-              if (positionByPartition.isEmpty()) {
-                handler.onError(
-                    new RequestException(ErrorCode.UNAVAILABLE, "no partition reaches a majority"));
-              } else {
-                readSnapshot(
-                    query,
-                    positionByPartition.keySet().stream().mapToInt(Integer::intValue).toArray(),
-                    new ReadBound(
-                        Collections.min(positionByPartition.values()), ReadBound.Mode.UNORDERED),
-                    handler);
-              }
-            },
-            handler::onError);
-    for (int partition : partitions) {
-      calls.callPartition(
-          partition,
-          PROGRESS_PROBE,
-          ResponseHandlers.createHandler(
-              probe -> {
-                if (!probe.isStale()) {
-                  positionByPartition.put(partition, probe.value());
-                }
-                joiningHandler.onResult(partition);
-              },
-              _ -> joiningHandler.onResult(partition)));
+      Query<T> query, int[] partitions, long minPosition, ResponseHandler<ReadResult<T>> handler) {
+    ResponseHandler<?> rawHandler = handler;
+    if (query instanceof Query.PlanById plan) {
+      new PlanCopyFinder(config.shardMap(), calls)
+          .findPlan(plan.id(), (ResponseHandler<ReadResult<PlanState>>) rawHandler);
+    } else {
+      new UnorderedRead(calls, minPosition, (ResponseHandler<ReadResult<PlanPage>>) rawHandler)
+          .readPage((Query.Listing) query, partitions);
     }
   }
 
@@ -225,7 +216,7 @@ final class QueryRouter {
    */
   private static long choosePosition(Query<?> query, List<ReadResult<Long>> probes) {
     if (query.readsHistory()) {
-      return probes.stream().mapToLong(ReadResult::through).min().orElseThrow();
+      return findLowestThrough(probes);
     }
     LongSummaryStatistics positions =
         probes.stream().mapToLong(ReadResult::value).summaryStatistics();
@@ -239,12 +230,16 @@ final class QueryRouter {
    * number.
    */
   @SuppressWarnings("unchecked") // A listing stays a listing.
-  private static <T> Query<T> divideQuery(Query<T> query, int partitionCount) {
+  static <T> Query<T> divideQuery(Query<T> query, int partitionCount) {
     if (query instanceof Query.Listing listing) {
       long share = Math.max(MIN_PARTITION_PAGE_SIZE, 2L * listing.limit() / partitionCount);
       return (Query<T>) listing.selectPage(listing.after(), (int) Math.min(listing.limit(), share));
     }
     return query;
+  }
+
+  private static long findLowestThrough(List<? extends ReadResult<?>> results) {
+    return results.stream().mapToLong(ReadResult::through).min().orElseThrow();
   }
 
   private void validateAge(Query<?> query) {

@@ -1,8 +1,10 @@
 package com.nightjar.skyway.replica.history;
 
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.PlanFilter;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers, on the read worker, the queries that need only one partition's store. */
 public final class HistoryReader {
+  private final Airspace airspace;
   private final int partition;
   private final PlanStore store;
   private final StatusRegistry registry;
@@ -40,6 +43,7 @@ public final class HistoryReader {
       StatusRegistry registry,
       Outbox outbox,
       ReadOnlyGuard guard) {
+    airspace = config.airspace();
     this.guard = guard;
     this.partition = partition;
     this.store = store;
@@ -92,7 +96,8 @@ public final class HistoryReader {
       throw NodeStatus.createNotServingError(progress.detail());
     }
     long startMicros = registry.getMonotonicMicros();
-    long position = read.bound().choosePosition(progress.appliedPosition());
+    long exactPosition = findExactPosition(read, progress);
+    long position = read.bound().choosePosition(exactPosition);
     registry.getGenerationRange().requirePosition(position);
     if (read.query() instanceof Query.StoredPlan(PlanId id)) {
       // Above the applied position, only the engine knows which undecided plans concern the read.
@@ -104,11 +109,7 @@ public final class HistoryReader {
           progress.isStale(startMicros),
           0);
     }
-    boolean toleratesGaps =
-        read.bound().mode() == ReadBound.Mode.UNORDERED
-            || (read.query() instanceof Query.Listing listing
-                && listing.filter() instanceof PlanFilter.AtPositions);
-    if (position > (toleratesGaps ? progress.appendPosition() : progress.appliedPosition())) {
+    if (position > exactPosition) {
       return null;
     }
     Object value =
@@ -121,8 +122,24 @@ public final class HistoryReader {
     return new ReadResult<>(
         position,
         (T) value,
-        progress.isStale(startMicros),
+        progress.isStale(startMicros)
+            || (read.query() instanceof Query.Listing
+                && Positions.getMicros(progress.appendPosition() - exactPosition)
+                    > PartitionProgress.STALE_MICROS),
         registry.getMonotonicMicros() - startMicros);
+  }
+
+  /** Returns the highest position at which the store can answer {@code read}. */
+  private long findExactPosition(PartitionRequest.Read<?> read, PartitionProgress progress) {
+    if (!(read.query() instanceof Query.Listing listing)) {
+      return progress.appliedPosition();
+    }
+    return progress.appliedPosition() == progress.appendPosition()
+            || read.bound().mode() == ReadBound.Mode.UNORDERED
+            || listing.filter() instanceof PlanFilter.AtPositions
+        ? progress.appendPosition()
+        : new DeferredOverlap(store, airspace, listing.filter())
+            .findExactPosition(progress.appendPosition());
   }
 
   private PlanState createPlanState(@Nullable DecidedPlan plan, long position) {

@@ -51,6 +51,11 @@ public sealed interface PeerMessage extends WireMessage {
               new MessageCodec.Type<>(Ping.class, reader -> new Ping(reader.readInt())),
               new MessageCodec.Type<>(Pong.class, reader -> new Pong(reader.readInt())),
               new MessageCodec.Type<>(
+                  ShardProbe.class, reader -> new ShardProbe(reader.readInt(), reader.readInt())),
+              new MessageCodec.Type<>(
+                  ShardConfirmation.class,
+                  reader -> new ShardConfirmation(reader.readInt(), reader.readInt())),
+              new MessageCodec.Type<>(
                   DiskReport.class, reader -> new DiskReport(LevelAnnouncement.readFrom(reader))),
               new MessageCodec.Type<>(
                   MemoryReport.class,
@@ -115,6 +120,22 @@ public sealed interface PeerMessage extends WireMessage {
     public void writeTo(BinaryWriter writer) {
       ReconciliationMessage.CODEC.writeMessage(
           message, writer.writeVarint(senderPartition).writeVarint(partition));
+    }
+  }
+
+  /** Asks a node of the sender's group for a {@link ShardConfirmation}. */
+  record ShardProbe(int callerWorker, int shard) implements PeerMessage {
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeVarint(callerWorker).writeVarint(shard);
+    }
+  }
+
+  /** States that the sender reaches a healthy node of {@code shard}. */
+  record ShardConfirmation(int callerWorker, int shard) implements PeerMessage {
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeVarint(callerWorker).writeVarint(shard);
     }
   }
 

@@ -14,9 +14,13 @@ final class PendingPlan {
   /**
    * A request that is answered without a verdict from the monotonic time {@code deadlineMicros} on.
    */
-  record Request(ResponseHandler<Acknowledgement> handler, long deadlineMicros) {}
+  record Request(
+      PartitionRequest.Submit submit,
+      ResponseHandler<Acknowledgement> handler,
+      long deadlineMicros) {}
 
-  final PartitionRequest.Submit submit;
+  /** That of the oldest request, whose bounds and authorization apply to each proposal. */
+  PartitionRequest.Submit submit;
 
   final long startMicros;
   final List<Request> requests = new ArrayList<>(1);

@@ -77,7 +77,7 @@ final class PendingSubmissions {
     try {
       if (plan == null) {
         retrier.requireAvailableShards(submit);
-        boolean mayPropose = access.mayPropose(submit);
+        boolean mayPropose = access.mayPropose(submit) && retrier.haveShardsAnswered(submit);
         // The gate finds a deferred attempt of this plan, so those of others must not delay a
         // refusal.
         plan = gate.admitPlan(submit, engine.getAppendPosition(), nowMicros);
@@ -104,7 +104,8 @@ final class PendingSubmissions {
       handler.onResult(new Acknowledgement(id, Positions.ORIGIN, Positions.ORIGIN, null));
       return;
     }
-    plan.requests.add(new PendingPlan.Request(handler, nowMicros + submit.waitMillis() * 1000));
+    plan.requests.add(
+        new PendingPlan.Request(submit, handler, nowMicros + submit.waitMillis() * 1000));
     if (submit.waitMillis() * 1000 < ProposalRetrier.RETRY_INTERVAL_MICROS) {
       scanAllUntilMicros = nowMicros + ProposalRetrier.RETRY_INTERVAL_MICROS;
     }
@@ -213,7 +214,8 @@ final class PendingSubmissions {
           || nowMicros - plan.startMicros > MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS) {
         throw SubmissionGate.createUnavailableError();
       }
-      if (!access.mayPropose(plan.submit)) {
+      retrier.requireAvailableShards(plan.submit);
+      if (!access.mayPropose(plan.submit) || !retrier.haveShardsAnswered(plan.submit)) {
         return false;
       }
     } catch (RequestException error) {
@@ -229,21 +231,38 @@ final class PendingSubmissions {
     boolean hasLostQuorum = nowMicros - lastMajorityMicros > MINORITY_TIMEOUT_MICROS;
     if (plan.isAcknowledged()) {
       answerPending(plan, hasLostQuorum ? Long.MAX_VALUE : nowMicros);
-    } else if (hasLostQuorum || isAcknowledgementOverdue(plan, nowMicros)) {
-      counters.incrementCounter(Counter.UNKNOWN_OUTCOMES);
-      failPlan(
-          plan,
-          new RequestException(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "no majority confirmed the plan in time; send the same plan again, to any node"));
-    } else if (!access.isOutdated(plan.submit)) {
+    } else if (!expireRequests(plan, hasLostQuorum ? Long.MAX_VALUE : nowMicros)
+        && !access.isOutdated(plan.submit)) {
       retrier.retryIfLost(plan, nowMicros, health.getQueueDelayMicros());
     }
   }
 
-  private static boolean isAcknowledgementOverdue(PendingPlan plan, long nowMicros) {
-    return nowMicros - plan.startMicros > MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS
-        && nowMicros > plan.requests.getFirst().deadlineMicros();
+  /**
+   * Answers 504 to the requests whose wait ends before {@code limitMicros}. Returns true, and
+   * removes the plan, if none remains.
+   */
+  private boolean expireRequests(PendingPlan plan, long limitMicros) {
+    if (limitMicros <= plan.startMicros + MIN_ACKNOWLEDGEMENT_TIMEOUT_MICROS) {
+      return false;
+    }
+    List<PendingPlan.Request> expired =
+        plan.requests.stream().filter(request -> request.deadlineMicros() < limitMicros).toList();
+    plan.requests.removeAll(expired);
+    if (plan.requests.isEmpty()) {
+      counters.incrementCounter(Counter.UNKNOWN_OUTCOMES);
+      removePlan(plan);
+    } else {
+      plan.submit = plan.requests.getFirst().submit();
+    }
+    for (PendingPlan.Request request : expired) {
+      request
+          .handler()
+          .onError(
+              new RequestException(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "no majority confirmed the plan in time; send the same plan again, to any node"));
+    }
+    return plan.isRemoved;
   }
 
   /** Answers 202 to the requests whose wait ends by {@code limitMicros}. The plan stays pending. */

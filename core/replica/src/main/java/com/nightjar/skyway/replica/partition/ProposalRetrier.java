@@ -55,6 +55,20 @@ final class ProposalRetrier {
         });
   }
 
+  /**
+   * Returns false while a shard of the plan is only presumed available. An attempt for a failed
+   * shard would block its cells in the other shards too.
+   */
+  boolean haveShardsAnswered(PartitionRequest.Submit submit) {
+    boolean haveAllAnswered = true;
+    if (shardMap.shardCount() > 1) {
+      for (int shard : shardMap.listShards(submit.zones())) {
+        haveAllAnswered &= directory.hasShardAnswered(shard);
+      }
+    }
+    return haveAllAnswered;
+  }
+
   void proposePlan(PendingPlan plan, long nowMicros) {
     PartitionRequest.Submit submit = plan.submit;
     // Every other retry stays here, so that a failed forwarding target cannot block the plan.

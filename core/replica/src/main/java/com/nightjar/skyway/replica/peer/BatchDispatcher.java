@@ -74,7 +74,9 @@ public final class BatchDispatcher {
       case PeerMessage.Response response -> response.callerWorker();
       case PeerMessage.HistoryRequest _, PeerMessage.HistoryResponse _ -> layout.getReadWorker();
       case PeerMessage.Pong pong -> pong.callerWorker();
+      case PeerMessage.ShardConfirmation confirmation -> confirmation.callerWorker();
       case PeerMessage.Ping _,
+          PeerMessage.ShardProbe _,
           PeerMessage.MemoryReport _,
           PeerMessage.DiskReport _,
           PeerMessage.DelayReport _ ->

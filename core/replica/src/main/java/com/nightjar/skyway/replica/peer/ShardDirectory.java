@@ -40,6 +40,7 @@ public final class ShardDirectory {
     long lastAnswerMicros;
     boolean hasAnswered;
     boolean hasAnsweredInInterval;
+    boolean hasUrgentPing;
     boolean isHealthy = true;
     int unansweredCount;
 
@@ -64,6 +65,7 @@ public final class ShardDirectory {
   private final int worker;
   private final StatusRegistry registry;
   private final Outbox outbox;
+  private final PeerProbes peerProbes;
   private final List<Integer> regionsByDistance;
   private final Map<Integer, Peer> peersByNode = new HashMap<>();
   private final IntervalTimer pingTimer = new IntervalTimer(PING_INTERVAL_MICROS);
@@ -75,6 +77,17 @@ public final class ShardDirectory {
     this.registry = registry;
     this.outbox = outbox;
     regionsByDistance = config.topology().listRegionsByDistance(config.getRegion());
+    peerProbes =
+        new PeerProbes(
+            config,
+            worker,
+            outbox,
+            registry::getMonotonicMicros,
+            shard -> isConfirmed(chooseNode(shard)));
+  }
+
+  public PeerProbes getPeerProbes() {
+    return peerProbes;
   }
 
   public int getLocalNode(int shard) {
@@ -100,6 +113,20 @@ public final class ShardDirectory {
   /** Returns false if no node of {@code shard} that this one reaches can decide plans. */
   public boolean isShardAvailable(int shard) {
     return shard == config.getShard() || isUsable(chooseNode(shard));
+  }
+
+  /** Returns whether the availability of {@code shard} rests on an answer, and is not presumed. */
+  public boolean hasShardAnswered(int shard) {
+    if (shard == config.getShard()) {
+      return true;
+    }
+    int node = chooseNode(shard);
+    Peer peer = usePeer(node);
+    if (!peer.hasAnswered && !peer.hasUrgentPing) {
+      peer.hasUrgentPing = true;
+      outbox.sendToNode(node, new PeerMessage.Ping(worker));
+    }
+    return peer.hasAnswered;
   }
 
   /** Returns whether {@code node} is neither silent nor unhealthy, and keeps probing it. */

@@ -28,7 +28,7 @@ final class PartDistributor {
   private static final long PART_RETENTION_MICROS = 1_000_000;
   private static final int MAX_RESTAMP_COUNT = 4;
 
-  private record SentAttempt(Proposal proposal, int restampCount) {}
+  private record SentAttempt(Proposal proposal, int restampCount, long stampMicros) {}
 
   private final ReplicaConfig config;
   private final Replicator replicator;
@@ -59,7 +59,8 @@ final class PartDistributor {
 
   /** Returns false if nothing was appended or sent. */
   boolean proposePlan(Proposal proposal) {
-    return stampAttempt(new SentAttempt(proposal, 0), Positions.ORIGIN);
+    return stampAttempt(
+        new SentAttempt(proposal, 0, replicator.getClockMicros()), Positions.ORIGIN);
   }
 
   /**
@@ -93,8 +94,15 @@ final class PartDistributor {
       long maxLeadMicros = MAX_PART_LEAD_MICROS + 2 * config.flushIntervalMicros();
       extraPartLeadMicros = Math.min(maxLeadMicros, extraPartLeadMicros + PART_LEAD_STEP_MICROS);
     }
-    stampAttempt(
-        new SentAttempt(attempt.proposal(), attempt.restampCount() + 1), rejection.bound());
+    long bound = rejection.bound();
+    if (Positions.getMicros(bound) - nowMicros > PartRedirects.MAX_LEAD_MICROS) {
+      // The remembered lead falls short, and the stream advances until the next part arrives.
+      long roundTripMicros = nowMicros - attempt.stampMicros() + 2 * config.flushIntervalMicros();
+      bound +=
+          Positions.createPosition(
+              Math.min(PART_RETENTION_MICROS, roundTripMicros << (attempt.restampCount() + 1)), 0);
+    }
+    stampAttempt(new SentAttempt(attempt.proposal(), attempt.restampCount() + 1, nowMicros), bound);
   }
 
   /** Forgets the attempts that are too old for a rejection. Called periodically. */

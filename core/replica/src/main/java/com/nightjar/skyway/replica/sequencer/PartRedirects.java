@@ -22,7 +22,7 @@ final class PartRedirects {
    * A larger lead is a step of the other shard's clock. Added to this clock after the same step, it
    * would put positions that far ahead for good.
    */
-  private static final long MAX_LEAD_MICROS = 2_000_000;
+  static final long MAX_LEAD_MICROS = 2_000_000;
 
   private final Topology topology;
   private final Map<Integer, Redirect> redirectsByNode = new HashMap<>();

@@ -29,7 +29,7 @@ public record PartitionProgress(
     boolean isCatchingUp,
     boolean isBacklogFull) {
   /** The documented bound is 10 s. The loss of a majority is noticed within a second. */
-  static final long STALE_MICROS = 9_000_000;
+  public static final long STALE_MICROS = 9_000_000;
 
   static final PartitionProgress LOADING =
       new PartitionProgress(

@@ -249,6 +249,10 @@ public final class Worker {
         case PeerMessage.Ping(int callerWorker) ->
             outbox.sendToNode(senderNode, new PeerMessage.Pong(callerWorker));
         case PeerMessage.Pong _ -> {}
+        case PeerMessage.ShardProbe probe ->
+            directory.getPeerProbes().answerProbe(senderNode, probe);
+        case PeerMessage.ShardConfirmation confirmation ->
+            directory.getPeerProbes().recordConfirmation(confirmation.shard());
         case PeerMessage.Reconciliation reconciliation ->
             deliverReconciliation(senderNode, reconciliation);
         case PeerMessage.HistoryRequest request -> gateway.serveRequest(senderNode, request);

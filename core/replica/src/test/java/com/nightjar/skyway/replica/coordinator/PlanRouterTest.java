@@ -61,7 +61,8 @@ final class PlanRouterTest implements PartitionService {
   void boundsPositionByEarliestRemovalOfTarget() {
     submitPlan(createFlight(2, List.of(target.getId())));
 
-    assertThat(until).isEqualTo(target.position() + Positions.createPosition(7_200_000_000L, 0));
+    assertThat(until)
+        .isEqualTo(Positions.createPosition((START_SECONDS + 600 + 7200) * 1_000_000, 0));
   }
 
   @Test

@@ -89,6 +89,7 @@ public final class ApiServer implements AutoCloseable {
    * Stops listening, and tells clients to send no more requests. Those in progress are answered.
    */
   public void drainConnections() {
+    services.feed().endSubscriptions();
     if (grpcServer != null) {
       grpcServer.drainConnections();
     }

@@ -8,10 +8,12 @@ import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.WeeklySchedule;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.replica.ReadResult;
@@ -20,7 +22,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,12 +43,25 @@ final class ClosureFinder {
   private static final long CELL_BYTES = 64;
   private static final long MAX_BUFFER_BYTES = 1 << 20;
 
+  /** The engine takes too long for the flights under more (cell, slot) pairs than this. */
+  private static final long MAX_ENGINE_PAIR_COUNT = 1 << 20;
+
+  /** The engine waits for undecided plans in the area, and for other large reads. */
+  private static final long ENGINE_TIMEOUT_MILLIS = 500;
+
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
+  private final boolean toleratesOutage;
 
   ClosureFinder(Supplier<Airspace> airspace, ReplicaCalls replica) {
+    this(airspace, replica, /* toleratesOutage= */ false);
+  }
+
+  /** With {@code toleratesOutage}, covered flights are read from the partitions that answer. */
+  ClosureFinder(Supplier<Airspace> airspace, ReplicaCalls replica, boolean toleratesOutage) {
     this.airspace = airspace;
     this.replica = replica;
+    this.toleratesOutage = toleratesOutage;
   }
 
   /**
@@ -108,30 +126,79 @@ final class ClosureFinder {
             .filter(closure -> closure.window().overlapsWindow(future))
             .map(closure -> restrictClosure(closure, future))
             .iterator();
+    AtomicBoolean usesEngine = new AtomicBoolean(!toleratesOutage);
     return Futures.visitAll(
         closures,
         closure -> {
+          Predicate<PlanRecord> visitRecord =
+              record -> {
+                if (record.isActive()
+                    && record.getPosition() != plan.position()
+                    && Closures.coversFlight(
+                        closure, record.decided().plan().decodePlan(), airspace.get())) {
+                  visitor.accept(record.decided());
+                }
+                return true;
+              };
+          Supplier<CompletableFuture<Boolean>> scanStores =
+              () -> scanStoredPlans(context, closure, plan.position(), visitRecord);
+          if (!usesEngine.get() || countPairs(closure) > MAX_ENGINE_PAIR_COUNT) {
+            return scanStores.get();
+          }
           Query.ActivePlans query =
               new Query.ActivePlans(
                   closure.cells(), closure.window(), /* requiresConstraint= */ false);
-          return replica
-              .runStep(
-                  context, query, ReadBound.ofSession(plan.position()), /* isContinuation= */ false)
-              .thenCompose(result ->
-                  replica.scanActivePlans(
-                      context,
-                      query,
-                      result,
-                      Positions.ORIGIN,
-                      record -> {
-                        if (record.getPosition() != plan.position()
-                            && Closures.coversFlight(
-                                closure, record.decided().plan().decodePlan(), airspace.get())) {
-                          visitor.accept(record.decided());
-                        }
-                        return true;
-                      }));
+          return queryEngine(context, query, plan.position())
+              .thenCompose(result -> {
+                usesEngine.set(result.isPresent());
+                return result.isEmpty()
+                    ? scanStores.get()
+                    : replica.scanActivePlans(
+                        context, query, result.get(), Positions.ORIGIN, visitRecord);
+              });
         });
+  }
+
+  /** Yields nothing if the query fails or is late. */
+  private CompletableFuture<Optional<ReadResult<List<Long>>>> queryEngine(
+      RequestContext context, Query.ActivePlans query, long position) {
+    // A late query of the node's own account would hold up that account's other reads.
+    RequestContext queryContext =
+        context.account().equals(ReadScheduler.NODE_ACCOUNT)
+            ? new RequestContext(
+                context.caller(),
+                context.session(),
+                context.executor(),
+                context.consistency(),
+                ReadScheduler.NODE_ACCOUNT + " closures")
+            : context;
+    return replica
+        .runStep(queryContext, query, ReadBound.ofSession(position), /* isContinuation= */ false)
+        .handle((result, _) -> Optional.ofNullable(result).filter(found -> !found.isStale()))
+        .completeOnTimeout(Optional.empty(), ENGINE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private CompletableFuture<Boolean> scanStoredPlans(
+      RequestContext context,
+      Constraint.CellConstraint closure,
+      long position,
+      Predicate<PlanRecord> visitor) {
+    return replica.scanListing(
+        context,
+        new Query.Listing(
+            new PlanFilter.InArea(closure.cells(), closure.window()),
+            Positions.ORIGIN,
+            Long.MAX_VALUE,
+            ReplicaCalls.STEP_PLAN_COUNT),
+        new ReadBound(toleratesOutage ? Positions.ORIGIN : position, ReadBound.Mode.UNORDERED),
+        visitor);
+  }
+
+  private long countPairs(Constraint.CellConstraint closure) {
+    long seconds = closure.window().getEndSeconds() - closure.window().getStartSeconds();
+    return closure.cells().size()
+        * Math.min(seconds, SCHEDULE_SECONDS)
+        / airspace.get().getConfig().slotSeconds();
   }
 
   /** The periods of one closure share its cells and reason. */

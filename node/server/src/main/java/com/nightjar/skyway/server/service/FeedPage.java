@@ -2,11 +2,9 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.ReadBound;
@@ -15,6 +13,7 @@ import com.nightjar.skyway.server.security.Caller;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +45,7 @@ final class FeedPage {
   private final long start;
   private final ReadResult<PlanPage> result;
   private final ReadBound bound;
+  private final Set<Long> withdrawalPositions = new HashSet<>();
   private final SortedMap<Long, Notice> allNotices = new TreeMap<>();
   private final Map<String, SortedMap<Long, Notice>> noticesByOperator = new HashMap<>();
 
@@ -83,9 +83,9 @@ final class FeedPage {
     List<PlanRecord> records = result.value().records();
     List<PlanId> targetIds =
         records.stream().flatMap(record -> listReplaced(record.decided()).stream()).toList();
-    // A target that 0.2.0 archived has no stub.
+    // A target that 0.2.0 archived has no stub. An unordered page is read again later.
     boolean mayLackTargets =
-        bound.mode() != ReadBound.Mode.UNORDERED && !replica.getArchivedRange().isEmpty();
+        bound.mode() == ReadBound.Mode.UNORDERED || !replica.getArchivedRange().isEmpty();
     Iterator<PlanRecord> activeRecords =
         records.stream().filter(FeedPage::hasActiveClosure).iterator();
     Map<PlanId, String> ownerByTarget = new ConcurrentHashMap<>();
@@ -103,8 +103,7 @@ final class FeedPage {
                 targetIds.stream().filter(id -> !ownerByTarget.containsKey(id)).toList()))
         .thenAccept(
             stubs -> stubs.forEach((id, stub) -> ownerByTarget.put(id, getOwner(stub.decided()))))
-        .thenAccept(
-            _ -> records.forEach(record -> addVerdict(record, ownerByTarget, mayLackTargets)))
+        .thenAccept(_ -> records.forEach(record -> addVerdict(record, ownerByTarget)))
         .thenCompose(_ ->
             Futures.visitAll(
                 activeRecords,
@@ -127,17 +126,23 @@ final class FeedPage {
     return after >= getEnd() ? List.of() : notices.tailMap(after + 1).values();
   }
 
-  private void addVerdict(
-      PlanRecord record, Map<PlanId, String> ownerByTarget, boolean mayLackTargets) {
+  /** Returns whether the plan covers flights, or replaces another operator's plan. */
+  boolean isUrgent(Notice notice) {
+    return !notice.covered().isEmpty()
+        || withdrawalPositions.contains(notice.record().getPosition());
+  }
+
+  private void addVerdict(PlanRecord record, Map<PlanId, String> ownerByTarget) {
     if (record.decided().getId().isChange()) {
       return;
     }
     var _ = getNotices(record, getOwner(record.decided()));
     for (PlanId id : listReplaced(record.decided())) {
+      // A target is missing if 0.2.0 archived it or a forced recovery lost it, or, in an unordered
+      // page, until its shard answers.
       String owner = ownerByTarget.get(id);
-      if (owner == null && !mayLackTargets) {
-        throw new RequestException(
-            ErrorCode.UNAVAILABLE, "the replaced plan " + id + " cannot be read");
+      if (owner != null && !owner.equals(getOwner(record.decided()))) {
+        withdrawalPositions.add(record.getPosition());
       }
       getNotices(record, owner == null ? getOwner(record.decided()) : owner)
           .forEach(notice -> notice.replaced().add(id));

@@ -6,21 +6,22 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.security.Caller;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -42,17 +43,29 @@ public final class FeedService {
    */
   private static final String LIVE_ACCOUNT_PREFIX = "\0feed ";
 
+  /** A slow poll is checked at this interval, so that progress events and the end are in time. */
+  private static final long POLL_CHECK_MILLIS = 200;
+
+  /** Exceeds the time for which a node's own outage, once over, can explain a stale page. */
+  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final ReadBound UNORDERED =
+      new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED);
+
   private final Supplier<Airspace> airspace;
   private final ReplicaCalls replica;
   private final ReadScheduler scheduler;
   private final Executor workers;
   private final Disclosure disclosure;
   private final ClosureFinder closures;
+  private final ClosureFinder earlyClosures;
   private final FeedTail tail;
   private final SharedQuota subscribers = new SharedQuota("feed subscribers", MAX_SUBSCRIBER_COUNT);
 
   /** An account reads one replay page at a time. This is the read that a new one follows. */
   private final Map<String, CompletableFuture<?>> lastReplayByAccount = new ConcurrentHashMap<>();
+
+  private volatile boolean isStopping;
 
   FeedService(
       Supplier<Airspace> airspace,
@@ -65,6 +78,7 @@ public final class FeedService {
     this.workers = workers;
     disclosure = new Disclosure(airspace, replica);
     closures = new ClosureFinder(airspace, replica);
+    earlyClosures = new ClosureFinder(airspace, replica, /* toleratesOutage= */ true);
     RequestContext context =
         new RequestContext(
             Caller.UNRESTRICTED,
@@ -97,6 +111,10 @@ public final class FeedService {
     }
     return replica
         .awaitPosition(context, PlanFilter.ALL, start, context.getBound())
+        .exceptionallyCompose(failure ->
+            context.getBound().equals(ReadBound.NONE) && mayBeOtherShard(failure)
+                ? replica.awaitPosition(context, PlanFilter.ALL, start, UNORDERED)
+                : CompletableFuture.failedFuture(failure))
         .thenApply(result -> {
           context.requireCurrent(result.isStale() && !replica.hasMajority());
           return new Subscription(
@@ -106,13 +124,26 @@ public final class FeedService {
         });
   }
 
+  /** Ends every subscription with an error, so that its client moves to another node. */
+  public void endSubscriptions() {
+    isStopping = true;
+  }
+
+  private boolean mayBeOtherShard(Throwable failure) {
+    return Failures.getRequestException(failure).getCode() == ErrorCode.UNAVAILABLE
+        && replica.hasStableMajority();
+  }
+
   private CompletableFuture<FeedPage> readPage(
       RequestContext context, Query.Listing listing, ReadBound bound) {
     return replica
         .runQuery(context, listing, bound)
         .thenCompose(result ->
-            new FeedPage(listing.after(), result, new ReadBound(result.through(), bound.mode()))
-                .resolveEffects(context, replica, closures));
+            bound.equals(UNORDERED)
+                ? new FeedPage(listing.after(), result, bound)
+                    .resolveEffects(context, replica, earlyClosures)
+                : new FeedPage(listing.after(), result, ReadBound.ofSession(result.through()))
+                    .resolveEffects(context, replica, closures));
   }
 
   /** One subscriber's position. It has at most one read in progress, which gives backpressure. */
@@ -123,20 +154,25 @@ public final class FeedService {
     private final PlanFilter filter;
     private final Runnable releaseQuota;
     private final AtomicBoolean isClosed = new AtomicBoolean();
-    private final AtomicReference<@Nullable FeedPage> replayPage = new AtomicReference<>();
+    private final EarlyNotices earlyNotices;
 
     /**
-     * The read of {@link #replayPage}. It may wait long enough to be tenured, and as its value the
-     * page would then survive every young collection.
+     * The poll in progress, which owns {@link #position} and {@link #events}. It may wait long
+     * enough to be tenured, and as its value the events would then survive every young collection.
      */
-    private @Nullable CompletableFuture<?> replay;
+    private @Nullable CompletableFuture<?> poll;
 
     private long position;
 
-    /** The position through which events were sent ahead of their order. */
-    private long unorderedPosition;
+    /** The value of {@link #position} before the poll in progress. */
+    private long progressPosition;
 
-    private boolean isLive = true;
+    /** When a poll last was able to find new withdrawals. */
+    private long lastCurrentNanos = System.nanoTime();
+
+    private boolean hasUnexplainedFailure;
+
+    private volatile boolean isLive = true;
     private boolean hasStarted;
     private long progressNanos;
     private List<FeedEvent> events = List.of();
@@ -146,6 +182,8 @@ public final class FeedService {
       this.position = position;
       this.releaseQuota = releaseQuota;
       caller = context.caller();
+      progressPosition = position;
+      earlyNotices = new EarlyNotices(caller, after -> readOwnPage(after, UNORDERED));
       liveContext =
           new RequestContext(
               caller,
@@ -165,12 +203,12 @@ public final class FeedService {
      */
     public <T> CompletableFuture<T> readEvents(
         Function<List<FeedEvent>, T> encoder, ToLongFunction<T> getByteCount) {
-      CompletableFuture<?> poll =
-          hasStarted ? Futures.repeatStep(this::pollEvents) : CompletableFuture.allOf();
+      CompletableFuture<?> wait =
+          hasStarted ? Futures.repeatStep(this::awaitPoll) : CompletableFuture.allOf();
       hasStarted = true;
-      return poll.thenCompose(_ ->
+      return wait.thenCompose(_ ->
           scheduler.encodeOutput(
-              isLive || events.isEmpty() ? liveContext : context,
+              isLive || !hasEvents() ? liveContext : context,
               () -> encoder.apply(takeEvents()),
               getByteCount));
     }
@@ -182,74 +220,76 @@ public final class FeedService {
       }
     }
 
+    private boolean hasEvents() {
+      return poll == null && !events.isEmpty();
+    }
+
     private List<FeedEvent> takeEvents() {
-      List<FeedEvent> result =
-          events.isEmpty()
-              ? List.of(
-                  new FeedEvent(
-                      FeedEvent.Type.PROGRESS,
-                      Positions.formatPosition(position),
-                      null,
-                      null,
-                      null))
-              : events;
-      events = List.of();
       progressNanos = System.nanoTime();
+      if (!hasEvents()) {
+        return List.of(
+            new FeedEvent(
+                FeedEvent.Type.PROGRESS,
+                Positions.formatPosition(progressPosition),
+                null,
+                null,
+                null));
+      }
+      List<FeedEvent> result = events;
+      events = List.of();
       return result;
     }
 
-    /** Reads one page into {@link #events}, and returns whether there is nothing to send yet. */
-    private CompletableFuture<Boolean> pollEvents() {
-      return tail.readPage(position)
-          .thenComposeAsync(
-              shared -> {
-                isLive = replay == null && shared.getStart() <= position;
-                return isLive ? selectEvents(shared) : pollReplay();
-              },
-              workers)
-          .thenApply(selected -> {
-            events = selected;
-            return events.isEmpty()
+    /** Waits briefly for a poll, and returns whether there is nothing to send yet. */
+    private CompletableFuture<Boolean> awaitPoll() {
+      if (isStopping) {
+        throw new RequestException(
+            ErrorCode.UNAVAILABLE, "the node stops serving; resume the feed on another node");
+      }
+      if (poll == null) {
+        poll = pollEvents().thenAccept(selected -> events = selected);
+      }
+      return poll.thenApply(_ -> true)
+          .completeOnTimeout(false, POLL_CHECK_MILLIS, TimeUnit.MILLISECONDS)
+          .thenApply(isComplete -> {
+            if (isComplete) {
+              poll = null;
+              progressPosition = position;
+            }
+            return !hasEvents()
                 && !isClosed.get()
                 && System.nanoTime() - progressNanos < PROGRESS_INTERVAL_NANOS;
           });
     }
 
-    /**
-     * Yields no events if the next page takes longer than the progress interval. Writing the
-     * progress event then detects a client that has left, whose page is never read.
-     */
-    private CompletableFuture<List<FeedEvent>> pollReplay() {
-      if (replay == null) {
-        replay = queueReplay();
-      }
-      return replay
-          .thenApply(_ -> true)
-          .completeOnTimeout(false, PROGRESS_INTERVAL_NANOS, TimeUnit.NANOSECONDS)
-          .thenComposeAsync(
-              isRead -> {
-                if (!isRead) {
-                  return CompletableFuture.completedFuture(List.of());
+    private CompletableFuture<List<FeedEvent>> pollEvents() {
+      return tail.readPage(position)
+          .thenCompose(shared -> {
+            isLive = shared.getStart() <= position;
+            return isLive ? CompletableFuture.completedFuture(shared) : queueReplay();
+          })
+          .handleAsync(
+              (page, failure) -> {
+                if (isClosed.get()) {
+                  return CompletableFuture.completedFuture(List.<FeedEvent>of());
                 }
-                replay = null;
-                FeedPage page = replayPage.getAndSet(null);
-                return page == null
-                    ? CompletableFuture.completedFuture(List.of())
-                    : selectEvents(page);
+                caller.accessCheck().run();
+                return failure == null ? selectEvents(page) : tolerateOutage(failure);
               },
-              workers);
+              workers)
+          .thenCompose(Function.identity());
     }
 
-    private CompletableFuture<?> queueReplay() {
-      long after = position;
+    /** A progress event detects a client that leaves meanwhile, whose page is then never read. */
+    private CompletableFuture<FeedPage> queueReplay() {
       CompletableFuture<Boolean> end = new CompletableFuture<>();
       CompletableFuture<?> previous = lastReplayByAccount.put(context.account(), end);
       return (previous == null ? CompletableFuture.allOf() : previous)
           .thenComposeAsync(
               _ ->
                   isClosed.get()
-                      ? CompletableFuture.allOf()
-                      : readOwnPage(after, ReadBound.NONE).thenAccept(replayPage::set),
+                      ? CompletableFuture.<FeedPage>failedFuture(new CancellationException())
+                      : readOwnPage(position, ReadBound.NONE),
               workers)
           .whenComplete((_, _) -> {
             lastReplayByAccount.remove(context.account(), end);
@@ -265,29 +305,39 @@ public final class FeedService {
     }
 
     private CompletableFuture<List<FeedEvent>> selectEvents(FeedPage page) {
-      caller.accessCheck().run();
+      hasUnexplainedFailure = false;
       context.requireCurrent(page.isStale() && !replica.hasMajority());
-      if (page.isStale() && page.getEnd() <= position && replica.hasStableMajority()) {
-        return readUnorderedEvents();
+      if (page.isStale() && page.getEnd() <= position) {
+        if (replica.hasStableMajority()) {
+          return readEarlyEvents();
+        }
+        context.requireCurrent(System.nanoTime() - lastCurrentNanos > MAX_STALL_NANOS);
+        return CompletableFuture.completedFuture(List.of());
       }
-      Collection<FeedPage.Notice> notices = page.listNotices(caller, position);
+      lastCurrentNanos = System.nanoTime();
+      List<FeedPage.Notice> notices =
+          page.listNotices(caller, position).stream()
+              .filter(notice ->
+                  caller.mayRead(notice.record().decided()) || !earlyNotices.wasSent(notice))
+              .toList();
       position = Math.max(position, page.getEnd());
+      earlyNotices.forgetThrough(position);
       return createEvents(notices.stream());
     }
 
-    /**
-     * While another shard has no majority, withdrawals and closures are sent at once, and again in
-     * their order.
-     */
-    private CompletableFuture<List<FeedEvent>> readUnorderedEvents() {
-      long after = Math.max(position, unorderedPosition);
-      return readOwnPage(after, new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED))
-          .thenCompose(page -> {
-            unorderedPosition = page.getEnd();
-            return createEvents(
-                page.listNotices(caller, after).stream()
-                    .filter(notice -> getType(notice) != FeedEvent.Type.VERDICT));
-          });
+    /** Goes on without an ordered page while a partition does not answer, or has just returned. */
+    private CompletableFuture<List<FeedEvent>> tolerateOutage(Throwable failure) {
+      return hasUnexplainedFailure || !mayBeOtherShard(failure)
+          ? CompletableFuture.failedFuture(failure)
+          : readEarlyEvents()
+              .whenComplete((_, _) -> hasUnexplainedFailure = !earlyNotices.lacksPartition());
+    }
+
+    private CompletableFuture<List<FeedEvent>> readEarlyEvents() {
+      lastCurrentNanos = System.nanoTime();
+      return earlyNotices
+          .readNotices(position)
+          .thenComposeAsync(notices -> createEvents(notices.stream()), workers);
     }
 
     private CompletableFuture<List<FeedEvent>> createEvents(Stream<FeedPage.Notice> candidates) {
@@ -307,7 +357,7 @@ public final class FeedService {
                   index -> {
                     FeedPage.Notice notice = notices.get(index);
                     return new FeedEvent(
-                        getType(notice),
+                        getType(notice, resumePosition),
                         Positions.formatPosition(
                             Math.min(resumePosition, notice.record().getPosition())),
                         ListedPlan.of(
@@ -326,8 +376,10 @@ public final class FeedService {
       return caller.mayRead(plan) || (!caller.isOwner(plan) && !notice.replaced().isEmpty());
     }
 
-    private FeedEvent.Type getType(FeedPage.Notice notice) {
-      if (caller.mayRead(notice.record().decided())) {
+    /** A verdict is never sent early. */
+    private FeedEvent.Type getType(FeedPage.Notice notice, long resumePosition) {
+      if (notice.record().getPosition() <= resumePosition
+          && caller.mayRead(notice.record().decided())) {
         return FeedEvent.Type.VERDICT;
       }
       return notice.replaced().isEmpty() ? FeedEvent.Type.CLOSURE : FeedEvent.Type.REPLACEMENT;

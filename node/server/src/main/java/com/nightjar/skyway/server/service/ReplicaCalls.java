@@ -323,12 +323,21 @@ final class ReplicaCalls {
       boolean isContinuation,
       Consumer<DecidedPlan> visitor) {
     Set<PlanId> visitedIds = ConcurrentHashMap.newKeySet();
-    return lookUpPlans(
-            context,
-            ids,
-            ReadBound.NONE,
-            isContinuation,
-            visitor.andThen(plan -> visitedIds.add(plan.getId())))
+    Consumer<DecidedPlan> visitOnce =
+        plan -> {
+          if (visitedIds.add(plan.getId())) {
+            visitor.accept(plan);
+          }
+        };
+    return lookUpPlans(context, ids, ReadBound.NONE, isContinuation, visitOnce)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(failure ->
+            Failures.getRequestException(failure).getCode() == ErrorCode.UNAVAILABLE
+                ? lookUpCopies(
+                    context,
+                    ids.stream().filter(id -> !visitedIds.contains(id)).toList(),
+                    visitOnce)
+                : CompletableFuture.failedFuture(failure))
         .thenCompose(_ ->
             lookUpPlans(
                 context,
@@ -336,6 +345,25 @@ final class ReplicaCalls {
                 bound,
                 /* isContinuation= */ true,
                 visitor));
+  }
+
+  /** Visits each plan that any partition has, since a home partition does not answer. */
+  private CompletableFuture<Boolean> lookUpCopies(
+      RequestContext context, List<PlanId> ids, Consumer<DecidedPlan> visitor) {
+    return Futures.visitAll(
+        ids.iterator(),
+        id ->
+            runStep(
+                    context,
+                    new Query.PlanById(id),
+                    new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED),
+                    /* isContinuation= */ true)
+                .handle((result, _) ->
+                    Optional.ofNullable(result).map(found -> found.value().decided()))
+                .thenApply(plan -> {
+                  plan.ifPresent(visitor);
+                  return true;
+                }));
   }
 
   private CompletableFuture<?> lookUpPlans(

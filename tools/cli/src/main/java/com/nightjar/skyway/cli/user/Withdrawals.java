@@ -11,15 +11,19 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleVersion;
+import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Withdraws other operators' plans, but no flight that may be airborne. */
@@ -51,6 +55,8 @@ final class Withdrawals {
   /** Also has the parts that were withdrawn with a plan of an earlier call. */
   private final Map<PlanId, FlightState> states = new HashMap<>();
 
+  private final Map<Set<Integer>, RequestException> errorByShards = new HashMap<>();
+
   Withdrawals(SkywayClient client, String operator, String reference) {
     this.client = client;
     this.operator = operator;
@@ -69,9 +75,58 @@ final class Withdrawals {
    * flight, and returns the state of each.
    */
   Map<PlanId, FlightState> withdrawFlights(List<ListedPlan> plans) {
+    Map<PlanId, ListedPlan> planById =
+        plans.stream().collect(Collectors.toMap(ListedPlan::id, plan -> plan));
+    Map<Set<Integer>, List<List<PlanId>>> flightsByShards =
+        selectUnstartedFlights(plans).stream()
+            .collect(Collectors.groupingBy(parts -> listShards(parts, planById)));
+    // A plan needs all shards of its targets, so one shard's outage must not fail the other
+    // flights.
+    for (Set<Integer> shards :
+        flightsByShards.keySet().stream().sorted(Comparator.comparingInt(Set::size)).toList()) {
+      try {
+        if (errorByShards.keySet().stream().noneMatch(shards::containsAll)) {
+          withdrawInBatches(Objects.requireNonNull(flightsByShards.get(shards)));
+        }
+      } catch (RequestException error) {
+        if (client.getCluster().shardMap().shardCount() == 1
+            || (error.getCode() != ErrorCode.UNAVAILABLE
+                && error.getCode() != ErrorCode.OUTCOME_UNKNOWN)) {
+          throw error;
+        }
+        errorByShards.put(shards, error);
+      }
+    }
+    return getStates(plans);
+  }
+
+  /** Raises {@link RequestException} if {@link #withdrawFlights} had to leave a flight active. */
+  void requireComplete() {
+    errorByShards.values().stream()
+        .max(Comparator.comparing(error -> error.getCode() == ErrorCode.OUTCOME_UNKNOWN))
+        .ifPresent(error -> {
+          throw new RequestException(
+              error.getCode(),
+              "the withdrawal of the flights listed as active failed; run the command again: "
+                  + error.getMessage());
+        });
+  }
+
+  /** Of a part that is not in {@code planById}, only the home shard is known. */
+  private Set<Integer> listShards(List<PlanId> parts, Map<PlanId, ListedPlan> planById) {
+    return parts.stream()
+        .flatMapToInt(id ->
+            planById.get(id) instanceof ListedPlan listed && listed.plan() instanceof Plan plan
+                ? IntStream.of(Zones.listPlanZones(id, plan, List.of(), client.getAirspace()))
+                : IntStream.of(id.getHomeZone()))
+        .mapToObj(client.getCluster().shardMap()::getShard)
+        .collect(Collectors.toSet());
+  }
+
+  private void withdrawInBatches(List<List<PlanId>> flights) {
     List<List<PlanId>> batch = new ArrayList<>();
     int targetCount = 0;
-    for (List<PlanId> parts : selectUnstartedFlights(plans)) {
+    for (List<PlanId> parts : flights) {
       if (targetCount + parts.size() > PlanValidator.MAX_REPLACES_COUNT) {
         withdrawBatch(batch);
         batch.clear();
@@ -81,7 +136,6 @@ final class Withdrawals {
       targetCount += parts.size();
     }
     withdrawBatch(batch);
-    return getStates(plans);
   }
 
   /** Records the started plans, and returns the active parts of each other flight. */

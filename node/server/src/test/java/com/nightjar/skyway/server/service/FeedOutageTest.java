@@ -1,0 +1,260 @@
+package com.nightjar.skyway.server.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.api.FeedEvent;
+import com.nightjar.skyway.api.PlanReader;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.PlanPage;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
+import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.ResponseHandlers;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.server.http.SerialReplica;
+import com.nightjar.skyway.server.http.TestServer;
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.security.Scope;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator's feed on a replica whose reads stall, fail or lack plans. */
+@Timeout(120)
+class FeedOutageTest {
+  private static final RequestException UNAVAILABLE =
+      new RequestException(ErrorCode.UNAVAILABLE, "no node of shard 1 is reachable");
+  private static final int MAX_PROGRESS_COUNT = 30;
+
+  /** Returns whether it has taken the read from the replica. */
+  private interface Fault {
+    boolean interceptRead(Query<?> query, ReadBound bound, ResponseHandler<ReadResult<?>> handler);
+  }
+
+  @AutoClose private final TestServer server = TestServer.startInsecure();
+  private final SerialReplica replica = server.getReplica();
+
+  @AutoClose("shutdownNow")
+  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+
+  private final ReadScheduler scheduler = new ReadScheduler(thread, System::nanoTime, () -> 0);
+  private final FeedService service =
+      new FeedService(
+          () -> TestServer.AIRSPACE,
+          new ReplicaCalls(createProxy(), TestServer.AIRSPACE, scheduler),
+          scheduler,
+          thread);
+  private volatile Fault fault = (_, _, _) -> false;
+  private final PlanId flight =
+      savePlan("acme", "\"reservations\": [{\"layers\": [1], " + formatArea() + "}]");
+
+  FeedOutageTest() throws IOException {}
+
+  @Test
+  void sendsEarlyWithdrawalOnlyOnce() {
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    replica.stallListings(/* hasStableMajority= */ true);
+    withdrawFlight();
+    assertThat(readPlanEvent(feed).replaced()).containsExactly(flight);
+
+    replica.resumeListings();
+    PlanId later = savePlan("acme", "\"replaces\": [\"" + flight + "\"]");
+
+    assertThat(readPlanEvent(feed).plan().id()).isEqualTo(later);
+  }
+
+  @Test
+  void sendsAuthorityWithdrawalEarlyAndItsVerdictInOrder() {
+    FeedService.Subscription feed = openFeed(Scope.AUTHORITY);
+    replica.stallListings(/* hasStableMajority= */ true);
+    withdrawFlight();
+    assertThat(readPlanEvent(feed).type()).isEqualTo(FeedEvent.Type.REPLACEMENT);
+
+    replica.resumeListings();
+
+    assertThat(readPlanEvent(feed).type()).isEqualTo(FeedEvent.Type.VERDICT);
+  }
+
+  @Test
+  void sendsWithdrawalWhileNoNodeOfAnotherShardAnswers() {
+    fault =
+        (query, bound, handler) -> {
+          if (!(query instanceof Query.Listing listing)) {
+            return false;
+          }
+          replica.runQuery(
+              listing,
+              bound,
+              ResponseHandlers.createHandler(
+                  result -> {
+                    if (bound.mode() == ReadBound.Mode.UNORDERED) {
+                      handler.onResult(
+                          new ReadResult<>(
+                              result.through(), result.value(), /* isStale= */ true, 0));
+                    } else {
+                      handler.onError(UNAVAILABLE);
+                    }
+                  },
+                  handler::onError));
+          return true;
+        };
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    withdrawFlight();
+
+    assertThat(readPlanEvent(feed).replaced()).containsExactly(flight);
+  }
+
+  @Test
+  void endsWithFailureThatNoOutageExplains() {
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    fault =
+        (_, bound, handler) -> {
+          if (bound.mode() != ReadBound.Mode.UNORDERED) {
+            handler.onError(UNAVAILABLE);
+          }
+          return bound.mode() != ReadBound.Mode.UNORDERED;
+        };
+
+    assertThatThrownBy(() -> readPlanEvent(feed)).hasCause(UNAVAILABLE);
+  }
+
+  @Test
+  void sendsWithdrawalThatIsDecidedBelowStoredPlans() {
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    replica.stallListings(/* hasStableMajority= */ true);
+    withdrawFlight();
+    AtomicInteger hiddenCount = new AtomicInteger();
+    long end = Long.MAX_VALUE / 2;
+    fault =
+        (_, bound, handler) -> {
+          boolean isHidden =
+              bound.mode() == ReadBound.Mode.UNORDERED && hiddenCount.getAndIncrement() < 2;
+          if (isHidden) {
+            handler.onResult(new ReadResult<>(end, new PlanPage(List.of(), end)));
+          }
+          return isHidden;
+        };
+
+    assertThat(readPlanEvent(feed).replaced()).containsExactly(flight);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsClosureWhileEngineFailsOrWaits(boolean isFailing) {
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    fault =
+        (query, _, handler) -> {
+          if (isFailing && query instanceof Query.ActivePlans) {
+            handler.onError(UNAVAILABLE);
+          }
+          return query instanceof Query.ActivePlans;
+        };
+    savePlan("faa", "\"constraints\": [{\"type\": \"freeze\", " + formatArea() + "}]");
+
+    assertThat(readPlanEvent(feed).covered()).containsExactly(flight);
+  }
+
+  @Test
+  void sendsProgressDuringSlowReadAndErrorAtStop() {
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    fault = (_, _, _) -> true;
+    assertThat(readEvent(feed).type()).isEqualTo(FeedEvent.Type.PROGRESS);
+
+    service.endSubscriptions();
+
+    assertThatThrownBy(() -> readEvent(feed)).hasMessageContaining("another node");
+  }
+
+  @SuppressWarnings("unchecked") // It is the type of the parameter of runQuery.
+  private ReplicaService createProxy() {
+    return (ReplicaService)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicaService.class},
+            (_, method, arguments) ->
+                method.getName().equals("runQuery")
+                        && fault.interceptRead(
+                            (Query<?>) arguments[0],
+                            (ReadBound) arguments[1],
+                            (ResponseHandler<ReadResult<?>>) arguments[2])
+                    ? null
+                    : method.invoke(replica, arguments));
+  }
+
+  private FeedService.Subscription openFeed(Scope scope) {
+    Caller caller = new Caller("acme", Set.of(scope), Instant.MAX);
+    FeedService.Subscription feed =
+        service
+            .openSubscription(
+                new RequestContext(caller, Positions.ORIGIN, thread, System.nanoTime()), null)
+            .join();
+    assertThat(readEvent(feed).type()).isEqualTo(FeedEvent.Type.PROGRESS);
+    return feed;
+  }
+
+  private static FeedEvent readEvent(FeedService.Subscription feed) {
+    return feed.readEvents(List::getFirst, _ -> 0).orTimeout(30, TimeUnit.SECONDS).join();
+  }
+
+  private static FeedEvent readPlanEvent(FeedService.Subscription feed) {
+    return Stream.generate(() -> readEvent(feed))
+        .limit(MAX_PROGRESS_COUNT)
+        .filter(event -> event.plan() != null)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void withdrawFlight() {
+    savePlan("faa", "\"replaces\": [\"" + flight + "\"]");
+  }
+
+  private PlanId savePlan(String operator, String effects) {
+    String json = "{\"operator\": \"%s\", \"reference\": \"a\", %s}".formatted(operator, effects);
+    Plan plan =
+        new PlanReader(TestServer.AIRSPACE.getConfig())
+            .parsePlan(json.getBytes(StandardCharsets.UTF_8));
+    CompletableFuture<Acknowledgement> answer = new CompletableFuture<>();
+    replica.submitPlan(
+        Submission.create(
+            plan,
+            PlanCodec.encodePlan(plan, TestServer.AIRSPACE),
+            TestServer.AIRSPACE,
+            Positions.ORIGIN,
+            1,
+            true),
+        ResponseHandlers.createHandler(answer::complete, answer::completeExceptionally));
+    return answer.join().id();
+  }
+
+  private static String formatArea() {
+    return "\"cells\": [\"%s\"], \"start\": \"%s\", \"end\": \"%s\""
+        .formatted(
+            Cells.formatCell(TestServer.CELL),
+            Instant.ofEpochSecond(TestServer.WINDOW.getStartSeconds()),
+            Instant.ofEpochSecond(TestServer.WINDOW.getEndSeconds()));
+  }
+}

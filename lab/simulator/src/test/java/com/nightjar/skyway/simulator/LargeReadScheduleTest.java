@@ -29,7 +29,8 @@ final class LargeReadScheduleTest {
     long cell = script.getCell(0);
     // The service time takes this step after 10 s, and the positions after the statement.
     script.cluster.skipWallTime(3 * 3_600 * SECOND_MICROS);
-    script.loop.runFor(9 * SECOND_MICROS);
+    script.loop.runFor(9 * SECOND_MICROS - SECOND_MICROS / 4);
+    script.connectShards();
     script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
     Plan crossing = script.createFlight(1, cell, script.getCell(1));
     script.sendPlan(node, crossing);
@@ -66,6 +67,7 @@ final class LargeReadScheduleTest {
             CellSet.of(script.getCell(0), script.getCell(1)),
             1,
             Window.ofSeconds(startSeconds, startSeconds + 3600));
+    script.connectShards();
     script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
     Plan flight = script.createPlan(3, List.of(reservation), List.of());
     History.Exchange<Submission, Acknowledgement> submission = script.sendPlan(node, flight);

@@ -83,9 +83,7 @@ final class FeedPage {
     List<PlanRecord> records = result.value().records();
     List<PlanId> targetIds =
         records.stream().flatMap(record -> listReplaced(record.decided()).stream()).toList();
-    // A target that 0.2.0 archived has no stub. An unordered page is read again later.
-    boolean mayLackTargets =
-        bound.mode() == ReadBound.Mode.UNORDERED || !replica.getArchivedRange().isEmpty();
+
     Iterator<PlanRecord> activeRecords =
         records.stream().filter(FeedPage::hasActiveClosure).iterator();
     Map<PlanId, String> ownerByTarget = new ConcurrentHashMap<>();

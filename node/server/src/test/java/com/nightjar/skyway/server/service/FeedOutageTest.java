@@ -129,6 +129,23 @@ class FeedOutageTest {
   }
 
   @Test
+  void sendsWithdrawalOfFlightWhoseHomePartitionDoesNotAnswer() {
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    fault =
+        (query, bound, handler) -> {
+          boolean needsHome =
+              query instanceof Query.PlanById && bound.mode() != ReadBound.Mode.UNORDERED;
+          if (needsHome) {
+            handler.onError(UNAVAILABLE);
+          }
+          return needsHome;
+        };
+    withdrawFlight();
+
+    assertThat(readPlanEvent(feed).replaced()).containsExactly(flight);
+  }
+
+  @Test
   void endsWithFailureThatNoOutageExplains() {
     FeedService.Subscription feed = openFeed(Scope.PLANS);
     fault =

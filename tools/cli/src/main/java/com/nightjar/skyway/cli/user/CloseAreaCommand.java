@@ -103,8 +103,9 @@ public final class CloseAreaCommand implements Callable<Integer> {
               window);
       List<PlanId> freezes = closure.freezeArea(reason);
       try {
+        Withdrawals withdrawals = closure.createWithdrawals();
         List<ListedPlan> plans = closure.listActivePlans();
-        List<Flight> flights = processFlights(closure, plans);
+        List<Flight> flights = processFlights(closure, withdrawals, plans);
         List<PlanId> cancelledIds =
             new RepeatedFreezes(client, times).cancelEarlierFreezes(plans, freezes);
         List<Freeze> otherFreezes =
@@ -116,6 +117,7 @@ public final class CloseAreaCommand implements Callable<Integer> {
         printReport(
             new Report(
                 cells.size(), times.getStart(), times.getEnd(), freezes, otherFreezes, flights));
+        withdrawals.requireComplete();
       } catch (RuntimeException error) {
         output.printWarning("the area is frozen by " + freezes + ", but its flights may remain");
         throw error;
@@ -127,9 +129,10 @@ public final class CloseAreaCommand implements Callable<Integer> {
   /**
    * An amendment that wins the race with a withdrawal may stay in the area, so it is listed again.
    */
-  private List<Flight> processFlights(AreaClosure closure, List<ListedPlan> firstListing) {
+  private List<Flight> processFlights(
+      AreaClosure closure, Withdrawals withdrawals, List<ListedPlan> firstListing) {
     Map<PlanId, Flight> flightById = new LinkedHashMap<>();
-    Withdrawals withdrawals = closure.createWithdrawals();
+
     List<ListedPlan> plans = firstListing;
     for (int round = 1; round <= MAX_ROUND_COUNT; round++) {
       List<ListedPlan> flights =
@@ -177,7 +180,8 @@ public final class CloseAreaCommand implements Callable<Integer> {
         .forEach(flight ->
             lines.add(
                 flight.state().describeFlight(flight.id(), flight.operator(), flight.reference())));
-    if (report.flights().stream().anyMatch(flight -> flight.state() == FlightState.ACTIVE)) {
+    if (!isWithdrawing
+        && report.flights().stream().anyMatch(flight -> flight.state() == FlightState.ACTIVE)) {
       lines.add("active flights keep their airspace; add --withdraw to withdraw them");
     }
     if (report.flights().stream().anyMatch(flight -> flight.state() == FlightState.STARTED)) {

@@ -87,6 +87,7 @@ final class OperatorPlansCommand implements Callable<Integer> {
         hasMore = processPlans(page.plans(), withdrawals, now) || page.nextAfter() != null;
         after = Objects.requireNonNullElse(page.nextAfter(), page.appliedSet().through());
       }
+      withdrawals.requireComplete();
     }
     output.printWarning(
         "%d plan(s), %d withdrawn"

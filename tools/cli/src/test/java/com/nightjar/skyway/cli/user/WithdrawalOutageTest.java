@@ -2,13 +2,19 @@ package com.nightjar.skyway.cli.user;
 
 import static com.nightjar.skyway.cli.user.SecureCluster.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Zones;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,13 +40,7 @@ class WithdrawalOutageTest {
                 .submitPlan(route.withEffects(route.reservations(), List.of(), List.of(id)))
                 .id();
       }
-      Topology topology = cluster.cluster.getTopology();
-      for (int region = 1; region < 3; region++) {
-        cluster
-            .nodes
-            .getProcess(topology.nodes().get(topology.getNodeIndex(1, region)).name())
-            .killProcess();
-      }
+      killMajority(cluster);
 
       String emergency =
           cluster.writePlans(createFlight("authority", "medevac", latitude, 1, true));
@@ -49,6 +49,60 @@ class WithdrawalOutageTest {
           .contains("replaces " + id);
     } finally {
       cluster.nodes.stopAllNodes();
+    }
+  }
+
+  @Test
+  void withdrawsLocalFlightBesideOneThatCrossesIntoFailedShard(@TempDir Path directory)
+      throws Exception {
+    SecureCluster cluster = new SecureCluster(directory, 2);
+    try (OperatorClients clients = new OperatorClients(cluster)) {
+      Plan local = createFlight("acme", "order", findLatitude(cluster, 0), 1, false);
+      Plan remote = createFlight("acme", "crossing", findLatitude(cluster, 1), 1, false);
+      Reservation reservation = local.reservations().getFirst();
+      PlanId localId = clients.submitPlan(local).id();
+      PlanId crossingId =
+          clients
+              .submitPlan(
+                  remote.withEffects(
+                      List.of(reservation, remote.reservations().getFirst()), List.of(), List.of()))
+              .id();
+      killMajority(cluster);
+      // The node's refusal shows that it has noticed the outage.
+      try (SkywayClient client =
+          SkywayClient.connect(
+              cluster
+                  .createConfig("acme", 0)
+                  .withTimeouts(Duration.ofSeconds(5), Duration.ofSeconds(5)))) {
+        assertThatThrownBy(() -> client.submitPlan(remote)).isInstanceOf(RequestException.class);
+      }
+
+      CommandResult result =
+          cluster.runAs(
+              "authority",
+              "close-area",
+              "--cells=" + Cells.formatCell(reservation.cells().getCell(0)),
+              "--end=+2h",
+              "--withdraw",
+              "--timeout-s=20");
+
+      assertThat(result.output())
+          .containsPattern("withdrawn +" + localId)
+          .containsPattern("active +" + crossingId);
+      assertThat(result.exitCode()).isNotZero();
+      assertThat(result.errors()).contains("run the command again");
+    } finally {
+      cluster.nodes.stopAllNodes();
+    }
+  }
+
+  private static void killMajority(SecureCluster cluster) throws Exception {
+    Topology topology = cluster.cluster.getTopology();
+    for (int region = 1; region < 3; region++) {
+      cluster
+          .nodes
+          .getProcess(topology.nodes().get(topology.getNodeIndex(1, region)).name())
+          .killProcess();
     }
   }
 

@@ -64,6 +64,16 @@ final class ClockSynchronizer {
     return isServiceTimeConfirmed;
   }
 
+  /** See {@link Replicator#isServiceTimeDisputed}. */
+  boolean isServiceTimeDisputed() {
+    long serviceOffset = clock.service.getOffsetMicros();
+    long positionOffset = clock.position.getOffsetMicros(clock.getNowMicros());
+    return Arrays.stream(offsets, 0, collectWallOffsets(this::hasRecentSample))
+        .anyMatch(offset ->
+            Math.abs(offset - serviceOffset) > CONFIRMATION_TOLERANCE_MICROS
+                && Math.abs(offset - positionOffset) < Math.abs(serviceOffset - positionOffset));
+  }
+
   void steerClocks() {
     isServiceTimeConfirmed = false;
     if (member.hasRecoveryQuorum) {

@@ -251,6 +251,11 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public boolean isServiceTimeDisputed() {
+    return synchronizer.isServiceTimeDisputed();
+  }
+
+  @Override
   public boolean isServiceTimeConfirmed() {
     return synchronizer.isServiceTimeConfirmed();
   }

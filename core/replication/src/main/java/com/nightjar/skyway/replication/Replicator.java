@@ -90,6 +90,12 @@ public interface Replicator {
    */
   boolean isServiceTimeConfirmed();
 
+  /**
+   * Returns whether a member's wall clock contradicts the service time, and is nearer to the
+   * position clock.
+   */
+  boolean isServiceTimeDisputed();
+
   /** Returns the service time minus the position clock, as of the previous call. */
   long getClockGapMicros();
 

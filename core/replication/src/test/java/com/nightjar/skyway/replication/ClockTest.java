@@ -29,6 +29,19 @@ class ClockTest {
     group.verifyConvergence();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MICROS, -YEAR_MICROS})
+  void disputesServiceTimeOfWrongMajorityOnly(long errorMicros) {
+    setErrorAndRun(majority.subList(0, 1), errorMicros, 12);
+    assertThat(group.members).noneMatch(member -> member.replicator.isServiceTimeDisputed());
+
+    setErrorAndRun(majority, errorMicros, 12);
+    assertThat(group.members).allMatch(member -> member.replicator.isServiceTimeDisputed());
+
+    setErrorAndRun(majority, 0, 12);
+    assertThat(group.members).noneMatch(member -> member.replicator.isServiceTimeDisputed());
+  }
+
   @Test
   void stepsOnlyAsFarAsErrorHasLasted() {
     setErrorAndRun(majority, 2 * SECOND_MICROS, 9);

@@ -84,6 +84,44 @@ final class QuotaScheduleTest {
     assertThat(admittedIds).hasSize(2);
   }
 
+  @Test
+  void appliesZoneQuotaOutsideHomePartition() {
+    ScriptedCluster sharded = new ScriptedCluster(1, 2);
+    SimulatedNode entry = sharded.getNode(0, 0);
+    OperatorSettings settings =
+        OperatorSettings.createDefault(OFFENDER).withQuotas(null, null, 20_000L);
+    sharded.awaitStatus(
+        sharded.sendPlan(entry, new ConfigurationChange(0, settings).toPlan("authority", "quota")));
+
+    // For one of the shards, the other one has the plans' home partition.
+    for (int shard = 0; shard < 2; shard++) {
+      for (int week = 0; week < 2; week++) {
+        long startSeconds =
+            ScriptedCluster.WINDOW.getStartSeconds() + (2 * shard + week) * 600_000L;
+        Reservation small =
+            new Reservation(
+                CellSet.of(sharded.getCell(1 - shard)),
+                1,
+                Window.ofSeconds(startSeconds, startSeconds + 60));
+        Reservation large =
+            new Reservation(
+                CellSet.of(sharded.getCell(shard)),
+                1,
+                Window.ofSeconds(startSeconds, startSeconds + 500_000));
+        var exchange =
+            sharded.sendPlan(
+                entry,
+                createPlan(OFFENDER, false, large, List.of())
+                    .withEffects(List.of(small, large), List.of(), List.of()));
+        if (week == 0) {
+          assertThat(sharded.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
+        } else {
+          assertThat(sharded.awaitError(exchange)).isEqualTo(ErrorCode.OVERLOADED);
+        }
+      }
+    }
+  }
+
   private void bookUntilRefused(long[] cells, int weekCount, String expectedText) {
     for (int index = 0; ; index++) {
       Reservation reservation = reserveWeek(cells[index / weekCount], index % weekCount);

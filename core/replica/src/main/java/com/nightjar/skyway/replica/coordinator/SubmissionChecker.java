@@ -66,6 +66,7 @@ final class SubmissionChecker {
   private final ShardMap shardMap;
   private final StatusRegistry registry;
   private final PlanFinder finder;
+  private final QuotaProbe quotas;
   private final FlightStartFinder startFinder;
   private final WorkerResources resources;
 
@@ -79,6 +80,7 @@ final class SubmissionChecker {
     this.registry = registry;
     finder = new PlanFinder(config, registry, calls, resources);
     startFinder = new FlightStartFinder(registry, finder, resources);
+    quotas = new QuotaProbe(config, calls);
     this.resources = resources;
   }
 
@@ -109,6 +111,16 @@ final class SubmissionChecker {
   }
 
   void checkSubmission(
+      Submission submission, ByteBudget.Lease lease, ResponseHandler<Result> handler) {
+    checkLimits(
+        submission,
+        lease,
+        ResponseHandlers.createHandler(
+            result -> quotas.checkQuotas(submission, () -> handler.onResult(result), handler),
+            handler::onError));
+  }
+
+  private void checkLimits(
       Submission submission, ByteBudget.Lease lease, ResponseHandler<Result> handler) {
     try {
       registry.requireServing();
@@ -175,7 +187,7 @@ final class SubmissionChecker {
 
   private void checkDeadline(Submission submission, Runnable onValid, ResponseHandler<?> handler) {
     ByteBudget.Lease lease = createLease(submission);
-    checkSubmission(
+    checkLimits(
         submission,
         lease,
         lease.releaseBefore(

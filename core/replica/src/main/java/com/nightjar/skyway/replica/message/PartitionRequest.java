@@ -4,6 +4,7 @@ import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -56,6 +57,22 @@ public sealed interface PartitionRequest<T> {
       long waitMillis,
       long authorizedVersion)
       implements PartitionRequest<Acknowledgement> {
+    /** Returns a request that saves nothing, and fails only if the plan exceeds a quota. */
+    public static Submit createQuotaProbe(EncodedPlan plan) {
+      return new Submit(
+          plan,
+          new int[0],
+          Positions.ORIGIN,
+          Positions.ORIGIN,
+          Long.MAX_VALUE,
+          0,
+          Submission.ANY_VERSION);
+    }
+
+    public boolean isQuotaProbe() {
+      return zones.length == 0;
+    }
+
     /** Returns the request for a position that is also above {@code position}. */
     public Submit raiseBound(long position) {
       return position <= after

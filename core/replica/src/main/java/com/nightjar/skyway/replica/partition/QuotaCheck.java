@@ -60,7 +60,7 @@ final class QuotaCheck {
     inFlightBudget.chargePlan(plan);
   }
 
-  private void requireQuota(EncodedPlan plan, long nowMicros) {
+  void requireQuota(EncodedPlan plan, long nowMicros) {
     if (updateTimer.pollExpiry(nowMicros)) {
       EngineStatistics statistics = getNodeStatistics.get();
       // Freed memory counts half, because it serves only requests of some sizes.

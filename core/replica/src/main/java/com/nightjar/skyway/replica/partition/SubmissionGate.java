@@ -55,6 +55,14 @@ final class SubmissionGate {
   /** Counts the plan as waiting until {@link #releasePlan}, or raises {@link RequestException}. */
   PendingPlan admitPlan(PartitionRequest.Submit submit, long appliedPosition, long nowMicros) {
     health.requireServing();
+    if (submit.isQuotaProbe()) {
+      // A pending plan already counts toward its quota.
+      if (!engine.hasUndecidedAttempt(submit.plan().id())) {
+        quotas.requireQuota(submit.plan(), nowMicros);
+      }
+      waitingCount++;
+      return new PendingPlan(submit, nowMicros);
+    }
     if (engine.hasUndecidedAlias(submit.plan())) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE,

@@ -307,6 +307,7 @@ public final class Sequencer {
   private void exchangeReports() {
     raiseOrigin();
     registry.publishServiceTimeConfirmation(replicator.isServiceTimeConfirmed());
+    registry.publishServiceTimeDispute(replicator.isServiceTimeDisputed());
     if (registry.getPredecessorPosition() != Positions.ORIGIN) {
       replicator.followPredecessor(
           Positions.getMicros(registry.getPredecessorPosition()) + PREDECESSOR_DELAY_MICROS);

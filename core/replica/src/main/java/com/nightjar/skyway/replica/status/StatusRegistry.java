@@ -58,6 +58,7 @@ public final class StatusRegistry {
   private volatile long highestEntryPosition;
   private volatile boolean hasDurableStart;
   private volatile boolean isServiceTimeConfirmed;
+  private volatile boolean isServiceTimeDisputed;
   private volatile long lossBound = Positions.ORIGIN;
   private volatile long predecessorPosition;
   private final AtomicReference<Configuration> configuration =
@@ -159,6 +160,14 @@ public final class StatusRegistry {
   /** A successor is ready for the handover only while {@code isConfirmed} is true. */
   public void publishServiceTimeConfirmation(boolean isConfirmed) {
     isServiceTimeConfirmed = isConfirmed;
+  }
+
+  public void publishServiceTimeDispute(boolean isDisputed) {
+    isServiceTimeDisputed = isDisputed;
+  }
+
+  public boolean isServiceTimeDisputed() {
+    return isServiceTimeDisputed;
   }
 
   /** Sets how far the predecessor had decided at the last page of its history. */

@@ -33,6 +33,8 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   /** The library calls a stream ready while it has fewer unsent bytes than this. */
   private static final int READY_THRESHOLD_BYTES = 32 << 10;
 
+  private static final long EXCESS_INPUT_TIMEOUT_MILLIS = 250;
+
   private final GrpcConnections.Connection connection;
   private final BufferBudget budget;
   private final long timeoutNanos;
@@ -45,6 +47,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private Runnable accessCheck = () -> {};
   private boolean isAuthenticated;
   private boolean hasReservedWindow;
+  private boolean isReleased;
   private boolean isClosed;
   private int withheldRequestCount;
   private boolean hasStartedOperation;
@@ -123,6 +126,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   /** States that the call holds {@code byteCount} of a request that has not started. */
   synchronized void recordInput(long byteCount) {
     if (isClosed) {
+      chargeInputAfterClose(byteCount);
       return;
     }
     if (byteCount > BoundedMarshaller.MAX_WIRE_BYTES) {
@@ -256,6 +260,31 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     }
   }
 
+  /**
+   * The library goes on buffering a message until the status is sent, which its client can prevent.
+   */
+  private void chargeInputAfterClose(long byteCount) {
+    if (byteCount > 2L * BoundedMarshaller.MAX_WIRE_BYTES) {
+      connection.closeSocket();
+      return;
+    }
+    try {
+      inputLease.reserveRequest(account, overheadBytes + byteCount);
+    } catch (RequestException _) {
+      var _ =
+          connection
+              .getEventLoop()
+              .schedule(
+                  this::closeUnlessReleased, EXCESS_INPUT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private synchronized void closeUnlessReleased() {
+    if (!isReleased) {
+      connection.closeSocket();
+    }
+  }
+
   /** The library holds the only request of a call until the client ends its side. */
   private synchronized boolean acceptMessage(Message message) {
     if (hasOneRequest()) {
@@ -314,6 +343,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   }
 
   private synchronized void releaseCall() {
+    isReleased = true;
     isClosed = true;
     inputLease.close();
     windowLease.close();

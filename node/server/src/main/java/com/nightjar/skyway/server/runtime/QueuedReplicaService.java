@@ -85,6 +85,9 @@ final class QueuedReplicaService implements ReplicaService {
     if (!report.replication().isVoting()) {
       return TimeAgreement.UNKNOWN;
     }
+    if (workers.getRegistry().isServiceTimeDisputed()) {
+      return TimeAgreement.DISPUTED;
+    }
     return Math.abs(report.serviceOffsetMicros() - report.clockOffsetMicros())
                 > MAX_CLOCK_DIFFERENCE_MICROS
             && Math.abs(getServiceMicros() - environment.getWallClockMicros())

@@ -126,6 +126,26 @@ final class BufferLimitsTest {
   }
 
   @Test
+  void closesGrpcConnectionThatContinuesRefusedMessageBehindUnreadResult() throws Exception {
+    try (Http2TestConnection connection =
+        Http2TestConnection.connectSecurely(server, server.getNode().grpcPort())) {
+      // With an initial window of 0, the first result stays unsent, and the status waits behind it.
+      connection.writeFrame(Http2FrameTypes.SETTINGS, 0, 0, new byte[] {0, 4, 0, 0, 0, 0});
+      startRequest(connection, "POST", "/skyway.v1.Skyway/SubmitPlans", token);
+      connection.writeData(streamId, new byte[5], false);
+      assertThat(connection.readEvent()).isEqualTo("1 200");
+      connection.writeData(streamId, ByteBuffer.allocate(5).putInt(1, 1 << 30).array(), false);
+
+      assertThatIOException()
+          .isThrownBy(() -> {
+            for (int frame = 0; frame < 6400; frame++) {
+              connection.writeData(streamId, FRAME, false);
+            }
+          });
+    }
+  }
+
+  @Test
   void refusesOversizedHttp2HeadersAndKeepsConnection() throws Exception {
     try (Http2TestConnection connection = connectHttp()) {
       startRequest(connection, "HEAD", "/v1/state", "a".repeat(24_000));

@@ -34,6 +34,12 @@ public final class DataDirectory implements Closeable {
   /** Lists the {@link Format1Files} that such a directory had when it became format 3. */
   private static final String FINGERPRINTS_KEY = "format_1_fingerprints";
 
+  /**
+   * A copy of {@link #FINGERPRINTS_KEY}, which no other file could replace if the identity file is
+   * damaged.
+   */
+  private static final String FINGERPRINTS_FILE_NAME = "format-1-fingerprints";
+
   private static final String STATE_DIRECTORY_NAME = "state";
   private static final String SET_ASIDE_PREFIX = "corrupt-";
 
@@ -285,11 +291,16 @@ public final class DataDirectory implements Closeable {
   }
 
   private void checkIdentity() throws IOException {
+    Path fingerprintsFile = root.resolve(FINGERPRINTS_FILE_NAME);
     Properties properties = readIdentity(root);
     if (properties == null) {
       // The log and the stores name their owner, and are refused if it is another.
       LoggerFactory.getLogger(DataDirectory.class)
           .warn("{} in {} is damaged; writing it again", IDENTITY_FILE_NAME, root);
+      if (Files.exists(fingerprintsFile)) {
+        format1Fingerprints =
+            parseFingerprints(Files.readString(fingerprintsFile, StandardCharsets.ISO_8859_1));
+      }
       writeIdentity();
       return;
     }
@@ -307,7 +318,12 @@ public final class DataDirectory implements Closeable {
     format1Fingerprints =
         version.equals("1") || Boolean.parseBoolean(properties.getProperty(UPGRADED_KEY))
             ? Format1Files.listFingerprints(getLogDirectory(), getStoreDirectory())
-            : Set.copyOf(List.of(properties.getProperty(FINGERPRINTS_KEY, "").split(",", -1)));
+            : parseFingerprints(properties.getProperty(FINGERPRINTS_KEY, ""));
+    String fingerprints = String.join(",", format1Fingerprints);
+    if (!fingerprints.isEmpty() && Files.notExists(fingerprintsFile)) {
+      DurableFiles.replaceFile(
+          fingerprintsFile, fingerprints.getBytes(StandardCharsets.ISO_8859_1));
+    }
     restoredPosition =
         version.equals("1")
             ? Format1Files.findRestoredPosition(root.resolve(IDENTITY_FILE_NAME), getLogDirectory())
@@ -317,6 +333,10 @@ public final class DataDirectory implements Closeable {
       // corrupt.
       writeIdentity();
     }
+  }
+
+  private static Set<String> parseFingerprints(String text) {
+    return Set.copyOf(List.of(text.split(",", -1)));
   }
 
   /** Format 1 has the digits of the locale in which it was written. */

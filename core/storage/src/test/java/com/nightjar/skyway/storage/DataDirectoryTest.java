@@ -150,6 +150,11 @@ class DataDirectoryTest {
     try (DataDirectory directory = DataDirectory.open(root, IDENTITY)) {
       assertThat(directory.getLogIdentity().format1Fingerprints()).contains("07");
     }
+
+    Files.writeString(file, "");
+    try (DataDirectory directory = DataDirectory.open(root, IDENTITY)) {
+      assertThat(directory.getLogIdentity().format1Fingerprints()).contains("07");
+    }
   }
 
   @ParameterizedTest

@@ -61,6 +61,7 @@ public final class Partition {
   private final PartitionReader reader;
   private final SnapshotReceiver snapshotReceiver;
   private final StorePruner pruner;
+  private final StoredVerdictPoll verdictPoll;
   private final ShardReconciler reconciler;
   private final QuorumProbe probe;
   private final DigestMonitor digests;
@@ -123,6 +124,7 @@ public final class Partition {
         new SnapshotReceiver(
             config, id, engine, feeder, store, health, gate, directory, outbox, counters);
     pruner = new StorePruner(engine, store, health, registry);
+    verdictPoll = new StoredVerdictPoll(config, id, engine, health, outbox);
     reconciler = new ShardReconciler(config, id, engine, store, health, gate, outbox);
     probe = new QuorumProbe(config, id, health, outbox, this::findAcknowledgedBound);
     digests = new DigestMonitor(config, id, store, health, outbox, counters);
@@ -214,7 +216,10 @@ public final class Partition {
     feeder.prefetchPlans(events);
     for (StreamEvent event : events) {
       switch (event) {
-        case StreamEvent.EntrySeen entry -> feeder.addEntry(entry);
+        case StreamEvent.EntrySeen entry -> {
+          verdictPoll.recordEntry(entry);
+          feeder.addEntry(entry);
+        }
         case StreamEvent.EntryCommitted(long entryId) -> feeder.commitEntry(entryId);
         case StreamEvent.EntryDiscarded(long entryId) -> feeder.discardEntry(entryId);
         case StreamEvent.WatermarkAdvanced(int stream, long position) ->
@@ -231,7 +236,8 @@ public final class Partition {
   public boolean decidePlans() {
     isEvaluating = true;
     do {
-      hasDeferredWork = !pruner.isIncomplete() && engine.evaluateNextAttempts();
+      hasDeferredWork =
+          !pruner.isIncomplete() && !verdictPoll.isWaiting() && engine.evaluateNextAttempts();
     } while (tally.resolveVotedAttempts() || gate.updateBounds() || feeder.releaseCommits());
     isEvaluating = false;
     hasDeferredWork |= !pruner.isIncomplete() && reconciler.restoreNextPlan();
@@ -254,6 +260,7 @@ public final class Partition {
     reader.retryReads(nowMicros);
     snapshotReceiver.runTimers(nowMicros);
     reconciler.runTimers(nowMicros);
+    verdictPoll.runTimers(nowMicros);
     pruner.removeArchivedPlans();
 
     digests.advanceThrough(appliedPosition);
@@ -277,6 +284,7 @@ public final class Partition {
   private void receiveChunk(int senderNode, PartitionMessage.SnapshotChunk chunk) {
     if (chunk.after() <= engine.getAppendPosition() && pruner.acceptSource(chunk.base())) {
       snapshotReceiver.applyChunk(senderNode, chunk);
+      verdictPoll.recordChunk(senderNode, chunk);
     }
   }
 

@@ -85,7 +85,8 @@ record RefreshedArchive(BackupFile file, RunningCluster cluster) implements Hist
       }
       if (position > archive.cluster.getAfter()) {
         throw new IOException(
-            "%s has plan %s, which this cluster lacks".formatted(archive.file, id));
+            "%s has plan %s, which this cluster lacks; if a restore lost it, keep this file and the later ones in another directory"
+                .formatted(archive.file, id));
       }
       return record;
     }

@@ -92,9 +92,11 @@ final class PlanSelector {
     }
     List<ListedPlan> plans = client.findPlans(owner, reference);
     if (plans.isEmpty()) {
+      boolean hasArchive = client.listRetainedHistory(null, 1).archivedThrough() != null;
       throw new RequestException(
           ErrorCode.NOT_FOUND,
-          "operator \"%s\" has no plan with reference \"%s\"".formatted(owner, reference));
+          "operator \"%s\" has no plan with reference \"%s\"%s"
+              .formatted(owner, reference, hasArchive ? ", unless it is in the archive" : ""));
     }
     return plans.stream().map(plan -> client.readPlan(plan.id())).toList();
   }

@@ -212,6 +212,20 @@ class ArchiveTest extends ArchiveFixture {
   }
 
   @Test
+  @Execution(ExecutionMode.SAME_THREAD)
+  void keepsFileWithPlansThatRestoreLostAndContinuesWithoutIt() throws Exception {
+    history.addPlan(66, createFlight("lost", 3, createWindow(60)));
+    Path file = archive.resolve("plans-0000000000000000.archive");
+    BackupFile.writeFile(file, history);
+
+    try (TestCluster _ = restoreCluster("source", "old", 1, 1)) {
+      assertThat(runArchive(1, 10)).contains("in another directory");
+      Files.move(file, directory.resolve("lost.archive"));
+      assertThat(runArchive(0, 10)).contains("Archived 6 plans");
+    }
+  }
+
+  @Test
   void ordersOnlyPlansThatNoArchivedPlanCanAffect() throws Exception {
     try (TestCluster source = restoreCluster("source", "old", 1, 1)) {
       runArchive(0, 50);

@@ -213,6 +213,7 @@ class EveryCommandTest {
             "amend --shift-s=60")) {
       runOnCluster(1, command + " " + archivedFlight.id(), "only in the archive");
     }
+    runOnCluster(1, "status --reference=before-changes", "unless it is in the archive");
     Reservation reservation = archivedFlight.plan().reservations().getFirst();
     String inquiry =
         "inquiry --cells=%x --start=%s"
@@ -284,7 +285,7 @@ class EveryCommandTest {
     runOnCluster(0, "operator suspend bolt", APPLIED);
     runOnCluster(0, "operator revoke-tokens bolt", APPLIED);
     runOnCluster(0, "operator quota bolt --request-rate=7", APPLIED);
-    Files.writeString(directory.resolve("issuers.json"), "{\"issuers\": []}");
+    Files.writeString(directory.resolve("issuers.json"), "[]");
     runOnCluster(0, "config token-issuers $/issuers.json", APPLIED);
     assertThat(runOnCluster(0, "config show", "bolt")).doesNotContain("suspended-operator");
     runOnCluster(0, "config history", "suspended-operator", "bolt");

@@ -1,7 +1,7 @@
 # A hand-made archive change could give an amendment a second verdict
 
 Reports: known 4
-Status: fixed
+Status: partly fixed
 
 A [review](protocol-review.md) had read it in the code. An amendment within what its target holds has no filing deadline. If a change kept the target and removed
 the excluded amendment, a resend would be decided again. `skyway archive` keeps such plans, but the node checked only those that were excluded for an inactive target.

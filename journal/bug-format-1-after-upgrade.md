@@ -10,10 +10,16 @@ records the log salts and the database id that it has when it becomes format 3, 
 `FormatFixtureTest.upgradedDirectoryRefusesFormat1FilesThatItDidNotHave` failed before the fix. A peer's store of format 1 is now refused too, until that peer has written a checkpoint. Files that
 were exchanged before the upgrade still cannot be told apart.
 
-**Replicas can disagree on one kind of version 1 plan. That stays open.** It needs `max_linked_corridors` above 24, a formula that takes 0.1.0 more than
-about two seconds, and a stop for the upgrade when some nodes have stored its verdict and others have not. The others then quarantine it at the search limit. It was reproduced on one node: 0.1.0
-admitted "exactly 10 of 20" on 14 sets of 40 corridors, and was killed before its checkpoint. After the upgrade the plan was quarantined (2 of 2 runs; with a checkpoint it stayed admitted).
+An independent tester (a model) of the operator's tools then emptied `identity.properties` (t-ops 2). The node wrote it again without those records, and refused its own log at every start.
+They now have a copy in `format-1-fingerprints`. `DataDirectoryTest.upgradesFormat1IdentityWithLocalizedDigits` failed before that.
 
-No rule in the engine can mend that. 0.1.0 stored the exact verdict for such a plan, and 0.2.0 stored a quarantine for the same bytes, so any choice contradicts one of them at replay.
-A search without a limit would also leave a plan that 0.1.0 never finished pending for ever. A fix needs a protocol in which all nodes, not only a majority, report a stored verdict before any
-quarantines the plan. It was not attempted. Letting every node decide the pending plans and write a checkpoint before the stop avoids the case.
+**Replicas disagreed on one kind of version 1 plan.** It needs `max_linked_corridors` above 24, and a formula that 0.1.0 solved but that exceeds the later search limit, such as
+"exactly 10 of 20" on 14 sets of 40 corridors. Of three nodes, one had stored its admission and two were killed before their checkpoints. After the upgrade those two quarantined it.
+
+No rule in the engine can mend that: 0.1.0 stored the exact verdict for such a plan, and 0.2.0 a quarantine for the same bytes. So in such a cluster, a partition with a version 1 plan in its log
+now decides nothing until it has copied what every peer has stored (`StoredVerdictPoll`). `rules/stored_verdict_changes_in_upgrade.py` failed before that and passes now.
+If a node is missing, the first start after the upgrade waits 30 s for it.
+
+**A verdict that no running node has stored can still become a quarantine.** That needs a kill of 0.1.0 within seconds of the verdict, or the absence of each node that stored it.
+The disks are then the same as those of a cluster whose search never finished. 0.1.0 had no limit on a search, so only a search without a limit would repeat every verdict. That would leave the
+unfinished plan pending for ever, and with it the listings and backups. A higher limit would only move the border, and would change 0.2.0's quarantines at replay. A stop with SIGTERM stores every reported verdict.

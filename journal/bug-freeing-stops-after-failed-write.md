@@ -10,3 +10,5 @@ An independent tester (a model) of the operator's tools filled the disk for a fe
 
 The tester also read two related faults in the code. Holes were punched by the store's latest range, which might not be durable yet; they now follow the durable one, which has no test.
 And nothing deleted the partial file of a killed `archive`; the next run does (`ArchiveTest`).
+
+After the restore of an older backup, `archive` still refuses a file with plans that the cluster has lost, because that file is their last copy. The message now says how to continue.

@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -134,8 +135,14 @@ public sealed interface Query<T> {
    * The verdict that a plan would get now. Nothing is saved.
    *
    * @param zones {@link Zones#listPlanZones}, or empty to ask every partition
+   * @param verifiedStarts see {@link Submission#verifiedStarts}. No partition gets them
    */
-  record DryRun(EncodedPlan plan, List<Integer> zones) implements Query<Verdict> {
+  record DryRun(EncodedPlan plan, List<Integer> zones, Map<PlanId, Long> verifiedStarts)
+      implements Query<Verdict> {
+    public DryRun(EncodedPlan plan, List<Integer> zones) {
+      this(plan, zones, Map.of());
+    }
+
     public DryRun(EncodedPlan plan) {
       this(plan, List.of());
     }

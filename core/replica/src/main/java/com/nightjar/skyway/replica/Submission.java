@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     acknowledgement without a verdict
  * @param authorizedVersion the version of the configuration that authorized the request, or {@link
  *     #ANY_VERSION}
+ * @param verifiedStarts for targets whose other parts were read, the earliest start of those in
+ *     nanoseconds, which overrides a stated {@code flight_start}
  */
 @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
 public record Submission(
@@ -45,7 +48,8 @@ public record Submission(
     boolean mayReplaceAnyPlan,
     long until,
     long authorizedVersion,
-    boolean mayReplaceConstraints) {
+    boolean mayReplaceConstraints,
+    Map<PlanId, Long> verifiedStarts) {
   /** The request needs no authorization. */
   public static final long ANY_VERSION = Long.MAX_VALUE;
 
@@ -71,19 +75,24 @@ public record Submission(
         mayReplaceAnyPlan,
         Long.MAX_VALUE,
         ANY_VERSION,
-        /* mayReplaceConstraints= */ true);
+        /* mayReplaceConstraints= */ true,
+        Map.of());
   }
 
   public Submission withUntil(long newUntil) {
-    return withLimits(newUntil, authorizedVersion, mayReplaceConstraints);
+    return withLimits(newUntil, authorizedVersion, mayReplaceConstraints, verifiedStarts);
   }
 
   public Submission withAuthorizedVersion(long version) {
-    return withLimits(until, version, mayReplaceConstraints);
+    return withLimits(until, version, mayReplaceConstraints, verifiedStarts);
   }
 
   public Submission withConstraintScope(boolean hasScope) {
-    return withLimits(until, authorizedVersion, hasScope);
+    return withLimits(until, authorizedVersion, hasScope, verifiedStarts);
+  }
+
+  public Submission withVerifiedStarts(Map<PlanId, Long> starts) {
+    return withLimits(until, authorizedVersion, mayReplaceConstraints, starts);
   }
 
   /** Replacing a plan needs the scope that filing it does. */
@@ -92,10 +101,12 @@ public record Submission(
     return !plan.constraints().isEmpty() && !plan.isContingency();
   }
 
-  private Submission withLimits(long newUntil, long version, boolean hasConstraintScope) {
+  private Submission withLimits(
+      long newUntil, long version, boolean hasConstraintScope, Map<PlanId, Long> starts) {
     return newUntil == until
             && version == authorizedVersion
             && hasConstraintScope == mayReplaceConstraints
+            && starts.equals(verifiedStarts)
         ? this
         : new Submission(
             encodedPlan,
@@ -111,7 +122,8 @@ public record Submission(
             mayReplaceAnyPlan,
             newUntil,
             version,
-            hasConstraintScope);
+            hasConstraintScope,
+            starts);
   }
 
   /**
@@ -129,6 +141,6 @@ public record Submission(
       return null;
     }
     return create(plan, encodedPlan, airspace, session, waitMillis, mayReplaceAnyPlan)
-        .withLimits(until, authorizedVersion, mayReplaceConstraints);
+        .withLimits(until, authorizedVersion, mayReplaceConstraints, verifiedStarts);
   }
 }

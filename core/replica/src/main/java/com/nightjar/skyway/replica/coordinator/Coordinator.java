@@ -126,7 +126,7 @@ public final class Coordinator implements PartitionService {
     Runnable runQuery =
         () -> queryRouter.runQuery(request.query(), request.bound(), request.handler());
     if (request.query() instanceof Query.DryRun dryRun) {
-      checker.checkDryRun(dryRun.plan(), request.bound().position(), runQuery, request.handler());
+      checker.checkDryRun(dryRun, request.bound().position(), runQuery, request.handler());
     } else {
       runQuery.run();
     }

@@ -19,6 +19,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
@@ -176,11 +177,15 @@ final class SubmissionChecker {
   }
 
   /** Runs {@code onValid} if the plan is saved, or could be filed now. */
-  void checkDryRun(EncodedPlan plan, long session, Runnable onValid, ResponseHandler<?> handler) {
+  void checkDryRun(
+      Query.DryRun dryRun, long session, Runnable onValid, ResponseHandler<?> handler) {
+    EncodedPlan plan = dryRun.plan();
     resources
         .guard()
         .runComputation(
-            () -> Submission.create(plan.decodePlan(), plan, airspace, session, 0, true),
+            () ->
+                Submission.create(plan.decodePlan(), plan, airspace, session, 0, true)
+                    .withVerifiedStarts(dryRun.verifiedStarts()),
             submission -> checkDeadline(submission, onValid, handler),
             handler);
   }
@@ -320,7 +325,10 @@ final class SubmissionChecker {
           FlightStarts starts = new FlightStarts(getNowNanos());
           flights.forEach(flight ->
               starts.addFlight(
-                  flight.getId(), flight.plan().decodePlan(), flight.getFiledMicros()));
+                  flight.getId(),
+                  flight.plan().decodePlan(),
+                  flight.getFiledMicros(),
+                  submission.verifiedStarts().get(flight.getId())));
           return starts;
         },
         starts -> startFinder.readTargets(starts, () -> onResult.accept(starts), errorHandler),

@@ -25,6 +25,7 @@ import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.server.admission.AdmissionGate;
 import com.nightjar.skyway.server.admission.RequestCost;
@@ -171,8 +172,8 @@ public final class PlanService {
     CompletableFuture<?> check = startCheck(context, plan, encoded.id());
     CompletableFuture<Acknowledgement> acknowledgement =
         check == null
-            ? replica.submitPlan(submission, context.executor())
-            : check.thenCompose(_ -> replica.submitPlan(submission, context.executor()));
+            ? sendSubmission(context, submission)
+            : check.thenCompose(_ -> sendSubmission(context, submission));
     return acknowledgement.thenCompose(result -> {
       SubmitAnswer answer = createAnswer(caller, result);
       if (answer.status() != PlanStatus.PENDING) {
@@ -218,7 +219,7 @@ public final class PlanService {
     EncodedPlan encodedPlan = encodePermittedPlan(context.caller().withDryRunScopes(), plan);
 
     return authorizeTargets(context, plan)
-        .thenCompose(targets -> replica.runQuery(context, createDryRun(plan, encodedPlan, targets)))
+        .thenCompose(targets -> sendDryRun(context, plan, createDryRun(plan, encodedPlan, targets)))
         .thenCompose(result ->
             disclosure
                 .redactVerdict(context, result.value(), result.through())
@@ -300,6 +301,33 @@ public final class PlanService {
                 new StatusAnswer.Bucket(
                     bucket.bucket(TimeUnit.MILLISECONDS), (long) bucket.count()))
             .toList());
+  }
+
+  private CompletableFuture<Acknowledgement> sendSubmission(
+      RequestContext context, Submission submission) {
+    return submission.options().sparesStarted()
+        ? verifyStarts(context, submission.options(), submission.replaces())
+            .thenCompose(starts ->
+                flushAfter(
+                    replica.submitPlan(submission.withVerifiedStarts(starts), context.executor())))
+        : replica.submitPlan(submission, context.executor());
+  }
+
+  private CompletableFuture<ReadResult<Verdict>> sendDryRun(
+      RequestContext context, Plan plan, Query.DryRun dryRun) {
+    return plan.options().sparesStarted()
+        ? verifyStarts(context, plan.options(), plan.replaces())
+            .thenCompose(starts ->
+                flushAfter(
+                    replica.runQuery(
+                        context, new Query.DryRun(dryRun.plan(), dryRun.zones(), starts))))
+        : replica.runQuery(context, dryRun);
+  }
+
+  private CompletableFuture<Map<PlanId, Long>> verifyStarts(
+      RequestContext context, Plan.Options options, List<PlanId> targets) {
+    return new FlightStartVerifier(replica, context, airspace.get())
+        .verifyStarts(targets.stream().filter(options::sparesTarget).toList());
   }
 
   /** Starts the checks that need a read, or returns null if the plan needs none. */

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
@@ -441,5 +442,45 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
 
     assertThat(result.exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
     assertThat(authority.readPlan(obstacleId).active()).isTrue();
+  }
+
+  @Test
+  void nodeSparesUnlinkedPartsOfStartedFlight() {
+    List<PlanId> ids =
+        createUnlinkedParts(54, -60).stream().map(part -> clients.submitPlan(part).id()).toList();
+
+    ids.forEach(this::assertWithdrawalRefused);
+    assertWithdrawalRefused(delayFlight(ids.getLast()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statedStartWithoutEarlierPartDoesNotSpareFlight(boolean isPreempted) throws IOException {
+    Plan flight =
+        shortenPart(createParts(isPreempted ? 55 : 56, 86_400, 1, false).getFirst())
+            .withAnnotations(PlanAnnotations.NONE.withFlightStart(0L));
+    clients.submitPlan(flight);
+
+    if (isPreempted) {
+      cluster.runAs(
+          "authority", "submit", "--preempt", cluster.writePlans(createObstacle(flight, true)));
+    } else {
+      cluster.runAs("authority", "operator", "plans", flight.operator(), "--withdraw");
+    }
+
+    assertThat(clients.listActiveIds(flight)).isEmpty();
+  }
+
+  @Test
+  void nodeSparesLaterPartOfFlightThatTookOffEarly() throws IOException {
+    List<Plan> parts = createParts(61, 600, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+
+    clients.submitPlan(
+        authority
+            .prepareAmendments(authority.computePlanId(parts.getFirst()))
+            .shiftFlight("early", Duration.ofMinutes(-11)));
+
+    assertWithdrawalRefused(authority.computePlanId(parts.getLast()));
   }
 }

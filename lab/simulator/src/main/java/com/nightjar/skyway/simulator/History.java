@@ -108,8 +108,15 @@ final class History {
     Submission submission =
         Submission.create(
             plan, PlanCodec.encodePlan(plan, airspace), airspace, session, waitMillis, true);
+    return sendSubmission(node, submission, onAnswer);
+  }
+
+  Exchange<Submission, Acknowledgement> sendSubmission(
+      SimulatedNode node,
+      Submission submission,
+      Consumer<Exchange<Submission, Acknowledgement>> onAnswer) {
     Exchange<Submission, Acknowledgement> exchange =
-        new Exchange<>(submission, session, cluster, onAnswer);
+        new Exchange<>(submission, submission.session(), cluster, onAnswer);
     submissions.add(exchange);
     cluster.addSentPlan(submission.encodedPlan().id());
     sendRequest(node, service -> service.submitPlan(submission, exchange), exchange);

@@ -74,7 +74,7 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
   }
 
   /** Returns the flight from its first slot with a triple that no target holds, if there is one. */
-  private static @Nullable Window findNewFlightWindow(
+  public static @Nullable Window findNewFlightWindow(
       Plan plan, List<Plan> targets, Airspace airspace) {
     Window window = plan.findFlightWindow();
     if (window == null) {

@@ -11,6 +11,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,20 @@ final class AuthorizationInterceptor implements ServerInterceptor {
   private static final Context.Key<String> CONTEXT_KEY = Context.key("authorization");
 
   private static final Context.Key<BufferBudget.Lease> LEASE_KEY = Context.key("answer-lease");
+
+  private static final Context.Key<Boolean> PERMITS_SUSPENDED_KEY =
+      Context.key("permits-suspended");
+
+  /** The calls that a suspended operator needs to bring a flight in the air to its end. */
+  private static final Set<String> AIRBORNE_METHODS =
+      Set.of(
+          "SubmitPlan",
+          "SubmitPlans",
+          "CheckPlan",
+          "SubmitFlight",
+          "GetPlan",
+          "FindPlans",
+          "ListActivePlans");
 
   /** The estimated size of the library's objects for one call. */
   private static final int CALL_BYTES = 3 << 10;
@@ -45,6 +60,11 @@ final class AuthorizationInterceptor implements ServerInterceptor {
     return CONTEXT_KEY.get();
   }
 
+  /** Returns whether a suspended operator may make the call whose service method is running. */
+  static boolean permitsSuspended() {
+    return Objects.requireNonNull(PERMITS_SUSPENDED_KEY.get());
+  }
+
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
@@ -57,12 +77,15 @@ final class AuthorizationInterceptor implements ServerInterceptor {
     GuardedCall<Q, R> guarded =
         new GuardedCall<>(call, services, connection, estimateBytes(headers));
     InboundTracer.setListener(guarded::recordInput);
+    boolean permitsSuspended =
+        AIRBORNE_METHODS.contains(call.getMethodDescriptor().getBareMethodName());
     guarded.startAuthentication(
-        services.refusals().authenticateCaller(authorization, Positions.ORIGIN));
+        services.refusals().authenticateCaller(authorization, Positions.ORIGIN, permitsSuspended));
     return guarded.guardListener(
         Contexts.interceptCall(
             Context.current()
-                .withValues(CONTEXT_KEY, authorization, LEASE_KEY, guarded.getAnswerLease()),
+                .withValues(CONTEXT_KEY, authorization, LEASE_KEY, guarded.getAnswerLease())
+                .withValue(PERMITS_SUSPENDED_KEY, permitsSuspended),
             guarded,
             headers,
             next));

@@ -18,6 +18,7 @@ final class CallStarter {
   private final ApiServices services;
   private final EventExecutor executor;
   private final @Nullable String authorization = AuthorizationInterceptor.getAuthorization();
+  private final boolean permitsSuspended = AuthorizationInterceptor.permitsSuspended();
   private final BufferBudget.@Nullable Lease answerLease =
       AuthorizationInterceptor.getAnswerLease();
 
@@ -32,7 +33,9 @@ final class CallStarter {
   }
 
   CompletableFuture<Caller> authenticateCaller() {
-    return services.refusals().authenticateCaller(authorization, Positions.ORIGIN);
+    return services
+        .refusals()
+        .authenticateCaller(authorization, Positions.ORIGIN, permitsSuspended);
   }
 
   /**

@@ -74,7 +74,10 @@ final class Router {
     try {
       return services
           .refusals()
-          .authenticateCaller(head.getHeader(HttpHeaderNames.AUTHORIZATION), parseSession(head));
+          .authenticateCaller(
+              head.getHeader(HttpHeaderNames.AUTHORIZATION),
+              parseSession(head),
+              findTarget(head) instanceof Target target && target.permitsSuspended());
     } catch (RequestException exception) {
       return CompletableFuture.failedFuture(exception);
     }

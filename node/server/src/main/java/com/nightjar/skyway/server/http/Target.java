@@ -21,4 +21,23 @@ record Target(String text, Route route, String path, Map<String, List<String>> p
       }
     });
   }
+
+  /**
+   * Returns whether a suspended operator needs the call to bring a flight in the air to its end.
+   */
+  boolean permitsSuspended() {
+    return switch (route) {
+      case SUBMIT_PLAN,
+          CHECK_PLAN,
+          SUBMIT_FLIGHT,
+          GET_PLAN,
+          LIST_ACTIVE_PLANS,
+          GET_AIRSPACE,
+          GET_CLUSTER,
+          GET_RECOVERY ->
+          true;
+      case LIST_PLANS -> parameters.containsKey("reference");
+      default -> false;
+    };
+  }
 }

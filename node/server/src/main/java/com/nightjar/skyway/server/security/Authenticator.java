@@ -5,8 +5,10 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -28,8 +30,11 @@ public final class Authenticator {
   private static final CompletableFuture<Caller> UNRESTRICTED =
       CompletableFuture.completedFuture(Caller.UNRESTRICTED);
 
+  /** {@code suspended} is what remains of {@code regular} during a suspension. */
+  private record VerifiedCaller(Caller regular, Caller suspended, TokenGrant grant) {}
+
   private record Verification(
-      TokenVerifier verifier, CompletableFuture<Caller> caller, long startNanos) {}
+      TokenVerifier verifier, CompletableFuture<VerifiedCaller> caller, long startNanos) {}
 
   private final @Nullable ApiSecurity security;
   private final Supplier<Configuration> getConfiguration;
@@ -50,8 +55,12 @@ public final class Authenticator {
     this.verificationExecutor = verificationExecutor;
   }
 
-  /** Returns the caller, or a future that fails with {@link RequestException}. */
-  public CompletableFuture<Caller> authenticateCaller(@Nullable String header) {
+  /**
+   * Returns the caller, or a future that fails with {@link RequestException}. {@code
+   * permitsSuspended} is for the calls that a flight in the air needs.
+   */
+  public CompletableFuture<Caller> authenticateCaller(
+      @Nullable String header, boolean permitsSuspended) {
     if (security == null) {
       return UNRESTRICTED;
     }
@@ -72,7 +81,13 @@ public final class Authenticator {
     }
     return verification
         .caller()
-        .thenApply(caller -> {
+        .thenApply(verified -> {
+          Caller caller =
+              permitsSuspended
+                      && verified.grant().isSuspended()
+                      && verified.regular().mayManageFlights()
+                  ? verified.suspended()
+                  : verified.regular();
           caller.accessCheck().run();
           return caller;
         });
@@ -107,13 +122,22 @@ public final class Authenticator {
                   Objects.requireNonNull(security),
                   getConfiguration,
                   verificationExecutor);
-          verification
-              .caller()
-              .complete(
-                  caller.withAccessCheck(() -> {
-                    caller.requireUnexpired(getTime());
-                    grant.requireAccess(System.nanoTime());
-                  }));
+          Runnable tokenCheck =
+              () -> {
+                caller.requireUnexpired(getTime());
+                grant.requireAccess(System.nanoTime());
+              };
+          Caller regular =
+              caller.withAccessCheck(() -> {
+                tokenCheck.run();
+                grant.requireNotSuspended();
+              });
+          Set<Scope> flightScopes = EnumSet.of(Scope.PLANS, Scope.EMERGENCY, Scope.CONSTRAINTS);
+          flightScopes.retainAll(caller.scopes());
+          Caller suspended =
+              new Caller(
+                  caller.operator(), flightScopes, caller.expiry(), caller.issueTime(), tokenCheck);
+          verification.caller().complete(new VerifiedCaller(regular, suspended, grant));
         } catch (RuntimeException exception) {
           failVerification.accept(exception);
         }

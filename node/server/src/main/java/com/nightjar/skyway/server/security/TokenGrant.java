@@ -38,7 +38,7 @@ final class TokenGrant {
     this.verificationExecutor = verificationExecutor;
   }
 
-  /** Raises {@link RequestException} once the token, its key or its operator is not accepted. */
+  /** Raises {@link RequestException} once the token or its key is not accepted. */
   void requireAccess(long nowNanos) {
     Configuration configuration = getConfiguration.get();
     OperatorSettings settings = configuration.findOperatorSettings(operator);
@@ -50,7 +50,6 @@ final class TokenGrant {
             "the token is revoked, expected one whose claim iat is %s or later, and not ahead of the cluster's time"
                 .formatted(revocationTime));
       }
-      settings.requireNotSuspended();
     }
     TokenVerifier latestVerifier = security.getVerifier(configuration);
     if (!latestVerifier.equals(verifier) && !latestVerifier.mayFetchKeys(token)) {
@@ -65,6 +64,19 @@ final class TokenGrant {
     RequestException error = rejection;
     if (error != null) {
       throw error;
+    }
+  }
+
+  boolean isSuspended() {
+    return getConfiguration.get().findOperatorSettings(operator)
+            instanceof OperatorSettings settings
+        && settings.suspended();
+  }
+
+  void requireNotSuspended() {
+    if (getConfiguration.get().findOperatorSettings(operator)
+        instanceof OperatorSettings settings) {
+      settings.requireNotSuspended();
     }
   }
 

@@ -142,12 +142,22 @@ public final class ConfigurationService {
         });
   }
 
-  /** Refuses a suspended operator's plan, also in an insecure cluster, and an unusable change. */
+  boolean isSuspended(String operator) {
+    return replica.getConfiguration().findOperatorSettings(operator)
+            instanceof OperatorSettings settings
+        && settings.suspended();
+  }
+
+  /**
+   * Refuses an unusable change, and also in an insecure cluster a suspended operator's plan that
+   * names no flight.
+   */
   void authorizeFiling(Caller caller, Plan plan) {
     if (plan.options().change() != null) {
       authorizeChange(caller, plan.options().change());
     } else if (replica.getConfiguration().findOperatorSettings(plan.operator())
-        instanceof OperatorSettings settings) {
+            instanceof OperatorSettings settings
+        && !SuspensionCheck.namesFlight(plan)) {
       settings.requireNotSuspended();
     }
   }

@@ -218,7 +218,12 @@ public final class PlanService {
   private CompletableFuture<CheckAnswer> checkResolvedPlan(RequestContext context, Plan plan) {
     EncodedPlan encodedPlan = encodePermittedPlan(context.caller().withDryRunScopes(), plan);
 
-    return authorizeTargets(context, plan)
+    CompletableFuture<?> check =
+        needsSuspensionCheck(plan)
+            ? new SuspensionCheck(replica, context, airspace.get(), plan).checkPlan()
+            : CompletableFuture.allOf();
+    return check
+        .thenCompose(_ -> authorizeTargets(context, plan))
         .thenCompose(targets -> sendDryRun(context, plan, createDryRun(plan, encodedPlan, targets)))
         .thenCompose(result ->
             disclosure
@@ -336,6 +341,11 @@ public final class PlanService {
         instanceof ConfigurationChange(long baseVersion, RetentionEdit edit)) {
       return retention.checkEdit(context, baseVersion, edit);
     }
+    if (needsSuspensionCheck(plan)) {
+      return new SuspensionCheck(replica, context, airspace.get(), plan)
+          .checkPlan()
+          .thenCompose(_ -> authorizeTargets(context, plan));
+    }
     if (context.caller().mayManageFlights() || context.caller().isAuthority()) {
       return null;
     }
@@ -349,6 +359,10 @@ public final class PlanService {
                 decided.isEmpty()
                     ? authorizeTargets(context, plan)
                     : CompletableFuture.completedFuture(List.<EncodedPlan>of()));
+  }
+
+  private boolean needsSuspensionCheck(Plan plan) {
+    return SuspensionCheck.namesFlight(plan) && configurations.isSuspended(plan.operator());
   }
 
   private EncodedPlan encodePermittedPlan(Caller caller, Plan plan) {

@@ -67,10 +67,11 @@ public final class RefusalGuard {
   }
 
   /** Returns the caller of {@code header}. Only the current configuration refuses a token. */
-  public CompletableFuture<Caller> authenticateCaller(@Nullable String header, long session) {
+  public CompletableFuture<Caller> authenticateCaller(
+      @Nullable String header, long session, boolean permitsSuspended) {
     long version = replica.getConfiguration().getVersion();
     return authenticator
-        .authenticateCaller(header)
+        .authenticateCaller(header, permitsSuspended)
         .exceptionallyCompose(failure ->
             confirmRefusal(
                 failure,
@@ -79,7 +80,7 @@ public final class RefusalGuard {
                 refusal ->
                     replica.getConfiguration().getVersion() == version
                         ? CompletableFuture.failedFuture(refusal)
-                        : authenticator.authenticateCaller(header)));
+                        : authenticator.authenticateCaller(header, permitsSuspended)));
   }
 
   /** Runs {@code operation}, and confirms its refusal. Every failure is in the future. */

@@ -58,7 +58,7 @@ final class FinalRefusalTest {
     server.getReplica().loseMajority();
 
     acme.sendPost("/v1/plans", FLIGHT).assertError(503, "suspended");
-    acme.sendGet("/v1/cluster").assertError(503, "suspended");
+    acme.sendGet("/v1/status").assertError(503, "suspended");
   }
 
   @Test

@@ -1,0 +1,118 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FilingDeadline;
+import com.nightjar.skyway.model.FreezeExit;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Checks a suspended operator's plan. It may concern only flights that have started, and add
+ * airspace only for an exit.
+ */
+final class SuspensionCheck {
+  private final ReplicaCalls replica;
+  private final RequestContext context;
+  private final Airspace airspace;
+  private final Plan plan;
+
+  SuspensionCheck(ReplicaCalls replica, RequestContext context, Airspace airspace, Plan plan) {
+    this.replica = replica;
+    this.context = context;
+    this.airspace = airspace;
+    this.plan = plan;
+  }
+
+  static boolean namesFlight(Plan plan) {
+    return plan.isContingency() || !plan.replaces().isEmpty();
+  }
+
+  CompletableFuture<?> checkPlan() {
+    List<PlanId> ids =
+        Stream.concat(plan.replaces().stream(), Stream.ofNullable(plan.options().contingencyFor()))
+            .distinct()
+            .toList();
+    return replica
+        .readDecidedPlans(context, ids, context.withConsistency(Consistency.LATEST).getBound())
+        .thenCompose(planById -> {
+          requirePermitted(planById.size() == ids.size());
+          requirePermitted(
+              addsOnlyExit(
+                  planById.values().stream().map(named -> named.plan().decodePlan()).toList()));
+          return Futures.visitAll(
+              planById.values().stream()
+                  .filter(named -> !named.plan().decodePlan().isContingency())
+                  .iterator(),
+              this::hasStarted);
+        })
+        .thenAccept(this::requirePermitted);
+  }
+
+  private boolean addsOnlyExit(List<Plan> targets) {
+    List<Reservation> reservations = plan.reservations();
+    if (plan.options().exit() instanceof FreezeExit exit) {
+      Window window = airspace.alignWindow(exit.getWindow());
+      reservations =
+          Stream.of(new Window(0, window.startNanos()), Window.createOpenEnded(window.endNanos()))
+              .flatMap(
+                  outside -> Amendments.clipReservations(plan.reservations(), outside).stream())
+              .toList();
+    }
+    return targets.stream().allMatch(target -> target.operator().equals(plan.operator()))
+        && (plan.isContingency()
+            || plan.constraints().stream().allMatch(constraint -> isRepeated(constraint, targets)))
+        && FilingDeadline.findNewFlightWindow(
+                plan.withEffects(reservations, List.of(), List.of()), targets, airspace)
+            == null;
+  }
+
+  private static boolean isRepeated(Constraint constraint, List<Plan> targets) {
+    return targets.stream()
+        .anyMatch(target ->
+            Amendments.clipConstraints(target.constraints(), constraint.window().startNanos())
+                .contains(constraint));
+  }
+
+  private CompletableFuture<Boolean> hasStarted(DecidedPlan flight) {
+    SplitFlightFinder finder = new SplitFlightFinder(replica, context, airspace, plan.operator());
+    return finder
+        .readLineage(flight)
+        .thenCompose(lineage ->
+            hasStartedVersion(lineage.versions())
+                ? CompletableFuture.completedFuture(true)
+                : new FlightStartVerifier(replica, context, airspace)
+                    .verifyStarts(List.of(flight.getId()))
+                    .thenApply(starts ->
+                        starts.getOrDefault(flight.getId(), Long.MAX_VALUE)
+                            <= replica.getTimeNanos()));
+  }
+
+  /** A flight that was postponed on the ground counts too, once its earlier start has passed. */
+  private boolean hasStartedVersion(List<DecidedPlan> versions) {
+    return versions.stream()
+        .anyMatch(version ->
+            Objects.requireNonNull(version.plan().decodePlan().findFlightWindow()).startNanos()
+                <= replica.getTimeNanos());
+  }
+
+  private void requirePermitted(boolean isPermitted) {
+    if (!isPermitted) {
+      throw new RequestException(
+          ErrorCode.FORBIDDEN,
+          "operator \"%s\" is suspended; it can only shorten a flight that has started, or file its exit or contingency"
+              .formatted(plan.operator()));
+    }
+  }
+}

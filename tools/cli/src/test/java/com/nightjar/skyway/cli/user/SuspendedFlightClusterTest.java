@@ -1,0 +1,90 @@
+package com.nightjar.skyway.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.FreezeExit;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.grpc.PlanEncoder;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A suspended operator can bring a flight in the air to its end, and do nothing else. */
+class SuspendedFlightClusterTest extends AbstractSplitFlightTest {
+  @Test
+  void landsSplitFlightEarlyAndDeclaresOverstay() throws IOException {
+    List<Plan> parts = createParts(20, -60, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    String operator = suspendOperator(parts.getFirst());
+
+    CommandResult release =
+        cluster.runAs(
+            operator,
+            "amend",
+            authority.computePlanId(parts.getFirst()).toString(),
+            "--release-after=+5m");
+    CommandResult declaration =
+        cluster.runAs(operator, "declare", "--reference=survey", "--at=20,-100");
+    CommandResult cancellation =
+        cluster.runAs(operator, "cancel", "--reference=survey (contingency)");
+
+    assertThat(List.of(release, declaration, cancellation))
+        .allMatch(result -> result.exitCode() == 0);
+  }
+
+  @Test
+  void addsAirspaceOnlyWithinExit() throws Exception {
+    Plan part = createParts(21, -60, 1, false).getFirst();
+    Reservation area = part.reservations().getFirst();
+    long cell = area.cells().getCell(0);
+    Plan flight =
+        part.withEffects(
+            List.of(new Reservation(CellSet.of(cell), 1, area.window())), List.of(), List.of());
+    PlanId id = clients.submitPlan(flight).id();
+    PlanId laterId =
+        clients.submitPlan(shortenPart(createParts(21, 7200, 1, false).getFirst())).id();
+    SkywayClient client = clients.getClient(suspendOperator(flight));
+    Amendments amendments = client.prepareAmendments(id);
+    long nowSeconds = client.readServiceTime().getEpochSecond();
+    FreezeExit exit = new FreezeExit(cell, 0, nowSeconds * Window.NANOS_PER_SECOND);
+    List<Reservation> shortRoute =
+        List.of(new Reservation(area.cells(), 1, Window.ofSeconds(nowSeconds, nowSeconds + 300)));
+    List<Reservation> longRoute =
+        List.of(new Reservation(area.cells(), 1, Window.ofSeconds(nowSeconds, nowSeconds + 900)));
+
+    assertThat(
+            List.of(
+                flight.withReference("new"),
+                amendments.shiftFlight("delay", Duration.ofMinutes(5)),
+                amendments.replaceReservations("diversion", shortRoute),
+                amendments.leaveFreeze("long exit", exit, longRoute),
+                CancelCommand.createCancellation(flight.operator(), "unstarted", List.of(laterId))))
+        .allSatisfy(plan ->
+            assertThatThrownBy(() -> client.submitPlan(plan)).hasMessageContaining("is suspended"));
+    assertThatThrownBy(() -> client.confirmClearance(id)).hasMessageContaining("is suspended");
+    try (GrpcTestClient grpc =
+        new GrpcTestClient(cluster, 1, cluster.signToken(flight.operator()))) {
+      grpc.stub.submitPlan(
+          SkywayProto.SubmitRequest.newBuilder()
+              .setPlan(PlanEncoder.encodePlan(amendments.leaveFreeze("exit", exit, shortRoute)))
+              .build());
+    }
+    assertThat(authority.readPlan(id).current()).isNotNull();
+  }
+
+  private String suspendOperator(Plan flight) throws IOException {
+    assertThat(cluster.runAs("authority", "operator", "suspend", flight.operator()).exitCode())
+        .isZero();
+    return flight.operator();
+  }
+}

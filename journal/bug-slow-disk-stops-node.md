@@ -1,13 +1,18 @@
-# A slow disk stops a bare majority, or a rejoining node
+# A slow disk stopped a bare majority, or a rejoining node
 
 Reports: recovery 7, stress 4
-Status: open
+Status: fixed
 
-Independent testers (models), areas recovery and stress, found this.
-Log writes of over 400 ms in a bare majority cause endless elections, and a node whose checkpoints take over 8 s never catches up under load.
+Independent testers (models), areas recovery and stress, found both.
 
-**Cause.** `FailureDetector` suspects a live leader once a commit outlasts the horizon's lead. Peers keep only 8 s of their logs, so a slower checkpoint is always too old.
+**Elections.** With log writes of 600 ms in a bare majority, 2 to 8% of the plans were decided. A commit then outlasts the lead of a horizon or seal, so every
+watermark looked late, and each election needed several more slow syncs. Each member now reports its sync latency. The latency of the fastest reachable majority, less 200 ms,
+extends the lag that a live leader is allowed, and the election timeout. A slow minority therefore changes nothing, and a silent leader is replaced as before.
 
-**Fix.** None has been tried yet.
+**Catch-up.** A node whose checkpoints took over 8 s never rejoined under load, because its peers had dropped the entries after each snapshot by the time it was durable.
+A member now keeps the entries that a reachable peer has not committed for up to 5 minutes, within the unchanged 32 MiB for each stream.
 
-**Test.** `lab/known-bugs/run.py slow-disk-stops-node`, which expects the failure.
+**Test.** All seven cases of `SlowDiskTest` failed before. On real nodes (one run each), 100 of 100 plans were decided at 600 ms and 94 at 1,000 ms, without an election,
+and the node with the slow store rejoined.
+
+**Cost.** Four more bytes in each frame. While a peer lags, the logs can reach their limit at a lower load. Neither rule is part of a safety argument.

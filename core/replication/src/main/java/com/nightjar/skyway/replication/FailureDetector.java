@@ -141,7 +141,10 @@ final class FailureDetector {
       return true;
     }
     long now = clock.getNowMicros();
-    if (getWatermarkLagMicros(stream, link) <= health.getAllowedLagMicros(leader)) {
+    // Slow disks delay every leader's horizons, so an election would not help.
+    long syncAllowanceMicros = health.isLive(leader) ? 2 * health.getExcessSyncMicros() : 0;
+    if (getWatermarkLagMicros(stream, link)
+        <= health.getAllowedLagMicros(leader) + syncAllowanceMicros) {
       return false;
     }
     boolean isElectionRunning =
@@ -156,7 +159,8 @@ final class FailureDetector {
         Ballots.getRound(stream.getPromisedBallot())
             - Ballots.getRound(stream.getCommittedBallot())
             - 1;
-    return (MIN_ELECTION_TIMEOUT_MICROS + 4 * health.getQuorumRoundTripMicros())
+    return (MIN_ELECTION_TIMEOUT_MICROS
+            + 4 * (health.getQuorumRoundTripMicros() + health.getExcessSyncMicros()))
         << Math.clamp(failedRoundCount, 0, MAX_BACKOFF_SHIFT);
   }
 }

@@ -77,7 +77,8 @@ final class FrameFactory {
                 pacer.getRequestedFrameIntervalMicros(link.peer),
                 health.getQuorumRoundTripMicros(),
                 leads.getRequestedLeadMicros(link.peer),
-                appends.getAppendLeadMicros()),
+                appends.getAppendLeadMicros(),
+                member.syncLatencyMicros),
             shared.recovery(),
             shared.streams());
     return new Frame(

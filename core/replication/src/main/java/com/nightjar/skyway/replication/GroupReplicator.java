@@ -58,7 +58,7 @@ final class GroupReplicator implements Replicator {
     votes = new VoteCounter(member, peers);
     replay = new LogReplay(member, streams);
     writer = new LogWriter(environment, member, clock, pacer, streams);
-    retention = new LogRetention(member, clock, streams, writer);
+    retention = new LogRetention(member, clock, peers, streams, writer);
     recovery = new Recovery(member, clock, peers, streams, events, config);
     epochGuard = new EpochGuard(member, streams);
     suspensions = new Suspensions(member, clock, peers, health);
@@ -197,6 +197,7 @@ final class GroupReplicator implements Replicator {
       pacer.refreshSlack();
       refreshPollIntervals();
     }
+    writer.refreshSyncLatency();
     health.refreshHealth();
     recovery.advanceRecovery();
     proxies.acquireProxies();

@@ -10,15 +10,17 @@ package com.nightjar.skyway.replication;
  * @param requestedLeadMicros the watermark lead that the sender requests of the recipient
  * @param appendLeadMicros how far ahead of its clock the sender would stamp an entry, or {@link
  *     #NO_APPEND}
+ * @param syncLatencyMicros see {@link MemberState#syncLatencyMicros}
  */
 record LinkReport(
     long voteDelayMicros,
     long frameIntervalMicros,
     long quorumRoundTripMicros,
     long requestedLeadMicros,
-    long appendLeadMicros) {
+    long appendLeadMicros,
+    long syncLatencyMicros) {
   /** The append lead of a member that cannot append. It is also the highest value of any field. */
   static final long NO_APPEND = Integer.MAX_VALUE;
 
-  static final LinkReport EMPTY = new LinkReport(0, 0, 0, 0, NO_APPEND);
+  static final LinkReport EMPTY = new LinkReport(0, 0, 0, 0, NO_APPEND, 0);
 }

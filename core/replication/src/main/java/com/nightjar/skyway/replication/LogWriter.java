@@ -21,6 +21,7 @@ final class LogWriter {
   private static final class PendingRecord {
     final List<StreamChange> changes = new ArrayList<>(2);
     long sequence;
+    long appendedAtMicros;
     int byteCount;
     long @Nullable [] incarnations;
     boolean isWitness;
@@ -57,6 +58,7 @@ final class LogWriter {
   private PendingRecord openRecord = new PendingRecord();
   private long lastSequence = Long.MIN_VALUE;
   private long unsyncedBytes;
+  private long lastSyncLatencyMicros;
   private long syncDeadlineMicros = Long.MAX_VALUE;
 
   LogWriter(
@@ -135,7 +137,19 @@ final class LogWriter {
     return slackMicros < 0 ? SyncRequest.URGENT : SyncRequest.BACKGROUND;
   }
 
+  void refreshSyncLatency() {
+    member.syncLatencyMicros = Math.max(lastSyncLatencyMicros, getUnsyncedAgeMicros());
+  }
+
+  private long getUnsyncedAgeMicros() {
+    PendingRecord oldest = pendingRecords.peek();
+    return oldest == null ? 0 : clock.getNowMicros() - oldest.appendedAtMicros;
+  }
+
   void handleSynced(long sequence, VoteConsumer votes) {
+    if (!pendingRecords.isEmpty() && pendingRecords.element().sequence <= sequence) {
+      lastSyncLatencyMicros = getUnsyncedAgeMicros();
+    }
     while (!pendingRecords.isEmpty() && pendingRecords.element().sequence <= sequence) {
       PendingRecord record = pendingRecords.remove();
       unsyncedBytes -= record.byteCount;
@@ -259,6 +273,7 @@ final class LogWriter {
     lastSequence = environment.appendRecord(output.flip());
     output.clear();
     record.sequence = lastSequence;
+    record.appendedAtMicros = clock.getNowMicros();
     unsyncedBytes += record.byteCount;
     pendingRecords.add(record);
   }

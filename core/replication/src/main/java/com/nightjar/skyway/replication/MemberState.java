@@ -87,6 +87,9 @@ final class MemberState {
   /** How far ahead of the clock this member closes its own stream. See {@link WatermarkLead}. */
   long watermarkLeadMicros;
 
+  /** The longest that a record of the last or the present log sync has waited. */
+  long syncLatencyMicros;
+
   boolean isVoting;
   boolean isLeaving;
 

@@ -7,6 +7,9 @@ final class PeerHealth {
   /** A one-way delay up to this is accepted from any peer; a longer one only if it is typical. */
   private static final long ACCEPTED_DELAY_MICROS = 100_000;
 
+  /** A sync latency up to this fits in the leads of horizons and seals. */
+  private static final long ACCEPTED_SYNC_MICROS = 200_000;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -16,6 +19,7 @@ final class PeerHealth {
   private int silentMask;
   private long quorumRoundTripMicros;
   private long maxDelayMicros;
+  private long excessSyncMicros;
   private long commonLatenessMicros;
   private long majorityUntilMicros = Timing.DISTANT_PAST_MICROS;
 
@@ -29,6 +33,7 @@ final class PeerHealth {
   void refreshHealth() {
     long now = clock.getNowMicros();
     updateQuorumRoundTrip(now);
+    updateExcessSync(now);
     silentMask = 0;
     lowLagMask = 0;
     livePeerMask = 0;
@@ -109,6 +114,11 @@ final class PeerHealth {
     return quorumRoundTripMicros;
   }
 
+  /** Returns by how much the sync latency of the fastest reachable majority is above the usual. */
+  long getExcessSyncMicros() {
+    return excessSyncMicros;
+  }
+
   /** Returns how old a frame or watermark from {@code peer} may be before it counts as missing. */
   long getAllowedLagMicros(int peer) {
     PeerLink link = peers.getLink(peer);
@@ -131,6 +141,21 @@ final class PeerHealth {
     commonLatenessMicros =
         Math.max(
             medianMicros, Math.max(Timing.MIN_HEARTBEAT_INTERVAL_MICROS, member.deferralMicros));
+  }
+
+  private void updateExcessSync(long now) {
+    int count = 0;
+    sortBuffer[count++] = member.syncLatencyMicros;
+    for (PeerLink link : peers.getLinks()) {
+      if (link.isReachableVoter(now)) {
+        sortBuffer[count++] = link.getReport().link().syncLatencyMicros();
+      }
+    }
+    Arrays.sort(sortBuffer, 0, count);
+    excessSyncMicros =
+        count < member.majority
+            ? 0
+            : Math.max(0, sortBuffer[member.majority - 1] - ACCEPTED_SYNC_MICROS);
   }
 
   private void updateQuorumRoundTrip(long now) {

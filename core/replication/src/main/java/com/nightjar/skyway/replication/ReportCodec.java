@@ -50,6 +50,7 @@ final class ReportCodec {
     writeDuration(output, report.quorumRoundTripMicros());
     writeDuration(output, report.requestedLeadMicros());
     writeDuration(output, report.appendLeadMicros());
+    writeDuration(output, report.syncLatencyMicros());
   }
 
   private static void writeDuration(ByteBuffer output, long micros) {
@@ -113,6 +114,7 @@ final class ReportCodec {
 
   private static LinkReport readLinkReport(ByteBuffer input) {
     return new LinkReport(
+        readDuration(input),
         readDuration(input),
         readDuration(input),
         readDuration(input),

@@ -90,7 +90,7 @@ final class CheckingListener implements ReplicationListener<SimulatedEntry> {
     snapshotRequestCount++;
     SimulatedMember source = group.members.get(peer);
     member.scheduleTask(
-        200_000,
+        member.snapshotMicros,
         () -> {
           if (position > releasedPosition && source.disk.storedPosition >= position) {
             member.disk.store.putAll(

@@ -16,6 +16,7 @@ final class SimulatedMember implements ReplicationEnvironment {
   long monotonicErrorMicros;
   long originPosition;
   long syncMicros = 1_000;
+  long snapshotMicros = 200_000;
   long sentBulkByteCount;
   final long[] sentFrameCounts = new long[Replicators.MAX_MEMBER_COUNT];
   long sentBulkFrameCount;

@@ -1,0 +1,46 @@
+package com.nightjar.skyway.replication;
+
+import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SlowDiskTest {
+  @ParameterizedTest
+  @CsvSource({"2, 600", "3, 400", "3, 600", "3, 2500", "5, 1000", "12, 1000"})
+  void keepsLeadersOfBareMajorityWithOneSlowLog(int memberCount, long syncMillis) {
+    SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
+    group.members.stream().skip(memberCount / 2 + 1).forEach(SimulatedMember::crashProcess);
+    group.getMember(0).syncMicros = 1000 * syncMillis;
+    group.runFor(12_000 * syncMillis);
+    SimulatedMember observer = group.getMember(1);
+    List<Long> ballots = listBallots(observer);
+
+    assertThat(group.measureMaxLagMicros(List.of(observer), 10 * SECOND_MICROS))
+        .isLessThan(2500 * syncMillis);
+    assertThat(listBallots(observer)).isEqualTo(ballots);
+    group.verifyConvergence();
+  }
+
+  @Test
+  void rejoinsWithCheckpointsThatOutlastTheRetention() {
+    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedMember member = group.getMember(0);
+    member.crashProcess();
+    group.runFor(2 * Timing.RETENTION_MICROS);
+    member.snapshotMicros = 2 * Timing.RETENTION_MICROS;
+    member.startProcess();
+
+    group.verifyConvergence();
+    assertThat(member.listener.snapshotRequestCount).isPositive();
+  }
+
+  private static List<Long> listBallots(SimulatedMember member) {
+    return member.replicator.getStatus().streams().stream()
+        .map(ReplicationStatus.StreamStatus::ballot)
+        .toList();
+  }
+}

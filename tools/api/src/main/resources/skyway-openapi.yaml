@@ -1151,6 +1151,7 @@ components:
         has_run: {type: boolean, description: The node knows that its shard group has run before.}
         suspended: {type: array, items: {type: string}, description: The nodes that must recover before their votes count again.}
         service_time: {type: string, format: date-time}
+        service_time_disputed: {type: boolean, description: "Present while the position clock and a wall clock contradict service_time."}
         clock_lag_seconds: {type: integer, description: How far positions stay behind the service time.}
         detail: {type: string, description: "What the recovery waits for, or empty."}
     RoutingAnswer:

@@ -2,6 +2,7 @@ package com.nightjar.skyway.api;
 
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one node's recovery and clocks.
@@ -20,5 +21,6 @@ public record RecoveryAnswer(
     boolean hasRun,
     List<String> suspended,
     Instant serviceTime,
+    @Nullable Boolean serviceTimeDisputed,
     long clockLagSeconds,
     String detail) {}

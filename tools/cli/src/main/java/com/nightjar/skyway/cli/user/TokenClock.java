@@ -1,7 +1,9 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.security.Scope;
@@ -25,10 +27,16 @@ public final class TokenClock {
 
   static Instant readTime(SkywayClient client) {
     Instant serviceTime = client.readServiceTime();
-    Instant localTime = Instant.now();
-    return serviceTime.until(localTime).abs().compareTo(MAX_LOCAL_ERROR) < 0
-        ? localTime
-        : serviceTime;
+    Duration offset = Instant.now().until(serviceTime);
+    boolean isLocalClockEqual = offset.abs().compareTo(MAX_LOCAL_ERROR) < 0;
+    boolean isDisputed =
+        client.readJson("/v1/recovery", RecoveryAnswer.class).serviceTimeDisputed() != null;
+    if (isDisputed && isLocalClockEqual) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the nodes' clocks disagree, and this machine's may be wrong too; correct them, and suspend the operator meanwhile");
+    }
+    return isDisputed || isLocalClockEqual ? Instant.now() : Instant.now().plus(offset);
   }
 
   /** Returns this machine's time if no node answers, since tokens are also issued offline. */

@@ -1,13 +1,21 @@
 # A suspended operator files plans through a lagging node
 
 Reports: history 8, guards 9
-Status: open
+Status: fixed
 
 Independent testers (models), areas guards and history, found this.
 A suspended operator or a revoked token can get plans admitted through a node that lags or, with several shards, is cut off.
 
 **Cause.** Only the receiving node checks, with its own configuration. Nothing checks where the plan is stamped.
 
-**Fix.** None has been tried yet.
+**Fix.** A submission carries the version of the configuration that authorized it. In the home partition, which must have a majority and be current, `AccessCheck` answers 503
+if a later version suspends the operator, revokes its tokens, or changes keys or issuers. It holds the proposal until the partition has reached the request's session, and while
+such a change is being decided. A change that stays undecided for 2 s holds nothing up. A read checks its caller's access again before it answers.
 
-**Test.** `lab/known-bugs/run.py suspension-not-checked-at-stamp`, which expects the failure.
+A plan that is sent while the change is being made, without a session that covers it, can still get a position just above it: a partition that lags by 1.5 s proposes nothing.
+Voiding such plans in the engine was not built, because verdicts would then depend on tokens.
+
+**Test.** `ProposalRetryTest`, `ReplacementAccessTest` and `lab/known-bugs/run.py suspension-not-checked-at-stamp`.
+
+**Cost** (unmeasured). A plan whose session is ahead of its partition waits for it, up to one round trip after a 202. A change of keys delays plans by a round trip and gives
+those in flight 503. The request between nodes has 8 more bytes.

@@ -1,13 +1,24 @@
 # A token from a fast clock survives its revocation
 
 Reports: known 17
-Status: open
+Status: partly fixed
 
 The project's earlier reviews recorded this.
 `revoke-tokens` misses a token whose issuer's clock was ahead.
 
-**Cause.** A revocation compares `iat` with its own time. A node with an empty disk is also reported to trust its files' keys until it has caught up; that was not reproduced.
+**Cause.** A revocation compares `iat` with its own time.
 
-**Fix.** None has been tried yet.
+**Fix.** `skyway token` takes `iat`, and `revoke-tokens` its time, from the cluster's service time. A node that first sees a token before its `iat` counts it as issued then, or as having
+no `iat` if it is over 5 s ahead, and remembers that until it restarts (`IssueTimes`).
 
-**Test.** `lab/known-bugs/run.py token-of-fast-clock-survives-revocation`, which expects the failure.
+A further tester showed that the first version revoked nothing while most nodes' clocks were behind. The commands now use no service time that is [disputed](bug-wrong-clocks-refuse-valid-requests.md).
+
+**Still open.** A token that a fast clock signed offline, or at an outside issuer, becomes valid at its `iat` on each node that has not seen it since its start. For a token that no node has seen, no fix is
+possible: its bytes equal those of a token that a right clock signs at that `iat`, which must be accepted. Replicating the times of tokens that one node has seen was not built; it would not stop a thief who waits.
+
+A node with an empty disk and old key files accepts a revoked key until it has caught up (reproduced). It answers only monitoring and control calls then, and no call on plans.
+Without its peers it cannot tell that key from the administrator's, who needs those calls to recover the cluster.
+
+**Test.** `ClientClockTest` and `FinalRefusalTest`. `lab/known-bugs/run.py token-of-fast-clock-survives-revocation` expects the two remaining failures.
+
+**Cost.** `skyway token` contacts the cluster, and waits some seconds if its nodes are silent or recovering. After a revocation, an issuer whose clock is over 5 s ahead must be corrected.

@@ -1,13 +1,34 @@
 # One shard's outage stops work in the others
 
 Reports: rules 10, rules 11, history 11, history 18, clients 16, clients 19, record 10, known 5
-Status: open
+Status: partly fixed
 
 Independent testers (models), areas clients, history, record and rules, found this.
 While one shard has no majority, a plan that crosses into it can block cells of a healthy shard, and suspensions, reviews, cancellations and `close-area --withdraw` can fail there. A default listing can then call a cancelled flight active.
 
 **Cause.** `ShardDirectory` presumes an idle peer healthy, so a crossing plan becomes a deferred attempt. That holds back the applied position, on which listings and cancellations of old plans depend. A change needs every partition's vote, and core members are read from their home partitions.
 
-**Fix.** None has been tried yet.
+**Fix.**
 
-**Test.** `lab/known-bugs/run.py shard-outage-stops-healthy-shards`, which expects the failure.
+- A listing passes each deferred attempt that neither matches its filter nor replaces a plan that does (`DeferredOverlap`). So inquiries and reviews are current.
+  Behind any other attempt it is stale after 9 s, and a default read is 503.
+- A crossing plan is stamped only once a node of each of its shards has answered.
+- No archive removes a plan before its end, so an undecided change no longer blocks the cancellation of a plan until 2 hours after that end.
+- A decided plan whose home does not answer is read from another partition that it touches (`PlanCopyFinder`).
+- Once 32 MiB of plans across partitions wait, their home refuses further such flights. Its dry run cannot see that they wait elsewhere, and they stopped that shard.
+- Commands withdraw flights in groups by shard, list those that remain as active, and then fail.
+
+**Open.**
+
+- A suspension is a change, which is void unless every shard has its part. An undecided one cannot be enforced instead: its attempt becomes void when the
+  shard returns, so the suspension would end unnoticed. It needs a configuration with a log of its own, which is not built.
+- A handover is a change too, and every later plan depends on it. An outage that starts while it is undecided stops all verdicts.
+- Eviction stops at the first window of a deferred attempt, and digests are compared only below it. See [deferred attempts](deferred-attempts.md#limits).
+- Plans that wait in one partition can still fill its 128 MiB, if they have their homes in four or more.
+
+**Test.** `HealthyShardTest`, `LimitScheduleTest.refusesCrossingPlansThatWaitOutsideTheirHomeBeforeTheyStopShard` and `WithdrawalOutageTest` failed before.
+Six of the testers' seven scripts pass; two first needed a crossing plan before the
+fault to get their deferred attempt, as did several schedule tests. `lab/known-bugs/run.py shard-outage-stops-healthy-shards` expects the failed suspension.
+
+**Cost.** The first crossing plan after 10 idle seconds waits for one ping within its region. While attempts are deferred, each page of a listing decodes up to 2 MiB of them.
+A default listing of all plans is 503 behind a plan that stays undecided for 9 s. None was measured.

@@ -101,6 +101,27 @@ public record Submission(
     return !plan.constraints().isEmpty() && !plan.isContingency();
   }
 
+  public Submission shortenWait(long elapsedMillis) {
+    return elapsedMillis == 0
+        ? this
+        : new Submission(
+            encodedPlan,
+            operator,
+            replaces,
+            options,
+            flightWindow,
+            deadline,
+            zones,
+            corridorCount,
+            session,
+            Math.max(0, waitMillis - elapsedMillis),
+            mayReplaceAnyPlan,
+            until,
+            authorizedVersion,
+            mayReplaceConstraints,
+            verifiedStarts);
+  }
+
   private Submission withLimits(
       long newUntil, long version, boolean hasConstraintScope, Map<PlanId, Long> starts) {
     return newUntil == until

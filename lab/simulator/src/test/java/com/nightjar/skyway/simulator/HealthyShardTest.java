@@ -134,6 +134,25 @@ final class HealthyShardTest {
   }
 
   @Test
+  void countsWaitForPendingTargetTowardWaitOfAmendment() {
+    deferPlan(createCrossingFlight(0, WINDOW));
+    long session = Positions.createPosition(script.cluster.getUnixMicros() + 3 * SECOND_MICROS, 0);
+    Plan flight =
+        script.createPlan(
+            1, List.of(new Reservation(CellSet.of(cell), 1, DEFERRED_WINDOW)), List.of());
+    PlanId target = script.awaitResult(history.submitPlan(node, flight, session, 0, _ -> {})).id();
+
+    var amendment =
+        sendPlan(
+            node,
+            script.createPlan(1, script.createFlight(1, cell).reservations(), List.of(target)),
+            4000);
+
+    assertThat(script.awaitResult(amendment).verdict()).isNull();
+    assertThat(amendment.receiveMicros - amendment.sendMicros).isBetween(3_900_000L, 4_100_000L);
+  }
+
+  @Test
   void cancelsOldBookingAboveUndecidedChange() {
     Reservation reservation = new Reservation(CellSet.of(cell), 1, DEFERRED_WINDOW);
     PlanId flight =

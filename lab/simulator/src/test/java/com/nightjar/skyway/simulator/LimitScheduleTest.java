@@ -24,6 +24,7 @@ import com.nightjar.skyway.replica.Submission;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +141,53 @@ final class LimitScheduleTest {
     script.loop.runFor(SECOND_MICROS);
     assertThat(script.submitPlan(node, script.createFlight(1, script.getCell(0))).verdict())
         .isNotNull();
+  }
+
+  @Test
+  void refusesCrossingPlansThatWaitOutsideTheirHomeBeforeTheyStopShard() {
+    ScriptedCluster three = new ScriptedCluster(1, 3);
+    SimulatedNode home = three.getNode(0, 0);
+    three.connectShards();
+    three.getNode(2, 0).crashNode();
+    three.sendPlan(
+        three.getNode(1, 0),
+        three.createPlan(
+            1,
+            List.of(
+                new Reservation(CellSet.of(three.getCell(1)), 1, ScriptedCluster.WINDOW),
+                createReservations(three.getCell(2), 1).getFirst()),
+            List.of()));
+    three.loop.runFor(SECOND_MICROS);
+    List<Reservation> reservations = new ArrayList<>(createReservations(three.getCell(1), 10_000));
+    reservations.add(new Reservation(CellSet.of(three.getCell(1)), 1, ScriptedCluster.WINDOW));
+
+    // The earliest reservation decides the home. It conflicts with no other plan.
+    for (int index = 0; index < 2000; index++) {
+      long homeCell =
+          Cells.H3.cellToChildren(Cells.H3.cellToParent(three.getCell(0), 6), 9).get(index % 343);
+      Window window =
+          ScriptedCluster.WINDOW.shiftWindow(-TimeUnit.MINUTES.toNanos(1 + index / 343));
+      List<Reservation> route = new ArrayList<>(reservations);
+      route.add(new Reservation(CellSet.of(homeCell), 1, window));
+      var exchange =
+          three
+              .simulator
+              .getHistory()
+              .submitPlan(
+                  home, three.createPlan(3, route, List.of()), Positions.ORIGIN, 0, _ -> {});
+      three.loop.runUntil(exchange::isAnswered, 15 * SECOND_MICROS);
+      if (exchange.error != null) {
+        break;
+      }
+    }
+    three.loop.runFor(2 * SECOND_MICROS);
+
+    assertThat(three.simulator.getHistory().getSubmissions().getLast().error)
+        .hasMessageContaining("several partitions");
+    Reservation otherLayer =
+        new Reservation(CellSet.of(three.getCell(0)), 0b10, ScriptedCluster.WINDOW);
+    Plan independent = three.createPlan(1, List.of(otherLayer), List.of());
+    assertThat(three.awaitStatus(three.sendPlan(home, independent))).isEqualTo(Status.ADMITTED);
   }
 
   @Test

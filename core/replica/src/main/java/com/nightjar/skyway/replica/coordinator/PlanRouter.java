@@ -82,11 +82,17 @@ final class PlanRouter {
 
   private void checkSubmission(
       Submission submission, ByteBudget.Lease lease, ResponseHandler<Acknowledgement> handler) {
+    long startMicros = registry.getMonotonicMicros();
     checker.checkSubmission(
         submission,
         lease,
         ResponseHandlers.createHandler(
-            result -> submitToPartition(submission, result.targets(), result.deadline(), handler),
+            result ->
+                submitToPartition(
+                    submission.shortenWait((registry.getMonotonicMicros() - startMicros) / 1000),
+                    result.targets(),
+                    result.deadline(),
+                    handler),
             error -> {
               if (error.getCode() == ErrorCode.ARCHIVED) {
                 repeatStoredVerdict(submission, error, handler);

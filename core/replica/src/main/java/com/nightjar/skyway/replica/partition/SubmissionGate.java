@@ -99,6 +99,15 @@ final class SubmissionGate {
           ErrorCode.OVERLOADED,
           "the plan depends on an undecided one or needs a long evaluation, and too many such plans wait; the plan is not saved");
     }
+    // A dry run here cannot tell whether the plan would wait in another partition, and fill that
+    // one.
+    if (health.getBacklog().isSharedLimitReached()
+        && shardMap.listPartitions(submit.zones()).length > 1
+        && !mayUseReserve(submit.plan().decodePlan())) {
+      throw new RequestException(
+          ErrorCode.OVERLOADED,
+          "the plan touches several partitions, and too many such plans wait for an undecided one; the plan is not saved");
+    }
     PendingPlan plan = new PendingPlan(submit, nowMicros);
     quotas.chargePlan(plan);
     waitingCount++;

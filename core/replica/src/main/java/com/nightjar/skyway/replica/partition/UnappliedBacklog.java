@@ -32,6 +32,10 @@ final class UnappliedBacklog {
   private long entryCount;
   private long byteCount;
   private long deferredByteCount;
+
+  /** The part of {@link #deferredByteCount} whose entries name several partitions or networks. */
+  private long sharedByteCount;
+
   private long deferredFootprintBytes;
 
   /** By {@link PlanCodec#hashOperator}, the parts of {@link #deferredFootprintBytes}. */
@@ -64,12 +68,12 @@ final class UnappliedBacklog {
   }
 
   void addDeferredEntry(Attempt attempt) {
-    deferredByteCount += getDeferredBytes(attempt);
+    addDeferredBytes(attempt, getDeferredBytes(attempt));
     addFootprintBytes(attempt, attempt.getExcessBytes());
   }
 
   void removeDeferredEntry(Attempt attempt) {
-    deferredByteCount -= getDeferredBytes(attempt);
+    addDeferredBytes(attempt, -getDeferredBytes(attempt));
     addFootprintBytes(attempt, -attempt.getExcessBytes());
   }
 
@@ -90,6 +94,16 @@ final class UnappliedBacklog {
     return deferredFootprintBytes > MAX_BYTES / 4
         && footprintBytesByOperator.get(PlanCodec.hashOperator(plan.content()))
             > MIN_OPERATOR_FOOTPRINT_BYTES;
+  }
+
+  /** Returns whether no more plans may wait for the votes of other partitions. */
+  boolean isSharedLimitReached() {
+    return sharedByteCount > MAX_BYTES / 4;
+  }
+
+  private void addDeferredBytes(Attempt attempt, long difference) {
+    deferredByteCount += difference;
+    sharedByteCount += attempt.getZones().length > 1 ? difference : 0;
   }
 
   private void addFootprintBytes(Attempt attempt, long difference) {

@@ -103,7 +103,7 @@ public record RequestContext(
     if (isStale && consistency != Consistency.LOCAL) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE,
-          "the node has lost touch with a majority, so its plans may be out of date; ask another region, or pass consistency=local");
+          "the node has lost touch with a majority, or a plan that concerns the read stays undecided, so its plans may be out of date; ask another region, or pass consistency=local");
     }
   }
 

@@ -13,10 +13,13 @@ A [review](protocol-review.md) had noted it, and both forms were then reproduced
 The limit counts allocated memory. A free run serves only its own size, and a load's threads each start chunks of their own. Both forms cause early refusals, and
 no wrong verdict. A larger heap ends either.
 
-Growth before a node first serves no longer lowers its capacity, since the ends of a load's chunks suit every plan. And whenever its free memory has grown by a 32nd of its size, the arena
+The unused ends of a load's chunks, at most 8 MiB for each partition, now count only once the index grows into them. A first attempt ignored all growth before the node served.
+That let a node with too small a heap accept plans, which `MemoryScheduleTest` showed.
+
+Whenever its free memory has grown by a 32nd of its size, the arena
 merges adjacent free ranges, and then splits them for any size. `FreeSpaceMerger` marks them in a bit set for each chunk, 32 ranges for each call of the arena, so no step sorts a large index.
 
-Tests: `IndexThresholdTest.loadDoesNotLowerCapacity`, `WordArenaTest.reusesFreedShortRunsForLongRunsAndBlocks`, which failed before, and a script for each form in `lab/known-bugs`.
+Tests: `WordArenaTest.loadInPartsIsNoLargerThanItsRuns` and `reusesFreedShortRunsForLongRunsAndBlocks`, which failed before, and a script for each form in `lab/known-bugs`.
 
 A merge takes up to a 64th of the arena's size meanwhile, and up to half a million steps at once before the arena grows. Its effect on latency was not measured. Live entries are not moved,
 so free words between them still serve only short runs.

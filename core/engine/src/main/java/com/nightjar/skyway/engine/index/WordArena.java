@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +35,8 @@ public final class WordArena {
     }
   }
 
+  private record Range(int address, int size) {}
+
   static final int NULL = 0;
 
   /** An array of this many words fills one 4 MiB region of the heap, and is never copied. */
@@ -59,6 +62,9 @@ public final class WordArena {
 
   /** The free ranges are merged whenever they have grown by this fraction of the arena. */
   private static final int MERGE_DIVISOR = 32;
+
+  /** The arena takes at least this fraction of its size from {@link #spareRanges} at once. */
+  private static final int SPARE_DIVISOR = 256;
 
   private static final int MERGE_STEPS_PER_CALL = 32;
 
@@ -106,6 +112,12 @@ public final class WordArena {
 
   private @Nullable FreeSpaceMerger merger;
 
+  /**
+   * The unused ends of the parts' last chunks. They count only once the arena grows into them, so a
+   * load does not enlarge an index.
+   */
+  private final ArrayDeque<Range> spareRanges = new ArrayDeque<>();
+
   public WordArena() {
     this(1);
   }
@@ -150,11 +162,11 @@ public final class WordArena {
         freeRun(Runs.createRun(address, 0, size));
       }
     }
-    part.addFreeBlock(part.nextAddress, part.remainingCount);
+    spareRanges.add(new Range(part.nextAddress, part.remainingCount));
     part.addFreeBlock(part.recycledAddress, part.recycledCount);
     part.freeBlocks.forEach(
         (size, addresses) -> addresses.forEachInt(address -> addFreeBlock(address, size)));
-    wordCount += part.wordCount;
+    wordCount += part.wordCount - part.remainingCount;
   }
 
   static int getOffset(int address) {
@@ -285,6 +297,18 @@ public final class WordArena {
   }
 
   private int cutWords(int size) {
+    while (size > remainingCount && !spareRanges.isEmpty()) {
+      addFreeBlock(nextAddress, remainingCount);
+      Range spare = spareRanges.removeFirst();
+      nextAddress = spare.address();
+      remainingCount =
+          (int) Math.min(spare.size(), Math.max(size, wordCount / SPARE_DIVISOR & -SIZE_STEP));
+      wordCount += remainingCount;
+      if (remainingCount < spare.size()) {
+        spareRanges.addFirst(
+            new Range(nextAddress + remainingCount, spare.size() - remainingCount));
+      }
+    }
     if (size > remainingCount) {
       addFreeBlock(nextAddress, remainingCount);
       remainingCount = getNextChunkSize(size);

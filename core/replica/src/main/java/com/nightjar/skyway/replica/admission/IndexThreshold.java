@@ -26,14 +26,6 @@ final class IndexThreshold {
     capacityBytes = limitBytes;
   }
 
-  /**
-   * Records the size of an index that is being loaded. Each loading thread starts chunks of its
-   * own, whose rest any plan can use.
-   */
-  void recordLoad(long allocatedBytes) {
-    peakBytes = Math.max(peakBytes, allocatedBytes);
-  }
-
   /** Records the index's current size, and returns whether the threshold is reached. */
   boolean recordSize(long allocatedBytes, long freeBytes) {
     long usedBytes = allocatedBytes - freeBytes;

@@ -25,7 +25,6 @@ public final class MemoryLimit {
   private final LevelExchange exchange;
   private final IndexThreshold limit;
   private final IndexThreshold reserveLimit;
-  private boolean hasServed;
 
   public MemoryLimit(ReplicaConfig config, StatusRegistry registry, Outbox outbox) {
     this.config = config;
@@ -55,13 +54,7 @@ public final class MemoryLimit {
 
   /** A node that does not serve limits nobody, or one with a far too small heap would stop all. */
   private MemoryLevel measureLevel() {
-    boolean isLoading = !hasServed;
-    hasServed |= registry.isServing();
     EngineStatistics statistics = registry.getEngineStatistics();
-    if (isLoading) {
-      limit.recordLoad(statistics.indexBytes());
-      reserveLimit.recordLoad(statistics.indexBytes());
-    }
     boolean isFull = recordStatistics(limit, statistics);
     boolean isExhausted = recordStatistics(reserveLimit, statistics);
     if (!registry.isServing() || !(isFull || isExhausted)) {

@@ -58,12 +58,4 @@ final class IndexThresholdTest {
     assertThat(threshold.recordSize(900, 0)).isFalse();
     assertThat(threshold.recordSize(1001, 300)).isFalse();
   }
-
-  @Test
-  void loadDoesNotLowerCapacity() {
-    threshold.recordLoad(1060);
-
-    assertThat(threshold.recordSize(1060, 120)).isFalse();
-    assertThat(threshold.recordSize(1060, 60)).isTrue();
-  }
 }

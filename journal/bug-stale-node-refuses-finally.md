@@ -19,4 +19,5 @@ applied set; `plus` now has it.
 
 **Test.** `FinalRefusalTest`, `CurrentAnswersTest`, `AmendmentChainTest` and `lab/known-bugs/run.py stale-node-refuses-finally`.
 
-**Cost** (unmeasured). Such a refusal takes about as long as a verdict, and a recovering node answers a wrong token with 503.
+**Cost** (unmeasured). Such a refusal takes about as long as a verdict, and a recovering node answers a wrong token with 503. While the shard of a flight's amendment is down, a resend of that flight gets 504,
+since its verdict without `current` would report a cancellation.

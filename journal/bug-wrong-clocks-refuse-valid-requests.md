@@ -13,6 +13,9 @@ Then a 400 or 401 that may depend on the time becomes 503, and tokens are judged
 
 For the 10 s in which a step is not yet adopted, `filed_at` continues the earlier time. That is unchanged: no node can tell yet which of the two times is right. Nor can it if all clocks are wrong alike.
 
+A further tester showed that after a downtime, one slow clock disputed the time. A wall clock now counts against a lag only within about 6 minutes of the position clock. A single clock that stood still during
+the downtime still does until `confirm-time`, since that looks exactly like a majority that stepped forward.
+
 **Test.** `FinalRefusalTest`, `ClockTest` and `lab/known-bugs/run.py wrong-clocks-refuse-valid-requests`.
 
 **Cost.** While the time is disputed, a window that really is invalid gets 503 too.

@@ -68,10 +68,17 @@ final class ClockSynchronizer {
   boolean isServiceTimeDisputed() {
     long serviceOffset = clock.service.getOffsetMicros();
     long positionOffset = clock.position.getOffsetMicros(clock.getNowMicros());
-    return Arrays.stream(offsets, 0, collectWallOffsets(this::hasRecentSample))
-        .anyMatch(offset ->
-            Math.abs(offset - serviceOffset) > CONFIRMATION_TOLERANCE_MICROS
-                && Math.abs(offset - positionOffset) < Math.abs(serviceOffset - positionOffset));
+    long lagMicros = serviceOffset - positionOffset;
+    // A downtime leaves a lag too, so only a wall clock that the position clock leads by about its
+    // budget counts.
+    long maxDistanceMicros = PositionClock.MAX_BUDGET_MICROS * 6 / 5 + lagMicros / 50;
+    return Math.abs(lagMicros) > CONFIRMATION_TOLERANCE_MICROS
+        && Arrays.stream(offsets, 0, collectWallOffsets(this::hasRecentSample))
+            .anyMatch(offset ->
+                lagMicros < 0
+                    ? offset > serviceOffset + CONFIRMATION_TOLERANCE_MICROS
+                    : Math.abs(offset - positionOffset)
+                        < Math.min(serviceOffset - offset, maxDistanceMicros));
   }
 
   void steerClocks() {

@@ -91,8 +91,8 @@ public interface Replicator {
   boolean isServiceTimeConfirmed();
 
   /**
-   * Returns whether a member's wall clock contradicts the service time, and is nearer to the
-   * position clock.
+   * Returns whether a member's wall clock contradicts the service time, and supports the position
+   * clock.
    */
   boolean isServiceTimeDisputed();
 

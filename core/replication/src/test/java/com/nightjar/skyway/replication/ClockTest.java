@@ -43,6 +43,15 @@ class ClockTest {
   }
 
   @Test
+  void keepsServiceTimeUndisputedByOneSlowClockWhilePositionsLag() {
+    setErrorAndRun(group.members, 60 * MINUTE_MICROS, 12);
+
+    setErrorAndRun(majority.subList(0, 1), 50 * MINUTE_MICROS, 12);
+
+    assertThat(group.members).noneMatch(member -> member.replicator.isServiceTimeDisputed());
+  }
+
+  @Test
   void stepsOnlyAsFarAsErrorHasLasted() {
     setErrorAndRun(majority, 2 * SECOND_MICROS, 9);
     setErrorAndRun(majority, YEAR_MICROS, 3);

@@ -24,7 +24,6 @@ import com.nightjar.skyway.replication.OperatorStatement;
 /** Passes requests from the API threads to the workers. A refusal runs on the caller's. */
 final class QueuedReplicaService implements ReplicaService {
   private static final String SHUTDOWN_DETAIL = "the node is shutting down";
-  private static final long MAX_CLOCK_DIFFERENCE_MICROS = 5_000_000;
 
   private final WorkerThreads workers;
   private final SystemEnvironment environment;
@@ -85,13 +84,7 @@ final class QueuedReplicaService implements ReplicaService {
     if (!report.replication().isVoting()) {
       return TimeAgreement.UNKNOWN;
     }
-    if (workers.getRegistry().isServiceTimeDisputed()) {
-      return TimeAgreement.DISPUTED;
-    }
-    return Math.abs(report.serviceOffsetMicros() - report.clockOffsetMicros())
-                > MAX_CLOCK_DIFFERENCE_MICROS
-            && Math.abs(getServiceMicros() - environment.getWallClockMicros())
-                > MAX_CLOCK_DIFFERENCE_MICROS
+    return workers.getRegistry().isServiceTimeDisputed()
         ? TimeAgreement.DISPUTED
         : TimeAgreement.CONFIRMED;
   }

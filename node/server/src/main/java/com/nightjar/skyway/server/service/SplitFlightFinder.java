@@ -5,6 +5,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.PartIndex;
 import com.nightjar.skyway.model.Plan;
@@ -16,6 +17,7 @@ import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.PreemptionPlans;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
@@ -209,8 +211,17 @@ final class SplitFlightFinder {
               target -> addTarget(plan, target))
           .thenCompose(_ ->
               needsNeighbours
-                  ? visitNeighbours(decided, plan)
+                  ? visitNeighbours(decided, plan).exceptionally(this::skipEarlierRoute)
                   : CompletableFuture.completedFuture(true));
+    }
+
+    /** A flight that was rerouted out of a failed shard must not depend on it. */
+    private boolean skipEarlierRoute(Throwable failure) {
+      RequestException error = Failures.getRequestException(failure);
+      if (versions.size() == 1 || error.getCode() != ErrorCode.UNAVAILABLE) {
+        throw error;
+      }
+      return true;
     }
 
     private synchronized void addTarget(Plan plan, DecidedPlan target) {

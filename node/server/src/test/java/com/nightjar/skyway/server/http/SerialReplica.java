@@ -48,6 +48,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -65,6 +66,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   private final AtomicInteger delayedSubmissionNumber = new AtomicInteger();
   private volatile Submission delayedSubmission;
   private volatile Consumer<Submission> interceptor = _ -> {};
+  private volatile BiConsumer<Query<?>, ReadBound> queryInterceptor = (_, _) -> {};
   private StateSummary summary = StateSummary.EMPTY;
   private long through = 100;
   private volatile Configuration configuration = Configuration.INITIAL;
@@ -168,6 +170,11 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
     interceptor = newInterceptor;
   }
 
+  /** Like {@link #interceptSubmissions}, for queries. */
+  void interceptQueries(BiConsumer<Query<?>, ReadBound> newInterceptor) {
+    queryInterceptor = newInterceptor;
+  }
+
   void saveSubmission(Submission submission) {
     runRequest(
         submission.session(),
@@ -211,6 +218,12 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   @SuppressWarnings("unchecked") // Each case yields the type argument of its query.
   public <T> void runQuery(
       Query<T> query, ReadBound bound, ResponseHandler<ReadResult<T>> handler) {
+    try {
+      queryInterceptor.accept(query, bound);
+    } catch (RequestException error) {
+      thread.execute(() -> handler.onError(error));
+      return;
+    }
     runRequest(
         bound.position(),
         handler,

@@ -8,7 +8,6 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,21 +54,17 @@ final class PartAmendments {
 
   /** Returns the step to report. */
   private Step submitSteps(PlanId namedId) {
-    if (steps.getFirst().part().replacedBy() == null) {
-      for (Step step : steps) {
-        if (!passesDryRun(step.amendment())
-            && submitPlan(step.amendment()).status() != PlanStatus.ADMITTED) {
-          return step;
-        }
-      }
+    if (steps.getFirst().part().replacedBy() == null
+        && steps.stream().filter(step -> failsDryRun(step.amendment())).findFirst().orElse(null)
+            instanceof Step failing
+        && submitPlan(failing.amendment()).status() != PlanStatus.ADMITTED) {
+      return failing;
     }
     for (Step step : steps) {
-      SubmitAnswer answer = submitPlan(step.amendment());
-      if (answer.status() != PlanStatus.ADMITTED) {
+      if (!submitStep(step)) {
         undoSteps();
         return step;
       }
-      admittedIds.add(answer.id());
     }
     output.printWarning(
         "%d parts of the flight are changed, by the plans %s".formatted(steps.size(), admittedIds));
@@ -79,16 +74,41 @@ final class PartAmendments {
         .orElseThrow();
   }
 
-  private boolean passesDryRun(Plan amendment) {
+  /** Returns false if the amendment is not admitted, or is invalid. */
+  private boolean submitStep(Step step) {
+    try {
+      SubmitAnswer answer = submitPlan(step.amendment());
+      return answer.status() == PlanStatus.ADMITTED && admittedIds.add(answer.id());
+    } catch (RequestException error) {
+      requireInvalidPlan(error);
+      return false;
+    }
+  }
+
+  /**
+   * Checks {@code amendment} without the airspace of any part. With a part's exit, that is invalid.
+   */
+  private boolean failsDryRun(Plan amendment) {
     List<PlanId> partIds = steps.stream().map(step -> step.part().id()).toList();
-    return amendment.reservations().isEmpty()
-        || partIds.size() > PlanValidator.MAX_REPLACES_COUNT
-        || client
-                .checkPlan(
-                    amendment.withEffects(
-                        amendment.reservations(), amendment.constraints(), partIds))
-                .status()
-            == PlanStatus.ADMITTED;
+    try {
+      return !amendment.reservations().isEmpty()
+          && client
+                  .checkPlan(
+                      amendment.withEffects(
+                          amendment.reservations(), amendment.constraints(), partIds))
+                  .status()
+              != PlanStatus.ADMITTED;
+    } catch (RequestException error) {
+      requireInvalidPlan(error);
+      return false;
+    }
+  }
+
+  private static void requireInvalidPlan(RequestException error) {
+    if (error.getCode() != ErrorCode.INVALID_REQUEST
+        && error.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+      throw error;
+    }
   }
 
   private void undoSteps() {
@@ -112,6 +132,7 @@ final class PartAmendments {
         return;
       }
     }
+    admittedIds.clear();
   }
 
   /** An amendment that an earlier run has undone still counts as admitted. */

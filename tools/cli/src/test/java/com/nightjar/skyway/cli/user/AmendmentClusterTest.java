@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -127,6 +128,31 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
         .isZero();
 
     assertThat(listActiveWindows(first)).hasSize(1);
+  }
+
+  @Test
+  void partWithExitIsShiftedWithItsFlight() throws IOException {
+    List<Plan> parts = createParts(28, -60, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    Plan first = parts.getFirst();
+    FreezeExit exit =
+        new FreezeExit(
+            first.reservations().getFirst().cells().getCell(0),
+            0,
+            Instant.EPOCH.until(authority.readServiceTime()).toNanos());
+    PlanId id =
+        clients
+            .submitPlan(
+                authority
+                    .prepareAmendments(authority.computePlanId(first))
+                    .leaveFreeze("survey", exit, first.reservations()))
+            .id();
+
+    assertThat(cluster.runAs(first.operator(), "amend", id.toString(), "--shift-s=60").exitCode())
+        .isZero();
+
+    assertThat(listActiveWindows(first))
+        .contains(parts.getLast().findFlightWindow().shiftWindow(60 * Window.NANOS_PER_SECOND));
   }
 
   @Test

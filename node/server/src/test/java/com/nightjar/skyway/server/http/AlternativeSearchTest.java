@@ -1,0 +1,67 @@
+package com.nightjar.skyway.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import java.net.http.HttpClient;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+final class AlternativeSearchTest {
+  /** The replica changes during the search, and then no longer answers at the earlier position. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 41"})
+  void answerReflectsItsAppliedSet(boolean isCancellation, int expectedSlot) throws Exception {
+    try (TestServer server = TestServer.startInsecure()) {
+      TestClient client = TestClient.connect(server, HttpClient.Version.HTTP_1_1);
+      PlanId firstId = client.submitPlan(createBlocker(0, 5)).id();
+      client.submitPlan(createBlocker(5, 40));
+      Plan change =
+          isCancellation ? TestServer.createCancellation("bolt", firstId) : createBlocker(40, 41);
+      AtomicInteger dryRunCount = new AtomicInteger();
+      AtomicLong forgottenPosition = new AtomicLong(-1);
+      server
+          .getReplica()
+          .interceptQueries((query, bound) -> {
+            if (query instanceof Query.DryRun && dryRunCount.incrementAndGet() == 20) {
+              server.getReplica().savePlan(change);
+              forgottenPosition.set(bound.position());
+            }
+            if (bound.equals(ReadBound.ofExact(forgottenPosition.get()))) {
+              throw new RequestException(ErrorCode.UNAVAILABLE, "the position is too old");
+            }
+          });
+
+      AlternativesAnswer answer =
+          client
+              .sendPost("/v1/plans/alternatives?max_delay_seconds=3600", createBlocker(0, 1))
+              .parseSuccess(AlternativesAnswer.class);
+
+      assertThat(answer.appliedSet().through())
+          .isGreaterThanOrEqualTo(client.submitPlan(change).position());
+      assertThat(answer.delay().delaySeconds()).isEqualTo(60L * expectedSlot);
+    }
+  }
+
+  private static Plan createBlocker(long startSlot, long endSlot) {
+    long baseSeconds = TestServer.WINDOW.getStartSeconds() / 60 * 60;
+    Window window = Window.ofSeconds(baseSeconds + 60 * startSlot, baseSeconds + 60 * endSlot);
+    return TestServer.createFlight("bolt", "blocker", 4)
+        .withEffects(
+            List.of(new Reservation(CellSet.of(TestServer.CELL), 1, window)), List.of(), List.of());
+  }
+}

@@ -138,7 +138,7 @@ final class ForcedShardScheduleTest {
     }
     script.loop.runFor(random.nextLong(6 * SECOND_MICROS));
     script.getNode(1, 0).crashNode();
-    script.loop.runFor(random.nextLong(2 * SECOND_MICROS));
+    script.loop.runFor(random.nextLong((2 * SECOND_MICROS) >> (seed % 5 * 2)));
     clients.stopClients();
     eraseMajority(1);
     if (seed % 3 == 0) {

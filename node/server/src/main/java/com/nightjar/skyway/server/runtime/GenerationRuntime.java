@@ -169,6 +169,11 @@ final class GenerationRuntime {
         .toList();
   }
 
+  /** Returns whether the stores show that the group has run. */
+  boolean hasAdvancedStores() {
+    return LoadedReplica.requiresLog(replica.storesByPartition().values(), config, dataDirectory);
+  }
+
   /** Rules out a first start of the group. It must precede {@link #startReplica}. */
   void markGroupUsed() {
     replica.sequencer().markDataLost();

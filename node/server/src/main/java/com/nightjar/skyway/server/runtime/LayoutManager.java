@@ -122,6 +122,9 @@ final class LayoutManager {
         new Generations(
             ownLayouts, settings, configs, listener, failure, api::flushAnswers, lockListener);
     directory.deleteAbandonedSuccessors(layouts);
+    if (findFirstShard().isPresent() && generations.listReplicas().getFirst().hasAdvancedStores()) {
+      startedShards.addAllUnlessRecorded(layouts.current().topology().getShardCount());
+    }
   }
 
   ClusterLayouts getLayouts() {

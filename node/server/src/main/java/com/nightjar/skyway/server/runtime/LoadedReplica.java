@@ -150,9 +150,7 @@ record LoadedReplica(
       loads.forEach(LoadedReplica::requireSuccess);
       if (directory.detectLostLog(isLogEmpty.get())
           || directory.hasDataSetAside()
-          || requiresLog(
-              stores.values(),
-              Math.max(config.recovery().originPosition(), directory.getRestoredPosition()))) {
+          || requiresLog(stores.values(), config, directory)) {
         sequencer.markDataLost();
       }
       environment.attachLog(log);
@@ -170,7 +168,10 @@ record LoadedReplica(
   }
 
   /** Returns whether a store has advanced beyond the origin, which takes a group that runs. */
-  private static boolean requiresLog(Collection<DiskPlanStore> stores, long originPosition) {
+  static boolean requiresLog(
+      Collection<DiskPlanStore> stores, ReplicaConfig config, DataDirectory directory) {
+    long originPosition =
+        Math.max(config.recovery().originPosition(), directory.getRestoredPosition());
     return stores.stream().anyMatch(store -> store.getDurableAppendPosition() > originPosition);
   }
 

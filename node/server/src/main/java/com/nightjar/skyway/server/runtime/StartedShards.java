@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shards of generation 0 that a node knows to have run. Nodes pass them on, so that the other
@@ -15,12 +16,21 @@ import java.util.List;
 final class StartedShards {
   private final Path file;
   private final BitSet shards;
-  private byte[] storedContent;
+
+  /** Null while the file is missing. */
+  private byte @Nullable [] storedContent;
 
   StartedShards(Path dataDirectory) throws IOException {
     file = dataDirectory.resolve("started-shards");
-    shards = Files.exists(file) ? BitSet.valueOf(Files.readAllBytes(file)) : new BitSet();
-    storedContent = shards.toByteArray();
+    storedContent = Files.exists(file) ? Files.readAllBytes(file) : null;
+    shards = storedContent == null ? new BitSet() : BitSet.valueOf(storedContent);
+  }
+
+  /** Formats 1 and 2 kept no record, so a shard that has run in them vouches for all. */
+  synchronized void addAllUnlessRecorded(int shardCount) {
+    if (storedContent == null) {
+      shards.set(0, shardCount);
+    }
   }
 
   synchronized List<Integer> listShards() {

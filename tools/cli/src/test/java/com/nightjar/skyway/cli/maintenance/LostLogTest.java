@@ -10,6 +10,7 @@ import java.util.BitSet;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node whose log is gone must not take its group for a new one. */
@@ -20,8 +21,9 @@ final class LostLogTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void erasedShardWaitsBecauseAnotherRemembersIt(boolean isOtherShardDown) throws Exception {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void erasedShardWaitsBecauseAnotherRemembersIt(boolean isOtherShardDown, boolean isUpgrade)
+      throws Exception {
     Path topology = TestCluster.writeTopology(directory.resolve("topology.json"), 1, 2);
     Path airspace = Files.writeString(directory.resolve("airspace.json"), "{}");
     TestCluster.runCommand(
@@ -42,7 +44,12 @@ final class LostLogTest {
       cluster.nodes.getProcess("r0-1").killProcess();
       Directories.deleteTree(cluster.nodes.getDataDirectory("r0-1"));
       if (isOtherShardDown) {
-        cluster.nodes.getProcess(NODE_NAME).killProcess();
+        cluster.nodes.getProcess(NODE_NAME).requestStop();
+        cluster.nodes.getProcess(NODE_NAME).waitForExit();
+      }
+      if (isUpgrade) {
+        // Formats 1 and 2 lack the file.
+        Files.delete(file);
       }
       cluster.nodes.startNode("r0-1");
       if (isOtherShardDown) {

@@ -150,7 +150,9 @@ final class AttemptApplier {
 
   private void releaseTarget(PlanId target, TrackedAttempt replacement) {
     int handle = directory.plans.findDecidedHandle(target, replacement.targetHandle);
-    if (handle != PlanTable.NO_HANDLE) {
+    // A target that a forced recovery lost can be saved again above its replacement.
+    if (handle != PlanTable.NO_HANDLE
+        && directory.plans.getPosition(handle) < replacement.position) {
       retention.addRelease(handle, replacement.position);
       directory.history.addPositionHint(target, directory.plans.getPosition(handle));
     }

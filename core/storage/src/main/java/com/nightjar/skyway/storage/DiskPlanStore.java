@@ -244,14 +244,13 @@ public final class DiskPlanStore implements PlanStore, Closeable {
 
   @Override
   public @Nullable Replacement findReplacement(PlanId target) {
-    Replacement replacement = findRecentReplacement(target);
-    if (findRecentPlan(target) != null) {
-      return replacement;
-    }
-    long position = markers.readChecked(() -> index.findPosition(target));
+    DecidedPlan recent = findRecentPlan(target);
+    long position =
+        recent != null ? recent.position() : markers.readChecked(() -> index.findPosition(target));
     if (position == PlanIndex.NO_POSITION || base.range().isRemoved(position)) {
       return null;
     }
+    Replacement replacement = findRecentReplacement(target, position);
     return replacement != null
         ? replacement
         : markers.readChecked(() -> index.findReplacement(position));
@@ -313,7 +312,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     Map<Long, Replacement> replacementByPosition = new HashMap<>();
     plans.forEach(plan ->
         replacementByPosition.computeIfAbsent(
-            plan.position(), _ -> findRecentReplacement(plan.getId())));
+            plan.position(), _ -> findRecentReplacement(plan.getId(), plan.position())));
     long[] positions = plans.stream().mapToLong(DecidedPlan::position).toArray();
     replacementByPosition.putAll(markers.readChecked(() -> index.findReplacements(positions)));
     return replacementByPosition;
@@ -338,7 +337,10 @@ public final class DiskPlanStore implements PlanStore, Closeable {
           BiFunction<DecidedPlan, @Nullable Replacement, T> mapper = createMapper.get();
           return (plan, replacement) ->
               mapper.apply(
-                  plan, replacement != null ? replacement : findRecentReplacement(plan.getId()));
+                  plan,
+                  replacement != null
+                      ? replacement
+                      : findRecentReplacement(plan.getId(), plan.position()));
         };
     try {
       new LivePlanScanner<>(blocks, index, base.range(), minEndSeconds, createMergingMapper)
@@ -463,10 +465,11 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     }
   }
 
-  private @Nullable Replacement findRecentReplacement(PlanId target) {
+  private @Nullable Replacement findRecentReplacement(PlanId target, long position) {
     Replacement replacement =
-        orderedPlans.findInBatches(batch -> batch.getReplacements().findReplacement(target));
-    return replacement != null ? replacement : latePlans.findRecentReplacement(target);
+        orderedPlans.findInBatches(
+            batch -> batch.getReplacements().findReplacement(target, position));
+    return replacement != null ? replacement : latePlans.findRecentReplacement(target, position);
   }
 
   private @Nullable DecidedPlan findRecentPlan(PlanId id) {

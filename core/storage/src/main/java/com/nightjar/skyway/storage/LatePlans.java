@@ -103,8 +103,9 @@ final class LatePlans {
     return recentPlansById.get(id);
   }
 
-  @Nullable Replacement findRecentReplacement(PlanId target) {
-    return recentReplacements.get(target);
+  @Nullable Replacement findRecentReplacement(PlanId target, long targetPosition) {
+    Replacement replacement = recentReplacements.get(target);
+    return replacement != null && replacement.position() > targetPosition ? replacement : null;
   }
 
   @Nullable DecidedPlan findPlanAtPosition(long position) {

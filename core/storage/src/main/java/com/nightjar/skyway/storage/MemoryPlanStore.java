@@ -143,11 +143,14 @@ public final class MemoryPlanStore implements PlanStore {
 
   @Override
   public @Nullable Replacement findReplacement(PlanId target) {
-    if (findPlanById(target) == null) {
+    DecidedPlan plan = findPlanById(target);
+    if (plan == null) {
       return null;
     }
-    Replacement replacement = plans.getReplacements().findReplacement(target);
-    return replacement != null ? replacement : latePlans.findRecentReplacement(target);
+    Replacement replacement = plans.getReplacements().findReplacement(target, plan.position());
+    return replacement != null
+        ? replacement
+        : latePlans.findRecentReplacement(target, plan.position());
   }
 
   @Override

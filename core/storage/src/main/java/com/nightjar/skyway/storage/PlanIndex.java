@@ -434,8 +434,10 @@ final class PlanIndex implements AutoCloseable {
               hint != NO_POSITION
                   ? hint
                   : latePositions.getOrDefault(target, batch.findPosition(target));
-          replacementByPosition.put(
-              position != NO_POSITION ? position : findPosition(target), replacement);
+          long targetPosition = position != NO_POSITION ? position : findPosition(target);
+          if (targetPosition < replacement.position()) {
+            replacementByPosition.put(targetPosition, replacement);
+          }
         };
     batch.getReplacements().visitReplacements(addReplacement);
     for (DecidedPlan plan : latePlans) {

@@ -59,8 +59,14 @@ final class ReplacementTable {
     }
   }
 
-  @Nullable Replacement findReplacement(PlanId target) {
-    int row = rowByTarget.findIndex(target, candidate -> getId(candidate + TARGET).equals(target));
+  /** A forced recovery can lose a target, which may then be saved again above its replacement. */
+  @Nullable Replacement findReplacement(PlanId target, long targetPosition) {
+    int row =
+        rowByTarget.findIndex(
+            target,
+            candidate ->
+                getId(candidate + TARGET).equals(target)
+                    && words.getLong(candidate + REPLACEMENT_POSITION) > targetPosition);
     return row == IdTable.NO_INDEX ? null : getReplacement(row);
   }
 

@@ -99,6 +99,22 @@ abstract class PlanStoreContract {
   }
 
   @Test
+  void ignoresReplacementThatPrecedesItsTarget() throws Exception {
+    DecidedPlan target = history.getFirst();
+    EncodedPlan cancellation =
+        TestPlans.encodePlan("cancel", 1, List.of(), List.of(target.getId()));
+    TestPlans.appendPlans(
+        getStore(), List.of(TestPlans.decidePlan(cancellation, 5, Verdict.ADMITTED), target));
+    assertThat(getStore().findReplacement(target.getId())).isNull();
+    assertThat(getStore().findReplacements(List.of(target))).isEmpty();
+    getStore().scanLivePlans(0, (_, replacement) -> assertThat(replacement).isNull());
+    getStore().requestCheckpoint();
+    completeCheckpoint(target.position());
+    crashStore();
+    assertThat(getStore().findReplacement(target.getId())).isNull();
+  }
+
+  @Test
   void mergesLatePlansAndKeepsDeferredAttemptsInCrash() throws Exception {
     List<DecidedPlan> deferred = new ArrayList<>();
     Set<PlanId> deferredIds = new HashSet<>();

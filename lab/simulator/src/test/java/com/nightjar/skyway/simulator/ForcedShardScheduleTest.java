@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Status;
@@ -94,6 +95,24 @@ final class ForcedShardScheduleTest {
 
     assertThat(submitFlight(1)).isEqualTo(Status.EXCLUDED);
     script.checkPromises();
+  }
+
+  @Test
+  void resentTargetStaysActiveInCopiedStore() {
+    stopSurvivor();
+    Plan target = script.createFlight(3, script.getCell(1));
+    List<Reservation> reservations = script.createFlight(1, script.getCell(0)).reservations();
+    submitPlan(script.createPlan(1, reservations, List.of(submitPlan(target).id())));
+    eraseMajority(1);
+    forceRecovery(1);
+    submitPlan(target);
+    script.loop.runFor(20 * SECOND_MICROS);
+    SimulatedNode rebuilt = script.getNode(1, 2);
+    rebuilt.replaceDisk(rebuilt.createEmptyDisk());
+    rebuilt.startNode();
+    script.loop.runFor(5 * SECOND_MICROS);
+
+    assertThat(submitFlight(1)).isEqualTo(Status.EXCLUDED);
   }
 
   @Test

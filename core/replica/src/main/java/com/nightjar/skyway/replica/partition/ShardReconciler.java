@@ -80,7 +80,7 @@ final class ShardReconciler {
       fetcher = new CrossingPlanFetcher(config, partition, outbox, lossBound);
       fetcher.skipThrough(maxWatermark);
       health.setReconciliationDetail(
-          "copying the plans that a forced recovery lost from the other shards, which must all run");
+          "copying the plans that a forced recovery lost from the other shards, which must all run; restore a backup if they have archived those plans");
     }
   }
 

@@ -1,6 +1,6 @@
 # A forced recovery of one shard splits the plans that cross shards
 
-Reports: core 1
+Reports: core 1, t-recovery 1, t-recovery 2, t-recovery 3
 Status: partly fixed
 
 An independent tester (a model) of the core found it. Plans and configuration changes that the forced shard lost stay decided in the other shards. Such a flight is still cleared although its cells
@@ -28,3 +28,11 @@ of which 2 ended as described below. A first version counted a lost target as a 
 **What remains.** If a lost cancellation made room for a crossing plan, the old flight and that plan are both active. Serving would overbook the cell, and the shard cannot know which flight was cancelled, so it
 waits and names the plan. `lab/known-bugs/run.py rests_on_lost_plan` shows it. Two cases are only reasoned: a surviving entry can get another vote than before the loss while the other shard has acted on the
 first, and a replica that is down during the recovery may be the only one that decided a plan, which the digests then report.
+
+**Retest.** An independent tester (a model) of recovery found three faults in that fix.
+
+| fault | fix | test |
+|---|---|---|
+| A resent lost target counted as replaced by the earlier crossing plan in every copied store, so its cell was booked twice. | The engine and the stores ignore a replacement below its target. | `resentTargetStaysActiveInCopiedStore`, `PlanStoreContract.ignoresReplacementThatPrecedesItsTarget` |
+| While a survivor waited for another shard, its empty peers applied its log, and then reported uneven stores for ever. | A disk that has never voted reports only what was uneven at its start. | `lab/known-bugs/run.py forcing_all_shards` |
+| A shard waits for ever if its survivor predates the end of an archive. | None; the message now says to restore a backup. The plans are gone, and a shard that skipped them would contradict the archive's digest in every backup (reasoned). | `lab/known-bugs/run.py after_archive` |

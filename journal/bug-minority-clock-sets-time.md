@@ -12,4 +12,4 @@ The node says why, and continues when a clock is corrected or another node start
 
 `ClockTest.attestedMajorityWaitsUntilItsClocksAgree` and `wrongMinorityDoesNotSetPositionsOfNewGroup` show it.
 
-The wrong answers are gone, but the wrong clock still has an effect: the group waits. Two nodes cannot tell which of their clocks is right. A statement that carries the operator's time could; that was not built.
+The wrong answers are gone, but the wrong clock still has an effect: the group waits. Two nodes cannot tell which of their clocks is right. A statement that carries the operator's time could; that was not built. `attest` cannot send its own clock unasked, because it often runs on one of the two machines, and a wrong time at a first start is irreversible.

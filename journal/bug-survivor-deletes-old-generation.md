@@ -11,7 +11,8 @@ A node that was removed in its absence keeps its data.
 
 `LayoutFaultClusterTest.nodeThatMissedChangeKeepsOldDataUntilItHasNewCopy` shows it. A returning node now needs disk space for both generations, like any other.
 
-The data stays, but `--force-recovery` does not return to an earlier generation, so the cluster waits.
+The data stays, but `--force-recovery` does not return to an earlier generation, so the cluster waits. No fix was tried: layouts only move forward, and the other nodes would have to abandon a generation
+whose disks may still turn up with later plans.
 
 A further independent tester (a model) of recovery showed that a removed node which saw the change begin, but missed its switch, still deleted its data when erased peers told it the layout.
 `LayoutManager.hasMissedChange` held only if the node knew no successor. A removed node now deletes its data only if it was drained or saw the switch.

@@ -142,6 +142,7 @@ final class GroupReplicator implements Replicator {
     isStarted = true;
     clock.updateNow();
     member.releasedPosition = Math.max(0, storedPosition);
+    member.loadedStoredPosition = member.highestStoredPosition;
     replay.finishReplay();
     recovery.startIncarnation();
     synchronizer.steerClocks();

@@ -38,6 +38,9 @@ final class MemberState {
   /** See {@link Replicator#setHighestStoredPosition}. */
   long highestStoredPosition;
 
+  /** The value of {@link #highestStoredPosition} at the start of this process. */
+  long loadedStoredPosition;
+
   /** See {@link RecoveryConfig#isForced}. It ends at the first vote. */
   boolean isForced;
 
@@ -177,6 +180,13 @@ final class MemberState {
     return currentMask;
   }
 
+  /** A disk without a log of its own has gained only what its peers hold too. */
+  private boolean hasPlansBeyondLog() {
+    return isWitness
+        ? highestStoredPosition > releasedPosition
+        : hasLostData && loadedStoredPosition > releasedPosition;
+  }
+
   RecoveryReport createRecoveryReport() {
     return new RecoveryReport(
         isWitnessDurable,
@@ -186,7 +196,7 @@ final class MemberState {
         getDurableSuspendedMask(),
         proxyMask,
         forcedMask,
-        !isForced && (isWitness || hasLostData) && highestStoredPosition > releasedPosition,
+        !isForced && hasPlansBeyondLog(),
         isFirstStartBlocked,
         reportedForcedRecovery);
   }

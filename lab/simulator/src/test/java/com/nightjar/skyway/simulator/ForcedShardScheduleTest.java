@@ -100,8 +100,9 @@ final class ForcedShardScheduleTest {
   @Test
   void resentTargetStaysActiveInCopiedStore() {
     stopSurvivor();
-    Plan target = script.createFlight(3, script.getCell(1));
-    List<Reservation> reservations = script.createFlight(1, script.getCell(0)).reservations();
+    Plan target = script.createFlight(2, script.getCell(1));
+    List<Reservation> reservations =
+        script.createFlight(1, script.getCell(0), script.getCell(1)).reservations();
     submitPlan(script.createPlan(1, reservations, List.of(submitPlan(target).id())));
     eraseMajority(1);
     forceRecovery(1);
@@ -259,7 +260,11 @@ final class ForcedShardScheduleTest {
     listNodes(shard).forEach(SimulatedNode::crashNode);
     listNodes(shard)
         .subList(1, REGION_COUNT)
-        .forEach(node -> node.replaceDisk(node.createEmptyDisk()));
+        .forEach(node -> {
+          node.replaceDisk(node.createEmptyDisk());
+          // The other shards report that this one has run.
+          node.setLostData(true);
+        });
   }
 
   private void forceRecovery(int shard) {

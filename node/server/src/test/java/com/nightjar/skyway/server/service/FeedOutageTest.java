@@ -146,6 +146,14 @@ class FeedOutageTest {
   }
 
   @Test
+  void endsWhileNodeStaysBehindItsMajority() {
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    replica.stallListings(/* hasStableMajority= */ false);
+
+    assertThatThrownBy(() -> readPlanEvent(feed)).hasMessageContaining("another region");
+  }
+
+  @Test
   void endsWithFailureThatNoOutageExplains() {
     FeedService.Subscription feed = openFeed(Scope.PLANS);
     fault =

@@ -1,7 +1,7 @@
 # A slow disk stopped a bare majority, or a rejoining node
 
 Reports: recovery 7, stress 4
-Status: fixed
+Status: partly fixed
 
 Independent testers (models), areas recovery and stress, found both.
 
@@ -14,5 +14,8 @@ A member now keeps the entries that a reachable peer has not committed for up to
 
 **Test.** All seven cases of `SlowDiskTest` failed before. On real nodes (one run each), 100 of 100 plans were decided at 600 ms and 94 at 1,000 ms, without an election,
 and the node with the slow store rejoined.
+
+**Open.** An independent tester (a model) of recovery measured 27 of 100 plans at 1,500 ms, and none at 2,000 ms. From the code, a partition whose watermarks lag by 1.5 s
+counts as not current, and refuses plans. That limit also bounds stale answers, and no fix was tried. `lab/known-bugs/run.py slow-disk-stops-node` shows it.
 
 **Cost.** Four more bytes in each frame. While a peer lags, the logs can reach their limit at a lower load. Neither rule is part of a safety argument.

@@ -21,7 +21,7 @@ Nothing is appended to the log, so a crash only repeats the reading. The other s
 A kept admission is checked against the partition's own state first. Its target may be lost, because that holds no airspace; restores and feeds accept such a plan.
 
 **Test.** `ForcedShardScheduleTest`, whose eight scripted cases failed before. The tester's script then showed none of its three symptoms in three runs. Under random load, 251 further seeds passed,
-of which 2 ended as described below. A first version counted a lost target as a contradiction.
+of which 2 ended as described below, and so did 500 with mostly shorter losses. A first version counted a lost target as a contradiction.
 
 **Cost.** A forced recovery waits until every other shard runs or is forced too. After one, frames and log checkpoints have 32 more bytes, and the log has a new operation. The copy was not timed.
 
@@ -29,10 +29,13 @@ of which 2 ended as described below. A first version counted a lost target as a 
 waits and names the plan. `lab/known-bugs/run.py rests_on_lost_plan` shows it. Two cases are only reasoned: a surviving entry can get another vote than before the loss while the other shard has acted on the
 first, and a replica that is down during the recovery may be the only one that decided a plan, which the digests then report.
 
-**Retest.** An independent tester (a model) of recovery found three faults in that fix.
+**Retest.** An independent tester (a model) of recovery found four faults in that fix.
 
 | fault | fix | test |
 |---|---|---|
 | A resent lost target counted as replaced by the earlier crossing plan in every copied store, so its cell was booked twice. | The engine and the stores ignore a replacement below its target. | `resentTargetStaysActiveInCopiedStore`, `PlanStoreContract.ignoresReplacementThatPrecedesItsTarget` |
 | While a survivor waited for another shard, its empty peers applied its log, and then reported uneven stores for ever. | A disk that has never voted reports only what was uneven at its start. | `lab/known-bugs/run.py forcing_all_shards` |
+| The amendment of a lost flight under a freeze counted as a contradiction. | The check omits the freeze rule. | `takesAmendmentOfLostFlightUnderFreeze` |
 | A shard waits for ever if its survivor predates the end of an archive. | None; the message now says to restore a backup. The plans are gone, and a shard that skipped them would contradict the archive's digest in every backup (reasoned). | `lab/known-bugs/run.py after_archive` |
+
+That tester also saw that the explanation of a kept exclusion with a lost core gets 503, that `skyway verify` fails on such plans, and that a layout change which a forced recovery interrupts must be aborted. None was followed up.

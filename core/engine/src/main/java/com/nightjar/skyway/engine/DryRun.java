@@ -16,6 +16,7 @@ public final class DryRun {
   private final TileFootprint footprint;
   private final Supplier<PlanView> createView;
   private Evaluation.Progress progress = Evaluation.Progress.START;
+  private int sliceRuleMask = Evaluator.ALL_RULES;
 
   DryRun(Evaluator evaluator, TileFootprint footprint, Supplier<PlanView> createView) {
     this.evaluator = evaluator;
@@ -37,14 +38,15 @@ public final class DryRun {
   public @Nullable Verdict runSlice() {
     Evaluation evaluation =
         new Evaluation(createView.get(), footprint, progress, Evaluation.SLICE_COST);
-    evaluator.evaluateRules(evaluation, Evaluator.ALL_RULES);
+    evaluator.evaluateRules(evaluation, sliceRuleMask);
     progress = Objects.requireNonNullElse(evaluation.getSuspension(), progress);
     return evaluation.findVote();
   }
 
-  /** Makes {@link #runSlice} start again, without requiring that the targets are active. */
-  public void skipTargetRule() {
-    progress = new Evaluation.Progress(Rule.CAPACITY, Long.MIN_VALUE, 0, null, false);
+  /** Limits {@link #runSlice} to the rules that every set of active plans must satisfy. */
+  public void selectStateRules() {
+    sliceRuleMask =
+        ~(LoadGuard.getRuleBit(Rule.TARGET_INACTIVE) | LoadGuard.getRuleBit(Rule.FREEZE));
   }
 
   /** Starts to list the plans that conflict with {@code edit} at the dry run's position. */

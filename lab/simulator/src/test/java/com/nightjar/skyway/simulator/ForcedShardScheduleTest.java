@@ -4,6 +4,8 @@ import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
@@ -15,6 +17,7 @@ import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.Acknowledgement;
 import com.nightjar.skyway.replica.MessageCategory;
@@ -114,6 +117,29 @@ final class ForcedShardScheduleTest {
     script.loop.runFor(5 * SECOND_MICROS);
 
     assertThat(submitFlight(1)).isEqualTo(Status.EXCLUDED);
+  }
+
+  @Test
+  void takesAmendmentOfLostFlightUnderFreeze() {
+    stopSurvivor();
+    PlanId target = submitPlan(script.createFlight(1, script.getCell(1))).id();
+    Window later =
+        Window.ofSeconds(
+            ScriptedCluster.WINDOW.getEndSeconds() + 600,
+            ScriptedCluster.WINDOW.getEndSeconds() + 660);
+    List<Constraint> freezes =
+        List.of(
+            new Constraint.Freeze(later, CellSet.of(script.getCell(0))),
+            new Constraint.Freeze(ScriptedCluster.WINDOW, CellSet.of(script.getCell(1))));
+    submitPlan(
+        script.createPlan(1, List.of(), List.of()).withEffects(List.of(), freezes, List.of()));
+    List<Reservation> reservations =
+        script.createFlight(1, script.getCell(0), script.getCell(1)).reservations();
+    submitPlan(script.createPlan(1, reservations, List.of(target)));
+    eraseMajority(1);
+    forceRecovery(1);
+
+    assertThat(listNodes(1)).allMatch(SimulatedNode::isServing);
   }
 
   @Test

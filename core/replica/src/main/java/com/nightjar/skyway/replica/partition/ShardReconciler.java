@@ -154,8 +154,8 @@ final class ShardReconciler {
     if (check == null || checkedPosition != decided.position()) {
       checkedPosition = decided.position();
       check = engine.startDryRun(decided.plan(), decided.position() - 1);
-      // A lost target holds no airspace.
-      check.skipTargetRule();
+      // A lost target holds no airspace, but may have exempted the plan from a freeze.
+      check.selectStateRules();
     }
     Verdict vote = check.runSlice();
     if (vote == null) {

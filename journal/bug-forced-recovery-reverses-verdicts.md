@@ -1,0 +1,14 @@
+# A forced recovery of several shards reverses recent verdicts
+
+Reports: t-recovery 4
+Status: open
+
+An independent tester (a model) of recovery found it. One shard's survivor missed a crossing plan, and the other's crashed before the checkpoint with its verdict. After both were forced, the plan was gone,
+and two later plans that had depended on it had each other's verdicts.
+
+**Cause.** A log holds entries, not verdicts. The replay asks the other shard, which has no part, so the attempt counts as void.
+
+**Why no fix was built.** The surviving disks are the same in three histories: the part was rejected, a lost plan of that shard excluded the crossing plan, or it was admitted. The later plans' verdicts differ between
+them, so no recovery can repeat all three. Adopting the entry would only move the error to the other two. A fix would have to sync each crossing verdict on every possible survivor before any dependent answer.
+
+**Test.** `lab/known-bugs/run.py forced-recovery-reverses-verdicts`, which expects the failure.

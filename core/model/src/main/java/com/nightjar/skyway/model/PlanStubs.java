@@ -14,6 +14,9 @@ public final class PlanStubs {
   private static final Reservation PLACEHOLDER_RESERVATION =
       new Reservation(CellSet.of(0x89000000003ffffL), 1, Window.ofSeconds(0, 1));
 
+  private static final Constraint PLACEHOLDER_CONSTRAINT =
+      new Constraint.Freeze(PLACEHOLDER_RESERVATION.window(), PLACEHOLDER_RESERVATION.cells());
+
   private PlanStubs() {}
 
   /** Returns the stub of {@code record}, which may be a stub itself. */
@@ -25,17 +28,21 @@ public final class PlanStubs {
     Plan plan = decided.plan().decodePlan();
     Plan.Options options = plan.options();
     boolean isFlight = !plan.reservations().isEmpty();
+    Plan.Options stubOptions =
+        new Plan.Options(options.ruleVersion(), null, options.contingencyFor(), false);
     Plan stub =
         new Plan(
             plan.operator(),
             "",
             1,
             plan.noiseDb(),
-            false,
+            plan.isEmergency(),
             isFlight ? List.of(PLACEHOLDER_RESERVATION) : List.of(),
-            List.of(),
+            plan.constraints().isEmpty() ? List.of() : List.of(PLACEHOLDER_CONSTRAINT),
             isFlight ? List.of() : List.of(PlanId.REDACTED),
-            new Plan.Options(options.ruleVersion(), null, options.contingencyFor(), false)
+            (plan.isEmergency() && options.sparesStarted()
+                    ? stubOptions.spareStartedTargets(options.unsparedTargets())
+                    : stubOptions)
                 .withAnnotations(
                     options.annotations().retryShiftSeconds() instanceof Long shiftSeconds
                         ? PlanAnnotations.NONE.withRetryShift(shiftSeconds)
@@ -50,5 +57,18 @@ public final class PlanStubs {
 
   public static boolean isStub(DecidedPlan plan) {
     return PlanCodec.decodeHeader(plan.plan().content()).reference().isEmpty();
+  }
+
+  /**
+   * Returns {@code plan} with a reference that equals that of {@code other} only if the originals'
+   * did, even if either is a stub.
+   */
+  public static Plan alignReference(Plan plan, PlanId id, EncodedPlan other) {
+    String otherReference = PlanCodec.decodeHeader(other.content()).reference();
+    if (!plan.reference().isEmpty() && !otherReference.isEmpty()) {
+      return plan;
+    }
+    boolean hasSameLabels = ((id.prefix() ^ other.id().prefix()) & PlanId.REFERENCE_MASK) == 0;
+    return plan.withReference(hasSameLabels ? otherReference : otherReference + " (other)");
   }
 }

@@ -99,6 +99,17 @@ final class IndexDatabase implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns whether a database may refuse every write after {@code failure}. It recovers by itself
+   * only from a full disk.
+   */
+  static boolean isFatal(Throwable failure) {
+    return failure instanceof RocksDBException exception
+        ? exception.getStatus() == null
+            || exception.getStatus().getSubCode() != org.rocksdb.Status.SubCode.NoSpace
+        : failure.getCause() instanceof Throwable cause && isFatal(cause);
+  }
+
   void compactFiles() {
     try (CompactRangeOptions compaction =
         new CompactRangeOptions().setExclusiveManualCompaction(false)) {

@@ -32,6 +32,7 @@ final class SpaceReclaimer implements AutoCloseable {
   private final Consumer<CorruptDataException> corruptionHandler;
   private final BackgroundWorker worker;
   private long requestedStubsThrough;
+  private boolean mustReopenStubs;
   private volatile long writtenStubsThrough;
   private long requestedThrough;
   private volatile long freedThrough;
@@ -90,11 +91,21 @@ final class SpaceReclaimer implements AutoCloseable {
   }
 
   private long writeStubs(StubScanner scanner, long through) throws IOException {
-    while (!scanner.isFinished()) {
-      requireOpen();
-      scanner.readPage().forEach(stubs::addStub);
+    if (mustReopenStubs) {
+      stubs.reopenDatabase();
+      mustReopenStubs = false;
     }
-    stubs.flushStubs();
+    scanner.restartScan();
+    try {
+      while (!scanner.isFinished()) {
+        requireOpen();
+        scanner.readPage().forEach(stubs::addStub);
+      }
+      stubs.flushStubs();
+    } catch (UncheckedIOException failure) {
+      mustReopenStubs = IndexDatabase.isFatal(failure);
+      throw failure;
+    }
     writtenStubsThrough = through;
     return through;
   }

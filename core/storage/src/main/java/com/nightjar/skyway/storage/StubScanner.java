@@ -29,6 +29,10 @@ public final class StubScanner {
     isHomePlan = id -> shardMap.getHomePartition(id) == partition;
   }
 
+  void restartScan() {
+    position = Positions.ORIGIN;
+  }
+
   public boolean isFinished() {
     return position >= range.through();
   }

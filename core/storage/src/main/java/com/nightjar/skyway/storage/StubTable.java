@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +34,26 @@ final class StubTable implements AutoCloseable {
   private static final long CACHE_BYTES = 4 << 20;
 
   private final Path directory;
+
+  /** An empty file beside the database, without which its loss would pass for an empty table. */
+  private final Path markerFile;
+
+  /** Keeps {@link #reopenDatabase} from closing the database under a reader. */
+  private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+
   private volatile @Nullable IndexDatabase database;
+  private volatile boolean wasOpened;
 
   StubTable(Path storeDirectory) {
     directory = storeDirectory.resolve("stubs");
+    markerFile = storeDirectory.resolve("stubs-used");
   }
 
   /** It precedes every read. */
   void openIfPresent() {
+    if (Files.exists(markerFile) && Files.notExists(directory.resolve("CURRENT"))) {
+      throw new CorruptDataException(directory, "the stubs of the archived plans are missing");
+    }
     if (Files.exists(directory)) {
       var _ = openDatabase();
     }
@@ -57,9 +70,27 @@ final class StubTable implements AutoCloseable {
         new byte[0]);
   }
 
-  void flushStubs() {
+  void flushStubs() throws IOException {
     if (database instanceof IndexDatabase opened) {
       opened.flushValues();
+      if (Files.notExists(markerFile)) {
+        DurableFiles.replaceFile(markerFile, new byte[0]);
+      }
+    }
+  }
+
+  /**
+   * Ends the database's refusal of writes after a failure, and may drop unflushed stubs. No other
+   * thread may be writing.
+   */
+  void reopenDatabase() {
+    lock.writeLock().lock();
+    try {
+      close();
+      database = null;
+      var _ = openDatabase();
+    } finally {
+      lock.writeLock().unlock();
     }
   }
 
@@ -102,9 +133,18 @@ final class StubTable implements AutoCloseable {
    * visitor} returns false.
    */
   private void scanKeys(byte tag, long minValue, BiPredicate<ByteBuffer, byte[]> visitor) {
-    if (!(database instanceof IndexDatabase opened)) {
-      return;
+    lock.readLock().lock();
+    try {
+      if (wasOpened) {
+        scanDatabase(openDatabase(), tag, minValue, visitor);
+      }
+    } finally {
+      lock.readLock().unlock();
     }
+  }
+
+  private static void scanDatabase(
+      IndexDatabase opened, byte tag, long minValue, BiPredicate<ByteBuffer, byte[]> visitor) {
     try (ReadOptions readOptions = new ReadOptions();
         RocksIterator iterator = opened.newIterator(readOptions)) {
       iterator.seek(IndexDatabase.createKey(tag, minValue));
@@ -122,10 +162,11 @@ final class StubTable implements AutoCloseable {
     if (opened == null) {
       try {
         opened = new IndexDatabase(directory, CACHE_BYTES, CompressionType.ZSTD_COMPRESSION);
+        database = opened;
+        wasOpened = true;
       } catch (IOException exception) {
         throw new UncheckedIOException("cannot open " + directory, exception);
       }
-      database = opened;
     }
     return opened;
   }

@@ -109,6 +109,18 @@ class StorePruningTest {
   }
 
   @Test
+  void missingStubsAreCorruption() throws IOException {
+    try (DiskPlanStore store = openStore("store")) {
+      TestPlans.appendPlans(store, plans);
+      pruneStore(store, createBase(store, 9500));
+    }
+
+    Directories.deleteTree(root.resolve("store/stubs"));
+
+    assertThatThrownBy(() -> openStore("store")).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
   void scanThatOverlapsFreeingReportsNoCorruption() throws Exception {
     try (DiskPlanStore store = openStore("store")) {
       TestPlans.appendPlans(store, plans);

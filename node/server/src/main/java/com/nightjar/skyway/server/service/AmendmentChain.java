@@ -7,7 +7,9 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanState;
+import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.Status;
@@ -91,11 +93,23 @@ final class AmendmentChain {
     return readPlan(query, ReadBound.NONE)
         .thenCompose(result ->
             needsBound(result) ? readPlan(query, bound) : CompletableFuture.completedFuture(result))
+        .thenCompose(result -> addStub(query.id(), result))
         .thenApply(result -> {
           boolean continues = visitPlan(result.value());
           context.requireCurrent(result.isStale() && current != null);
           return continues;
         });
+  }
+
+  private CompletableFuture<ReadResult<PlanState>> addStub(
+      PlanId id, ReadResult<PlanState> result) {
+    return RemovedPlans.readStubs(
+            replica, context, result.value().decided() == null ? List.of(id) : List.of())
+        .thenApply(stubs ->
+            stubs.get(id) instanceof PlanRecord stub
+                ? new ReadResult<>(
+                    result.through(), new PlanState(stub.decided(), false, stub.getReplacedBy()))
+                : result);
   }
 
   private CompletableFuture<ReadResult<PlanState>> readPlan(
@@ -120,6 +134,9 @@ final class AmendmentChain {
 
   private boolean continuesFlight(DecidedPlan decided) {
     Plan plan = decided.plan().decodePlan();
+    if (previous != null) {
+      plan = PlanStubs.alignReference(plan, decided.getId(), previous);
+    }
     return (previous == null || !PreemptionPlans.withdrawsTarget(plan, previous))
         && plan.findEnclosingWindow() != null;
   }

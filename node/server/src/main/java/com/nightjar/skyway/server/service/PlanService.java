@@ -117,7 +117,7 @@ public final class PlanService {
         answer,
         refusal ->
             RemovedPlans.repeatVerdict(replica, context, plan, airspace.get(), refusal)
-                .thenApply(result -> formatter.apply(createAnswer(context.caller(), result))));
+                .thenCompose(result -> completeAnswer(context, result, formatter)));
   }
 
   private static boolean needsAnnotations(Plan plan) {
@@ -174,37 +174,39 @@ public final class PlanService {
         check == null
             ? sendSubmission(context, submission)
             : check.thenCompose(_ -> sendSubmission(context, submission));
-    return acknowledgement.thenCompose(result -> {
-      SubmitAnswer answer = createAnswer(caller, result);
-      if (answer.status() != PlanStatus.PENDING) {
-        verdictLatency.record(System.nanoTime() - context.arrivalNanos(), TimeUnit.NANOSECONDS);
-      }
-      PlanId start = AmendmentChain.findStart(answer.id(), answer.replacedBy(), answer.conflict());
-      // The plan is saved, so a failed read must not be reported as a refusal.
-      return start == null
-          ? CompletableFuture.completedFuture(formatter.apply(answer))
-          : AmendmentChain.findCurrent(replica, context, start, result.position())
-              .thenCombine(
-                  disclosure.redactReplacement(context, answer.replacedBy()),
-                  (currentId, replacedBy) ->
-                      new SubmitAnswer(
-                          answer.id(),
-                          answer.status(),
-                          answer.active(),
-                          answer.position(),
-                          answer.session(),
-                          answer.conflict(),
-                          replacedBy,
-                          currentId))
-              .exceptionally(failure -> {
-                throw new RequestException(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "plan %s is saved, but its flight's current amendment is unknown here; send the same plan again, to any node: %s"
-                        .formatted(
-                            answer.id(), Failures.getRequestException(failure).getMessage()));
-              })
-              .thenApply(formatter);
-    });
+    return acknowledgement.thenCompose(result -> completeAnswer(context, result, formatter));
+  }
+
+  private <R> CompletableFuture<R> completeAnswer(
+      RequestContext context, Acknowledgement result, Function<SubmitAnswer, R> formatter) {
+    SubmitAnswer answer = createAnswer(context.caller(), result);
+    if (answer.status() != PlanStatus.PENDING) {
+      verdictLatency.record(System.nanoTime() - context.arrivalNanos(), TimeUnit.NANOSECONDS);
+    }
+    PlanId start = AmendmentChain.findStart(answer.id(), answer.replacedBy(), answer.conflict());
+    // The plan is saved, so a failed read must not be reported as a refusal.
+    return start == null
+        ? CompletableFuture.completedFuture(formatter.apply(answer))
+        : AmendmentChain.findCurrent(replica, context, start, result.position())
+            .thenCombine(
+                disclosure.redactReplacement(context, answer.replacedBy()),
+                (currentId, replacedBy) ->
+                    new SubmitAnswer(
+                        answer.id(),
+                        answer.status(),
+                        answer.active(),
+                        answer.position(),
+                        answer.session(),
+                        answer.conflict(),
+                        replacedBy,
+                        currentId))
+            .exceptionally(failure -> {
+              throw new RequestException(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "plan %s is saved, but its flight's current amendment is unknown here; send the same plan again, to any node: %s"
+                      .formatted(answer.id(), Failures.getRequestException(failure).getMessage()));
+            })
+            .thenApply(formatter);
   }
 
   /** Returns the verdict that {@code plan} would get now, and saves nothing. */

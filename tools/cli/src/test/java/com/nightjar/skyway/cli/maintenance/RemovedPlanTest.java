@@ -7,6 +7,7 @@ import static com.nightjar.skyway.cli.maintenance.TestCluster.writeTopology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AirspaceJson;
+import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.FeedEvent;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -19,6 +20,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.security.Scope;
@@ -103,6 +105,45 @@ class RemovedPlanTest extends ArchiveFixture {
         "--output-data-root=" + directory.resolve("target/data"));
     try (TestCluster target = new TestCluster(directory.resolve("target"), token)) {
       assertRepeatsExclusions(target, rivals);
+    }
+  }
+
+  @Test
+  void resendNamesCurrentAmendmentAndHidesRivalEmergency() throws Exception {
+    Plan flight = createFlight("preempted", 3, createWindow(60));
+    PlanId flightId = history.addPlan(66, flight).getId();
+    history.addPlan(
+        66,
+        new Plan(
+            "rival",
+            "emergency",
+            4,
+            60,
+            true,
+            flight.reservations(),
+            List.of(),
+            List.of(flightId)));
+    List<DecidedPlan> chain = new ArrayList<>();
+    for (Window window : List.of(createWindow(60), createWindow(59), TestCluster.createWindow())) {
+      Constraint cap = new Constraint.CapacityCap(window, getCells(4), 1, 0);
+      List<PlanId> targets = chain.isEmpty() ? List.of() : List.of(chain.getLast().getId());
+      chain.add(history.addPlan(66, flight.withEffects(List.of(), List.of(cap), targets)));
+    }
+    BackupFile.writeFile(directory.resolve("chains"), history);
+
+    try (TestCluster source = restoreCluster("source", "chains", 1, 1);
+        SkywayClient owner = connectAs(source, "acme", Scope.PLANS)) {
+      runArchive(0, 10);
+
+      Topology.Node node = source.cluster.getTopology().nodes().getFirst();
+      assertThat(
+              owner
+                  .callNode(node, "/v1/plans", AnswerJson.formatAnswer(flight), SubmitAnswer.class)
+                  .replacedBy())
+          .isEqualTo(PlanId.REDACTED);
+      byte[] firstCap = AnswerJson.formatAnswer(chain.getFirst().plan().decodePlan());
+      assertThat(source.client.callNode(node, "/v1/plans", firstCap, SubmitAnswer.class).current())
+          .isEqualTo(chain.getLast().getId());
     }
   }
 

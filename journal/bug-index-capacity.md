@@ -13,7 +13,7 @@ A [review](protocol-review.md) had noted it, and both forms were then reproduced
 The limit counts allocated memory. A free run serves only its own size, and a load's threads each start chunks of their own. Both forms cause early refusals, and
 no wrong verdict. A larger heap ends either.
 
-The unused ends of a load's chunks, at most 8 MiB for each partition, now count only once the index grows into them. A first attempt ignored all growth before the node served.
+The unused ends of a load's chunks, at most 8 MiB for each partition, now count toward the limit only once the index grows into them. A first attempt ignored all growth before the node served.
 That let a node with too small a heap accept plans, which `MemoryScheduleTest` showed.
 
 Whenever its free memory has grown by a 32nd of its size, the arena

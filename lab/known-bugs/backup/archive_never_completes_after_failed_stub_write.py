@@ -2,7 +2,7 @@
 """J12: after one EIO (or ENOSPC, with --enospc) while a node writes the stubs, a repeated `archive` waits until its timeout and fails.
 
 A preloaded library fails one write of the node to a table file in stubs. --control injects no error.
-Needs gcc and libfaketime. The harness is that of lab/known-bugs/backup.
+Needs gcc and libfaketime.
 """
 
 import subprocess

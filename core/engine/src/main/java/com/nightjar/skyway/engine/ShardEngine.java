@@ -376,7 +376,10 @@ final class ShardEngine implements Engine {
   @Override
   public EngineStatistics getStatistics() {
     return statistics.createStatistics(
-        directory.plans.getRowCount(), getByteCount(), getFreeByteCount());
+        directory.plans.getRowCount(),
+        getByteCount(),
+        getFreeByteCount(),
+        arena.getSpareByteCount());
   }
 
   private long getByteCount() {

@@ -35,7 +35,8 @@ final class StatisticsRecorder {
     }
   }
 
-  EngineStatistics createStatistics(int rowCount, long byteCount, long freeByteCount) {
+  EngineStatistics createStatistics(
+      int rowCount, long byteCount, long freeByteCount, long spareByteCount) {
     return new EngineStatistics(
         pathCounts[Evidence.Path.CERTIFIED.ordinal()] + pathCounts[Evidence.Path.GUARDED.ordinal()],
         pathCounts[Evidence.Path.INADMISSIBLE.ordinal()],
@@ -44,6 +45,7 @@ final class StatisticsRecorder {
         rowCount,
         byteCount,
         freeByteCount,
+        spareByteCount,
         undecidedBytes,
         copyHistogram(hyperedgeSizes),
         copyHistogram(dependencyDepths));

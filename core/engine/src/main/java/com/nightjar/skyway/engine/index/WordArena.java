@@ -291,6 +291,11 @@ public final class WordArena {
     return (freeWordCount + remainingCount + recycledCount) * Long.BYTES;
   }
 
+  /** Returns the allocated bytes that {@link #getByteCount} does not count yet. */
+  public long getSpareByteCount() {
+    return spareRanges.stream().mapToLong(Range::size).sum() * Long.BYTES;
+  }
+
   /** An array above half a region of the heap occupies whole regions. */
   private static long roundToRegions(int size) {
     return Math.ceilDiv(size, REGION_SIZE) * (long) REGION_SIZE;

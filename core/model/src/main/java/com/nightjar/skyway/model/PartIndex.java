@@ -2,6 +2,7 @@ package com.nightjar.skyway.model;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -139,6 +140,14 @@ public final class PartIndex {
     return new Flight(currentRoutes, partIds);
   }
 
+  /** Returns the parts of the stated lists that have one of {@code versionIds}. */
+  public List<PlanId> listLinkedParts(Set<PlanId> versionIds) {
+    return listLinkedRoutes(versionIds).stream()
+        .filter(route -> !Collections.disjoint(route, versionIds))
+        .flatMap(List::stream)
+        .toList();
+  }
+
   /** A part that was given targets after it was linked, as in a reroute, has another id. */
   private @Nullable PlanId findLinkedId(PlanId id, Plan plan) {
     List<PlanId> statedIds = plan.options().annotations().flightParts();
@@ -218,13 +227,19 @@ public final class PartIndex {
     return ids;
   }
 
+  /**
+   * Without valid links, a stated {@code flight_start} also relates parts that are not adjacent.
+   */
   private boolean isContinuation(Part earlier, Part later) {
     return isNextPart(earlier, later)
-        || (!later.isLinked()
-            && later.flightStartSlot() < later.startSlot()
+        || (!earlier.isLinked()
+            && !later.isLinked()
+            && !later.hasTargets()
+            && earlier.flightStartSlot() == later.flightStartSlot()
             && earlier.startSlot() < later.startSlot()
-            && earlier.flightStartSlot() <= later.flightStartSlot()
-            && later.flightStartSlot() < earlier.endSlot());
+            && (earlier.isFull()
+                || earlier.flightStartSlot() < earlier.startSlot()
+                || earlier.endSlot() <= later.startSlot() + 1));
   }
 
   /**

@@ -79,9 +79,12 @@ final class AlternativeSearch {
             .filter(target ->
                 startNanos <= currentSlot.endNanos()
                     && !PreemptionPlans.withdrawsTarget(flight, target))
-            .flatMap(target ->
-                Amendments.clipReservations(target.decodePlan().reservations(), currentSlot)
-                    .stream())
+            .map(EncodedPlan::decodePlan)
+            .filter(target ->
+                target.findFlightWindow() instanceof Window window
+                    && window.startNanos() <= nowNanos)
+            .flatMap(
+                target -> Amendments.clipReservations(target.reservations(), currentSlot).stream())
             .toList();
   }
 

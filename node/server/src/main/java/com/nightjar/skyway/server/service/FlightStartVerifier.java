@@ -100,9 +100,17 @@ final class FlightStartVerifier {
   }
 
   private CompletableFuture<Boolean> verifyStart(SplitFlightFinder.Lineage lineage) {
-    return getFinder(lineage.versions().getFirst())
+    SplitFlightFinder finder = getFinder(lineage.versions().getFirst());
+    return finder
         .findFlight(lineage)
-        .thenCompose(flight -> recordStart(lineage, flight.partIds(), Long.MAX_VALUE));
+        .thenCompose(flight ->
+            recordStart(
+                lineage,
+                flight.partIds(),
+                finder.hasUnorderedListing()
+                    ? startNanosById.getOrDefault(
+                        lineage.versions().getFirst().getId(), Long.MAX_VALUE)
+                    : Long.MAX_VALUE));
   }
 
   /**

@@ -9,9 +9,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -98,10 +100,24 @@ final class SplitClearance {
     return streamDenials(flight.partIds(), ClearanceAnswer.Denial.CLOSED)
         .findFirst()
         .or(() -> {
+          Set<PlanId> incompleteIds =
+              flight.routes().stream()
+                  .filter(route -> findMissingPart(route).isPresent())
+                  .flatMap(List::stream)
+                  .collect(Collectors.toSet());
+          // A route does not count once a part of an incomplete one has replaced one of its own.
           List<List<PlanId>> completeRoutes =
-              flight.routes().stream().filter(route -> findMissingPart(route).isEmpty()).toList();
+              flight.routes().stream()
+                  .filter(route ->
+                      streamParts(route)
+                          .flatMap(part -> part.history().planIds().stream().skip(1))
+                          .noneMatch(incompleteIds::contains))
+                  .filter(route -> findMissingPart(route).isEmpty())
+                  .toList();
           return completeRoutes.isEmpty() && !flight.routes().isEmpty()
-              ? findMissingPart(flight.routes().iterator().next())
+              ? flight.routes().stream()
+                  .flatMap(route -> findMissingPart(route).stream())
+                  .findFirst()
               : streamDenials(flight.partIds(), ClearanceAnswer.Denial.REPLACED)
                   .filter(part ->
                       completeRoutes.stream()

@@ -74,6 +74,8 @@ final class SplitFlightFinder {
   private final Set<PlanId> listedIds = new HashSet<>();
   private final Map<PlanId, CompletableFuture<FlightPartFinder.Result>> partById = new HashMap<>();
 
+  private volatile boolean hasUnorderedListing;
+
   SplitFlightFinder(
       ReplicaCalls replica, RequestContext context, Airspace airspace, String operator) {
     this.replica = replica;
@@ -81,6 +83,11 @@ final class SplitFlightFinder {
     this.airspace = airspace;
     this.operator = operator;
     index = new PartIndex(airspace);
+  }
+
+  /** Returns whether a listing may lack the newest plans. */
+  boolean hasUnorderedListing() {
+    return hasUnorderedListing;
   }
 
   /** This call may overlap others. */
@@ -96,7 +103,7 @@ final class SplitFlightFinder {
             lineage.references().stream()
                 .filter(reference -> !listedReferences.contains(reference))
                 .iterator(),
-            this::indexReference)
+            reference -> indexReference(reference, lineage.versions().getFirst().position()))
         .thenApply(_ -> {
           lineage.versions().stream()
               .filter(version -> !listedIds.contains(version.getId()))
@@ -110,7 +117,16 @@ final class SplitFlightFinder {
         id, _ -> new FlightPartFinder(replica, context, airspace, operator).findPart(id));
   }
 
-  private CompletableFuture<Boolean> indexReference(String reference) {
+  private CompletableFuture<Boolean> indexReference(String reference, long flightPosition) {
+    // A plan that was filed a whole horizon of reservations before the flight has ended.
+    long after =
+        Positions.createPosition(
+            Math.max(
+                0,
+                Positions.getMicros(flightPosition)
+                    - TimeUnit.SECONDS.toMicros(
+                        PlanValidator.MAX_FUTURE_SECONDS + MAX_AGE_SECONDS)),
+            0);
     PlanFilter filter = new PlanFilter.ByLabel(operator, reference);
     CompletableFuture<ReadResult<PlanPage>> start =
         replica.awaitPosition(
@@ -119,28 +135,28 @@ final class SplitFlightFinder {
             Positions.ORIGIN,
             context.withConsistency(Consistency.LATEST).getBound());
     replica.flushRequests();
+    // A shard without a majority saves no plan, so what any of its nodes has stored is current.
     return start
-        .thenCompose(result -> {
-          // A plan that was filed before the horizon of reservations has ended.
-          long after =
-              Positions.createPosition(
-                  Math.max(
-                      0,
-                      Positions.getMicros(result.through())
-                          - TimeUnit.SECONDS.toMicros(
-                              PlanValidator.MAX_FUTURE_SECONDS + MAX_AGE_SECONDS)),
-                  0);
-          return replica.scanListing(
-              context,
-              new Query.Listing(
-                  filter,
-                  after,
-                  Long.MAX_VALUE,
-                  ReplicaCalls.STEP_PLAN_COUNT,
-                  /* omitsArchived= */ true),
-              ReadBound.ofExact(result.through()),
-              this::indexRecord);
+        .thenApply(result -> ReadBound.ofExact(result.through()))
+        .exceptionally(failure -> {
+          RequestException error = Failures.getRequestException(failure);
+          if (error.getCode() != ErrorCode.UNAVAILABLE) {
+            throw error;
+          }
+          hasUnorderedListing = true;
+          return new ReadBound(Positions.ORIGIN + 1, ReadBound.Mode.UNORDERED);
         })
+        .thenCompose(bound ->
+            replica.scanListing(
+                context,
+                new Query.Listing(
+                    filter,
+                    after,
+                    Long.MAX_VALUE,
+                    ReplicaCalls.STEP_PLAN_COUNT,
+                    /* omitsArchived= */ true),
+                bound,
+                this::indexRecord))
         .thenApply(_ -> listedReferences.add(reference));
   }
 

@@ -3,19 +3,29 @@ package com.nightjar.skyway.server.service;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadResult;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -48,16 +58,75 @@ final class SuspensionCheck {
         .readDecidedPlans(context, ids, context.withConsistency(Consistency.LATEST).getBound())
         .thenCompose(planById -> {
           requirePermitted(planById.size() == ids.size());
-          requirePermitted(
-              addsOnlyExit(
-                  planById.values().stream().map(named -> named.plan().decodePlan()).toList()));
-          return Futures.visitAll(
-              planById.values().stream()
-                  .filter(named -> !named.plan().decodePlan().isContingency())
-                  .iterator(),
-              this::hasStarted);
+          List<Plan> targets =
+              planById.values().stream().map(named -> named.plan().decodePlan()).toList();
+          requirePermitted(addsOnlyExit(targets));
+          return leavesFreeze(targets)
+              .thenAccept(this::requirePermitted)
+              .thenCompose(_ ->
+                  Futures.visitAll(
+                      planById.values().stream()
+                          .filter(named -> !named.plan().decodePlan().isContingency())
+                          .iterator(),
+                      this::hasStarted));
         })
         .thenAccept(this::requirePermitted);
+  }
+
+  /**
+   * Yields whether the plan adds nothing, or leads a flight that has not ended out of another
+   * operator's freeze and no further than a contingency may reach.
+   */
+  private CompletableFuture<Boolean> leavesFreeze(List<Plan> targets) {
+    if (!(plan.options().exit() instanceof FreezeExit exit)
+        || FilingDeadline.findNewFlightWindow(plan, targets, airspace) == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    requirePermitted(
+        targets.stream()
+            .anyMatch(target ->
+                target.findFlightWindow() instanceof Window window
+                    && airspace.alignWindow(window).endNanos() > replica.getTimeNanos()));
+    CellSet cells =
+        CellSet.of(
+            LongStream.concat(LongStream.of(exit.cell()), PlanParts.listCells(plan).stream())
+                .toArray());
+    Set<Long> frozenCells = new HashSet<>();
+    Query.ActivePlans query =
+        new Query.ActivePlans(cells, exit.getWindow(), /* requiresConstraint= */ true);
+    CompletableFuture<ReadResult<List<Long>>> positions =
+        replica.runQuery(context.withConsistency(Consistency.LATEST), query);
+    replica.flushRequests();
+    List<CellSet> heldCells = targets.stream().map(PlanParts::listCells).toList();
+    return positions
+        .thenCompose(result ->
+            replica.scanActivePlans(
+                context,
+                query,
+                result,
+                Positions.ORIGIN,
+                record -> {
+                  Plan other = record.decided().plan().decodePlan();
+                  for (Constraint constraint : other.constraints()) {
+                    if (constraint instanceof Constraint.Freeze freeze
+                        && !other.operator().equals(plan.operator())
+                        && freeze.coversAnySlot(
+                            airspace.getStartSlot(exit.getWindow()),
+                            airspace.getEndSlot(exit.getWindow()),
+                            airspace)) {
+                      cells.intersectCells(freeze.cells()).stream().forEach(frozenCells::add);
+                    }
+                  }
+                  return true;
+                }))
+        .thenApply(_ ->
+            frozenCells.contains(exit.cell())
+                && cells.stream()
+                    .allMatch(cell ->
+                        frozenCells.contains(cell)
+                            || heldCells.stream().anyMatch(held -> held.contains(cell))
+                            || Cells.H3.gridDisk(cell, Contingencies.MAX_GRID_DISTANCE).stream()
+                                .anyMatch(frozenCells::contains)));
   }
 
   private boolean addsOnlyExit(List<Plan> targets) {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
@@ -16,6 +17,7 @@ import java.net.http.HttpClient;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +56,37 @@ final class AlternativeSearchTest {
       assertThat(answer.appliedSet().through())
           .isGreaterThanOrEqualTo(client.submitPlan(change).position());
       assertThat(answer.delay().delaySeconds()).isEqualTo(60L * expectedSlot);
+    }
+  }
+
+  @Test
+  void flightOnTheGroundHoldsNothingDuringDelay() throws Exception {
+    try (TestServer server = TestServer.startInsecure()) {
+      TestClient client = TestClient.connect(server, HttpClient.Version.HTTP_1_1);
+      Plan blocker = createBlocker(1, 5);
+      long slotSeconds = blocker.findFlightWindow().getStartSeconds() - 60;
+      server.getReplica().setServiceSeconds(slotSeconds);
+      List<Reservation> route =
+          Amendments.clipReservations(
+              createBlocker(0, 2).reservations(),
+              Window.ofSeconds(slotSeconds + 30, slotSeconds + 90));
+      PlanId id =
+          client
+              .submitPlan(
+                  blocker.withEffects(
+                      Amendments.clipReservations(route, createBlocker(0, 1).findFlightWindow()),
+                      List.of(),
+                      List.of()))
+              .id();
+      client.submitPlan(blocker);
+
+      assertThat(
+              client
+                  .sendPost(
+                      "/v1/plans/alternatives", blocker.withEffects(route, List.of(), List.of(id)))
+                  .parseSuccess(AlternativesAnswer.class)
+                  .delay())
+          .isNotNull();
     }
   }
 

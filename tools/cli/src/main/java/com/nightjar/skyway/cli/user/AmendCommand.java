@@ -20,12 +20,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -87,6 +90,9 @@ public final class AmendCommand implements Callable<Integer> {
 
   private @Nullable Plan routePlan;
 
+  /** The delays that a part has missed, because it would have ended even with them. */
+  private final Map<PlanId, Long> missedSecondsById = new HashMap<>();
+
   @Override
   public Integer call() throws IOException {
     if ((exitPoint == null) != (exitAltitudeMeters == null)
@@ -126,40 +132,100 @@ public final class AmendCommand implements Callable<Integer> {
     }
     if (findRepeatableTarget(plans) instanceof PlanAnswer target
         && findSavedAmendment(client, target, now) instanceof Plan saved) {
-      return ChangeSubmitter.submitChange(client, saved, output);
+      return amendParts(client, runFile, target, now, Map.of(target.id(), saved));
     }
-    PlanAnswer flight = PlanSelector.selectActiveFlight(plans);
-    List<PlanAnswer> parts = listAffectedParts(client, flight, now);
-    UndecidedRunFile.Run run =
-        new UndecidedRunFile.Run(flight.id(), now, parts.stream().map(PlanAnswer::id).toList());
-    return submitRun(client, runFile, run, parts, Map.of());
+    return amendParts(client, runFile, PlanSelector.selectActiveFlight(plans), now, Map.of());
   }
 
-  /** Returns the parts in an order in which none is moved into the airspace of another. */
-  private List<PlanAnswer> listAffectedParts(SkywayClient client, PlanAnswer flight, Instant now) {
-    Plan plan = Objects.requireNonNull(flight.plan());
-    if (routePlan != null || plan.options().annotations().flightParts().isEmpty()) {
-      return List.of(flight);
+  /**
+   * {@code savedById} has {@code flight} if an earlier run, which may have been interrupted,
+   * amended it.
+   */
+  private int amendParts(
+      SkywayClient client,
+      UndecidedRunFile runFile,
+      PlanAnswer flight,
+      Instant now,
+      Map<PlanId, Plan> savedById) {
+    boolean isAmendedAgain =
+        flight.current() != null && !flight.current().equals(flight.replacedBy());
+    List<PlanAnswer> parts =
+        new ArrayList<>(
+            routePlan != null || isAmendedAgain
+                ? List.of()
+                : listAffectedParts(client, flight, now));
+    if (parts.stream().noneMatch(part -> part.id().equals(flight.id()))) {
+      parts.addFirst(flight);
     }
+    UndecidedRunFile.Run run =
+        new UndecidedRunFile.Run(flight.id(), now, parts.stream().map(PlanAnswer::id).toList());
+    return submitRun(client, runFile, run, parts, savedById);
+  }
+
+  /**
+   * Returns the active parts that lack the change, in an order in which none is moved into the
+   * airspace of another.
+   */
+  private List<PlanAnswer> listAffectedParts(SkywayClient client, PlanAnswer flight, Instant now) {
     int shiftSeconds = Objects.requireNonNullElse(change.shiftSeconds, 0);
     Instant start =
         change.releaseTime != null
             ? change.releaseTime.resolveTime(now)
             : now.minusSeconds(shiftSeconds);
     SavedFlights flights = new SavedFlights(client);
-    List<PlanAnswer> parts =
-        flights.readLinkedParts(flights.readVersions(flight.id(), plan)).stream()
-            .filter(part ->
-                part.id().equals(flight.id())
-                    || Objects.requireNonNull(
-                                Objects.requireNonNull(part.plan()).findFlightWindow())
-                            .getEndSeconds()
-                        > start.getEpochSecond())
-            .toList();
-    if (parts.stream().noneMatch(part -> part.id().equals(flight.id()))) {
-      return List.of(flight);
+    Map<PlanId, Plan> versions =
+        flights.readVersions(flight.id(), Objects.requireNonNull(flight.plan()));
+    int shiftCount = countShifts(versions, shiftSeconds);
+    List<PlanAnswer> parts = new ArrayList<>();
+    for (PlanAnswer part : flights.readParts(versions)) {
+      Plan plan = Objects.requireNonNull(part.plan());
+      Map<PlanId, Plan> partVersions = flights.readVersions(part.id(), plan);
+      long lagSeconds = sumDelays(versions) - sumDelays(partVersions);
+      long missedSeconds =
+          shiftSeconds > 0 && getEndSeconds(plan) <= now.getEpochSecond()
+              ? Math.max(0, lagSeconds)
+              : 0;
+      boolean isShifted =
+          shiftSeconds != 0
+              && (countShifts(partVersions, shiftSeconds) > shiftCount
+                  || (shiftSeconds > 0
+                      && lagSeconds == -shiftSeconds
+                      && streamEndShifts(partVersions).findFirst().orElseThrow() > shiftSeconds));
+      if (getEndSeconds(plan) + missedSeconds > start.getEpochSecond() && !isShifted) {
+        missedSecondsById.put(part.id(), missedSeconds);
+        parts.add(part);
+      }
+    }
+    if (flights.isListingUnavailable()) {
+      output.printWarning(
+          "a shard cannot be read, so only the parts in this plan's flight_parts are changed; amend any others by id");
     }
     return shiftSeconds < 0 ? parts : parts.reversed();
+  }
+
+  /**
+   * Counts the shifts by {@code shiftSeconds} among {@code versions}, newest first, less those that
+   * undid one.
+   */
+  private static int countShifts(Map<PlanId, Plan> versions, int shiftSeconds) {
+    return streamEndShifts(versions)
+        .filter(seconds -> seconds == shiftSeconds || seconds == -(long) shiftSeconds)
+        .mapToInt(seconds -> seconds == shiftSeconds ? 1 : -1)
+        .sum();
+  }
+
+  private static long sumDelays(Map<PlanId, Plan> versions) {
+    return streamEndShifts(versions).filter(seconds -> seconds > 0).sum();
+  }
+
+  private static LongStream streamEndShifts(Map<PlanId, Plan> versions) {
+    return versions.values().stream()
+        .gather(Gatherers.windowSliding(2))
+        .mapToLong(pair -> getEndSeconds(pair.getFirst()) - getEndSeconds(pair.getLast()));
+  }
+
+  private static long getEndSeconds(Plan flight) {
+    return Objects.requireNonNull(flight.findFlightWindow()).getEndSeconds();
   }
 
   private int submitRun(
@@ -269,7 +335,10 @@ public final class AmendCommand implements Callable<Integer> {
     String reference = Objects.requireNonNullElse(newReference, flight.reference());
     Amendments amendments = client.prepareAmendments(answer, now);
     if (change.shiftSeconds != null) {
-      return amendments.shiftFlight(reference, Duration.ofSeconds(change.shiftSeconds));
+      return amendments.shiftFlight(
+          reference,
+          Duration.ofSeconds(
+              change.shiftSeconds + missedSecondsById.getOrDefault(answer.id(), 0L)));
     }
     if (change.releaseTime != null) {
       return amendments.releaseRemainder(reference, change.releaseTime.resolveTime(now));

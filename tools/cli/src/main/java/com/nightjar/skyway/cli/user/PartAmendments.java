@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -55,7 +56,10 @@ final class PartAmendments {
   /** Returns the step to report. */
   private Step submitSteps(PlanId namedId) {
     if (steps.getFirst().part().replacedBy() == null
-        && steps.stream().filter(step -> failsDryRun(step.amendment())).findFirst().orElse(null)
+        && steps.stream()
+                .filter(step -> failsDryRun(step.amendment(), namedId))
+                .findFirst()
+                .orElse(null)
             instanceof Step failing
         && submitPlan(failing.amendment()).status() != PlanStatus.ADMITTED) {
       return failing;
@@ -88,16 +92,21 @@ final class PartAmendments {
   /**
    * Checks {@code amendment} without the airspace of any part. With a part's exit, that is invalid.
    */
-  private boolean failsDryRun(Plan amendment) {
+  private boolean failsDryRun(Plan amendment, PlanId namedId) {
     List<PlanId> partIds = steps.stream().map(step -> step.part().id()).toList();
     try {
-      return !amendment.reservations().isEmpty()
-          && client
+      if (amendment.reservations().isEmpty()
+          || client.checkPlan(amendment).status() == PlanStatus.ADMITTED) {
+        return false;
+      }
+      // The other targets would also exempt it from a freeze, under which no step can be undone.
+      return client
                   .checkPlan(
                       amendment.withEffects(
                           amendment.reservations(), amendment.constraints(), partIds))
                   .status()
-              != PlanStatus.ADMITTED;
+              != PlanStatus.ADMITTED
+          || client.confirmClearance(namedId).denial() == ClearanceAnswer.Denial.CLOSED;
     } catch (RequestException error) {
       requireInvalidPlan(error);
       return false;

@@ -79,6 +79,7 @@ final class PreemptionSearch {
       }
       ownConflict = flights.isEmpty() || ownConflict == null ? conflict : ownConflict;
       if (conflict.target() instanceof PlanId inactive && listTargets(flights).contains(inactive)) {
+        flights.replaceAll(parts -> savedFlights.replacePart(parts, inactive, answer.current()));
         rejectPlans(List.of(inactive));
       } else if (!addReplaceableFlight(conflict)) {
         return new Choice(List.of(), ownConflict);

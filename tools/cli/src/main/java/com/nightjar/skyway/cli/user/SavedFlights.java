@@ -163,8 +163,18 @@ final class SavedFlights {
    * Returns the active plans, in time order, of a flight whose {@code versions} state its parts.
    */
   List<PlanAnswer> readLinkedParts(Map<PlanId, Plan> versions) {
+    if (versions.values().stream().noneMatch(SavedFlights::hasLinks)) {
+      return List.of();
+    }
+    return readParts(versions);
+  }
+
+  /**
+   * Like {@link #readLinkedParts}, and also for a flight without links if a version is a full part.
+   */
+  List<PlanAnswer> readParts(Map<PlanId, Plan> versions) {
     if (versions.values().stream()
-        .allMatch(plan -> plan.options().annotations().flightParts().isEmpty())) {
+        .noneMatch(plan -> hasLinks(plan) || FlightParts.isFull(plan, client.getAirspace()))) {
       return List.of();
     }
     String operator = versions.values().iterator().next().operator();
@@ -201,13 +211,39 @@ final class SavedFlights {
           index.addPlan(listed.toRecord(client.getAirspace()));
           listedIds.add(listed.id());
         });
-    Set<PlanId> partIds =
-        new HashSet<>(
-            index
-                .findFlight(versions.keySet().stream().filter(listedIds::contains).toList())
-                .partIds());
+    Set<PlanId> partIds = new HashSet<>(index.listLinkedParts(versions.keySet()));
+    index
+        .findFlight(versions.keySet().stream().filter(listedIds::contains).toList())
+        .routes()
+        .forEach(partIds::addAll);
     versions.forEach((id, plan) -> partIds.addAll(FlightParts.listLinkedIds(id, plan)));
     return partIds;
+  }
+
+  boolean isListingUnavailable() {
+    return isListingUnavailable;
+  }
+
+  private static boolean hasLinks(Plan plan) {
+    return !plan.options().annotations().flightParts().isEmpty();
+  }
+
+  /**
+   * Returns the {@code parts} of a flight with {@code inactiveId} replaced by its ordinary
+   * amendment, or removed.
+   */
+  List<PlanId> replacePart(List<PlanId> parts, PlanId inactiveId, @Nullable PlanId currentId) {
+    List<PlanId> activeIds = new ArrayList<>(parts);
+    if (activeIds.remove(inactiveId)
+        && !activeIds.isEmpty()
+        && currentId != null
+        && !activeIds.contains(currentId)
+        && client.readPlan(currentId).plan() instanceof Plan plan
+        && !plan.isEmergency()
+        && plan.constraints().isEmpty()) {
+      activeIds.add(currentId);
+    }
+    return activeIds;
   }
 
   private @Nullable PlanAnswer findOwnFlight(PlanId id, String operator) {

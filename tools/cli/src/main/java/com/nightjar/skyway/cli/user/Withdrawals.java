@@ -199,7 +199,7 @@ final class Withdrawals {
     states.put(inactive, FlightState.REPLACED);
     withdrawHalves(
         flights.stream()
-            .map(parts -> parts.stream().filter(part -> !part.equals(inactive)).toList())
+            .map(parts -> savedFlights.replacePart(parts, inactive, answer.current()))
             .toList());
   }
 

@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,6 +155,126 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
 
     assertThat(listActiveWindows(first))
         .contains(parts.getLast().findFlightWindow().shiftWindow(60 * Window.NANOS_PER_SECOND));
+  }
+
+  @Test
+  void changesAndClearanceIgnoreOtherFlightWithSameReference() throws IOException {
+    List<Plan> parts = createParts(29, -60, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    Plan other =
+        parts
+            .getFirst()
+            .withEffects(createRoute(30, -300, 30).reservations(), List.of(), List.of());
+    PlanId otherId = clients.submitPlan(other).id();
+    PlanId id =
+        clients
+            .submitPlan(
+                authority
+                    .prepareAmendments(authority.computePlanId(parts.getLast()))
+                    .shiftFlight("survey", Duration.ofMinutes(1)))
+            .id();
+    freezeLastSlot(other.withEffects(other.reservations().reversed(), List.of(), List.of()));
+
+    assertThat(authority.confirmClearance(id).denial()).isNull();
+    assertThat(
+            cluster
+                .runAs(other.operator(), "amend", id.toString(), "--release-after=+3m")
+                .exitCode())
+        .isZero();
+    assertThat(authority.readPlan(otherId).active()).isTrue();
+  }
+
+  /** No file records the run that has shifted the last part. */
+  @ParameterizedTest
+  @CsvSource({"40, 0, true", "41, 1, true", "42, 0, false"})
+  void repetitionCompletesInterruptedShift(int latitude, int namedIndex, boolean isLinked)
+      throws IOException {
+    List<Plan> parts = createParts(latitude, 1800, 2, false);
+    (isLinked ? FlightParts.linkParts(parts, authority.getAirspace()) : parts)
+        .forEach(clients::submitPlan);
+    delayFlight(authority.computePlanId(parts.getLast()));
+    Plan named = parts.get(namedIndex);
+    PlanId id = authority.computePlanId(named);
+
+    for (long totalSeconds : List.of(300, 600)) {
+      assertThat(
+              cluster.runAs(named.operator(), "amend", id.toString(), "--shift-s=300").exitCode())
+          .isZero();
+
+      assertThat(listActiveWindows(named))
+          .containsExactlyInAnyOrderElementsOf(
+              parts.stream()
+                  .map(part ->
+                      part.findFlightWindow().shiftWindow(totalSeconds * Window.NANOS_PER_SECOND))
+                  .toList());
+      id = authority.readPlan(id).current();
+    }
+  }
+
+  @Test
+  void shiftThatClosureExcludesChangesNoPart() throws IOException {
+    List<Plan> parts = createParts(43, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    List<PlanId> ids = clients.listActiveIds(parts.getFirst());
+    freezeLastSlot(shortenPart(parts.getLast()));
+
+    assertThat(
+            cluster
+                .runAs(
+                    parts.getFirst().operator(),
+                    "amend",
+                    ids.getFirst().toString(),
+                    "--shift-s=600")
+                .exitCode())
+        .isEqualTo(Output.EXIT_NOT_ADMITTED);
+
+    assertThat(clients.listActiveIds(parts.getFirst())).isEqualTo(ids);
+  }
+
+  @Test
+  void partThatHasEndedGetsEveryDelayOfItsFlight() throws Exception {
+    Plan label = createRoute(44, 0, 1);
+    long borderSeconds = authority.readServiceTime().getEpochSecond() + 10;
+    List<Plan> parts =
+        Stream.of(
+                Window.ofSeconds(borderSeconds - 900, borderSeconds),
+                Window.ofSeconds(borderSeconds, borderSeconds + 900))
+            .map(window ->
+                label.withEffects(
+                    List.of(new Reservation(label.reservations().getFirst().cells(), 1, window)),
+                    List.of(),
+                    List.of()))
+            .map(part ->
+                new Plan(
+                    part.operator(),
+                    part.reference(),
+                    1,
+                    Noise.UNSTATED,
+                    false,
+                    part.reservations(),
+                    List.of(),
+                    List.of()))
+            .toList();
+    List<PlanId> ids =
+        FlightParts.linkParts(parts, authority.getAirspace()).stream()
+            .map(part -> clients.submitPlan(part).id())
+            .toList();
+    Thread.sleep(Duration.ofSeconds(12));
+    assertThat(
+            cluster
+                .runAs(label.operator(), "amend", ids.getLast().toString(), "--shift-s=1")
+                .exitCode())
+        .isZero();
+    String currentId = authority.readPlan(ids.getLast()).current().toString();
+
+    for (int run = 0; run < 2; run++) {
+      assertThat(cluster.runAs(label.operator(), "amend", currentId, "--shift-s=300").exitCode())
+          .isZero();
+    }
+
+    assertThat(listActiveWindows(label))
+        .extracting(Window::getEndSeconds)
+        .containsExactlyInAnyOrder(borderSeconds + 301, borderSeconds + 1201);
   }
 
   @Test

@@ -185,4 +185,18 @@ class SplitClearanceClusterTest extends AbstractSplitFlightTest {
 
     assertThat(findDenial(parts.getFirst())).isEqualTo(ClearanceAnswer.Denial.NOT_ADMITTED);
   }
+
+  @Test
+  void sharedPartIsNotClearedOnceIncompleteExtensionReplacesItsRoute() throws IOException {
+    List<Plan> parts = createParts(59, 1800, 3, false);
+    Plan shortPart = shortenPart(parts.get(1));
+    assertThat(runSubmit(List.of(parts.getFirst(), shortPart)).exitCode()).isZero();
+    Plan second = FlightParts.linkParts(parts, authority.getAirspace()).get(1);
+
+    clients.submitPlan(
+        second.withEffects(
+            second.reservations(), List.of(), List.of(authority.computePlanId(shortPart))));
+
+    assertThat(findDenial(parts.getFirst())).isEqualTo(ClearanceAnswer.Denial.NOT_ADMITTED);
+  }
 }

@@ -483,4 +483,40 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
 
     assertWithdrawalRefused(authority.computePlanId(parts.getLast()));
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partThatIsAmendedDuringWithdrawalIsWithdrawnToo(boolean isPreempted) throws IOException {
+    int latitude = isPreempted ? 62 : 63;
+    List<Plan> parts = createParts(latitude, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    PlanId firstId = authority.computePlanId(parts.getFirst());
+    Plan amendment =
+        authority.prepareAmendments(firstId).shiftFlight("survey", Duration.ofMinutes(-1));
+    SubmissionProxy proxy =
+        new SubmissionProxy(
+            authority,
+            cluster.cluster.getTopology().nodes().getFirst(),
+            _ -> {},
+            (target, answer) -> {
+              if (target.contains(firstId.toString()) && authority.readPlan(firstId).active()) {
+                clients.submitPlan(amendment);
+              }
+              return answer;
+            });
+
+    CommandResult result =
+        isPreempted
+            ? proxy.runCommand(
+                "submit", "--preempt", cluster.writePlans(createObstacle(parts.getLast(), true)))
+            : proxy.runCommand(
+                "close-area",
+                "--withdraw",
+                "--at=" + latitude + ",-100",
+                "--start=+70m",
+                "--end=+3h");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(authority.readPlan(authority.computePlanId(amendment)).active()).isFalse();
+  }
 }

@@ -7,6 +7,7 @@ import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -16,6 +17,7 @@ import com.nightjar.skyway.server.grpc.PlanEncoder;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,9 +64,27 @@ class SuspendedFlightClusterTest extends AbstractSplitFlightTest {
     List<Reservation> longRoute =
         List.of(new Reservation(area.cells(), 1, Window.ofSeconds(nowSeconds, nowSeconds + 900)));
 
+    assertThatThrownBy(
+            () -> client.submitPlan(amendments.leaveFreeze("no freeze", exit, shortRoute)))
+        .hasMessageContaining("is suspended");
+    assertThat(
+            cluster
+                .runAs(
+                    "authority",
+                    "close-area",
+                    "--at=21,-100",
+                    "--radius-m=3000",
+                    "--start=" + Instant.ofEpochSecond(nowSeconds),
+                    "--end=+1h")
+                .exitCode())
+        .isZero();
+    Reservation distant =
+        new Reservation(
+            CellSet.of(Cells.H3.latLngToCell(21.3, -100, 9)), 1, shortRoute.getFirst().window());
     assertThat(
             List.of(
                 flight.withReference("new"),
+                amendments.leaveFreeze("distant", exit, List.of(distant)),
                 amendments.shiftFlight("delay", Duration.ofMinutes(5)),
                 amendments.replaceReservations("diversion", shortRoute),
                 amendments.leaveFreeze("long exit", exit, longRoute),

@@ -7,16 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +43,24 @@ class WithdrawalOutageTest {
                 .submitPlan(route.withEffects(route.reservations(), List.of(), List.of(id)))
                 .id();
       }
+      List<Plan> parts =
+          Stream.of(0, 660)
+              .map(offsetSeconds ->
+                  new Reservation(
+                      route.reservations().getFirst().cells(),
+                      1,
+                      route
+                          .findFlightWindow()
+                          .shiftWindow(offsetSeconds * Window.NANOS_PER_SECOND)))
+              .map(reservation ->
+                  route
+                      .withReference("split")
+                      .withEffects(List.of(reservation), List.of(), List.of()))
+              .toList();
+      List<PlanId> partIds =
+          FlightParts.linkParts(parts, clients.getClient("acme").getAirspace()).stream()
+              .map(part -> clients.submitPlan(part).id())
+              .toList();
       killMajority(cluster);
 
       String emergency =
@@ -47,6 +68,8 @@ class WithdrawalOutageTest {
       assertThat(cluster.runAs("authority", "submit", "--preempt", emergency).output())
           .startsWith("admitted")
           .contains("replaces " + id);
+      assertThat(partIds)
+          .allMatch(partId -> clients.getClient("acme").confirmClearance(partId).cleared());
     } finally {
       cluster.nodes.stopAllNodes();
     }

@@ -17,6 +17,9 @@ Feeds can withhold withdrawals and closures, sometimes without an error: in a sh
 - A node that lacks a shard asks its own group (`PeerProbes`). If a peer reaches that shard, the feed ends with an error. So it does after 15 s behind its own majority.
 - The client fails once the nodes have ended its feed in turn for the length of its timeout. Before, each connection's first `progress` event restarted that timeout.
 
+In my first version a feed without `after` opened while a shard did not answer, above undecided plans, and never sent their verdicts. A tester of the area shards
+found that. Such a feed is 503 again, because only that shard knows a safe start.
+
 **Test.** `FeedOutageTest`, `HealthyShardTest.refusesUnorderedListingOnlyIfOtherRegionsReachMissingShard` and
 `ClientOutcomeTest.reportsErrorThatFollowsProgressEventAtEveryNode` failed before. The testers' seven scripts pass; `lab/known-bugs` keeps three of them.
 

@@ -109,10 +109,13 @@ public final class FeedService {
           "after is %s, expected at least %s"
               .formatted(after, Positions.formatPosition(archived.getCutoffPosition())));
     }
+    // Only all partitions together know a position below every undecided plan.
+    boolean needsAllPartitions =
+        after == null || after.isEmpty() || !context.getBound().equals(ReadBound.NONE);
     return replica
         .awaitPosition(context, PlanFilter.ALL, start, context.getBound())
         .exceptionallyCompose(failure ->
-            context.getBound().equals(ReadBound.NONE) && mayBeOtherShard(failure)
+            !needsAllPartitions && mayBeOtherShard(failure)
                 ? replica.awaitPosition(context, PlanFilter.ALL, start, UNORDERED)
                 : CompletableFuture.failedFuture(failure))
         .thenApply(result -> {

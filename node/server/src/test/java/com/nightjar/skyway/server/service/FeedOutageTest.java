@@ -122,7 +122,9 @@ class FeedOutageTest {
                   handler::onError));
           return true;
         };
-    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    assertThatThrownBy(() -> openFeed(Scope.PLANS)).hasCause(UNAVAILABLE);
+    FeedService.Subscription feed =
+        openFeed(Scope.PLANS, Positions.formatPosition(Positions.ORIGIN));
     withdrawFlight();
 
     assertThat(readPlanEvent(feed).replaced()).containsExactly(flight);
@@ -231,11 +233,15 @@ class FeedOutageTest {
   }
 
   private FeedService.Subscription openFeed(Scope scope) {
+    return openFeed(scope, "");
+  }
+
+  private FeedService.Subscription openFeed(Scope scope, String after) {
     Caller caller = new Caller("acme", Set.of(scope), Instant.MAX);
     FeedService.Subscription feed =
         service
             .openSubscription(
-                new RequestContext(caller, Positions.ORIGIN, thread, System.nanoTime()), null)
+                new RequestContext(caller, Positions.ORIGIN, thread, System.nanoTime()), after)
             .join();
     assertThat(readEvent(feed).type()).isEqualTo(FeedEvent.Type.PROGRESS);
     return feed;

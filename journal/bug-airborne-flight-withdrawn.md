@@ -1,7 +1,7 @@
 # The airspace of a drone in the air is given away
 
-Reports: clients 1, rules 2, layout 3, rules 14, flights 2, flights 3, flights 4, flights 6, flights 7
-Status: partly fixed
+Reports: clients 1, rules 2, layout 3, rules 14, flights 2, flights 3, flights 4, flights 6, flights 7, t-record 1
+Status: fixed
 
 Independent testers (models) of the clients, the rules and layout changes saw `close-area --withdraw`, `submit --preempt` and
 `operator plans --withdraw` take the later parts of a split flight that had taken off. A flight that was delayed in the air was
@@ -16,14 +16,18 @@ uses it for declarations.
 
 Stored parts lack the field. The commands therefore also look up a flight's other parts by its reference (`SavedFlights`), and withdraw
 all in one plan or none. If no node can read some shard at all, they go on without that lookup, so that an emergency in a healthy shard
-does not wait. A later part that 0.2.0 saved is then unprotected, as it is against a hand-written withdrawal.
+does not wait.
 
 A tester of the first fix found five mistakes, which are fixed. `import` dropped the field. The commands withdrew a part that had become an
 emergency along with its flight. They missed parts that were saved out of order or amended under another reference, and the second continuation
-of an extended flight of 0.2.0. And they read earlier plans with `latest`, so one in a failed shard stopped them (`WithdrawalOutageTest`). The node does not
-read the other parts, so a hand-written withdrawal must name them all to spare a flight that took off before its `flight_start`.
+of an extended flight of 0.2.0. And they read earlier plans with `latest`, so one in a failed shard stopped them (`WithdrawalOutageTest`).
 
-Tests: `SplitFlightClusterTest.withdrawalsSpareLaterPartsOfStartedFlight`, `nodeSparesLaterPartAndItsAmendment`,
+Another tester had the commands withdraw part 2 of a flight that took off early: after a change of its reference, in a race with the amendment, and in
+another shard's outage. The node now [reads the other parts itself](bug-flight-start-is-not-verified.md), which also covers hand-written withdrawals and
+parts of 0.2.0. The commands follow `flight_parts`, and withdraw a part's concurrent amendment with the others.
+
+Tests: `SplitFlightClusterTest.withdrawalsSpareLaterPartsOfStartedFlight`, `nodeSparesLaterPartAndItsAmendment`, `nodeSparesUnlinkedPartsOfStartedFlight`,
+`nodeSparesLaterPartOfFlightThatTookOffEarly`, `renamedPartIsWithdrawnOnlyWithItsFlight`, `partThatIsAmendedDuringWithdrawalIsWithdrawnToo`,
 `closureWithdrawsAllPartsOfUnstartedFlight`, `flightThatIsDelayedInTheAirStaysStarted`, `importedPartsAreLinkedWithoutSubmitCommand`,
 `closureKeepsPartThatBecameEmergency`, `withdrawalsSpareBothContinuationsOfUnlinkedFlight` and `withdrawalsSpareFlightThatTookOffEarlyUnderAnotherReference`.
 

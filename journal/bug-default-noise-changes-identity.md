@@ -24,3 +24,5 @@ that hashes its level if it would hide such a plan. `DefaultNoiseChangeTest` has
 
 A default that 0.2.0 lowered left no record. On such a cluster, a plan that was saved without a level, and is resent with the old default stated, is
 still a new plan.
+No fix is possible: a cluster whose default fell from 70 to 65 stores the same plans and airspace as one whose default fell from 75. The resend
+with 70 dB must be the same plan in the first, and another plan in the second.

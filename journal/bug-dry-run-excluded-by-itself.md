@@ -1,13 +1,19 @@
 # A dry run counts its own plan, and alternatives exceed their applied set
 
 Reports: rules 13, history 13
-Status: open
+Status: fixed
 
-Independent testers (models), areas history and rules, found this.
-The dry run of a large pending plan can be excluded by that plan itself, and alternatives can reflect plans above their `applied_set`.
+Independent testers (models) of the rules and of histories saw the dry run of a large pending plan excluded by that plan itself, and alternatives
+that reflected plans above their `applied_set`.
 
-**Cause.** `ReadSlicer.sliceDryRun` looks for the saved verdict only once. `AlternativeFinder` reports the first dry run's set, and runs later batches at later positions.
+`ReadSlicer` looked for the saved verdict only before it waited for undecided plans. A dry run now waits for its own plan's verdict.
 
-**Fix.** None has been tried yet.
+The search for alternatives ran each batch at the newest position. `AlternativeSearch` now uses one. If an engine forgets that position, the search
+moves to a later one, and repeats the dry runs whose cores have lost a member.
 
-**Test.** `lab/known-bugs/run.py dry-run-excluded-by-itself`, which expects the failure.
+A review also found that the search trusted a stated `exit_freeze_windows`, and lacked the true ones. Each candidate now gets those of its submission.
+
+Tests: `LargeReadScheduleTest.largeDryRunOfPendingPlanReportsItsVerdict`, `AlternativeSearchTest` and
+`AirborneClusterTest.exitPassesOtherPartsOfItsClosureAndNoOtherFreeze`.
+
+Cost (unmeasured): the searches for a delay and for a layer run one after the other.

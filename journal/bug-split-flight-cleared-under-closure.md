@@ -1,26 +1,31 @@
-# A split flight is cleared although a later part is frozen or withdrawn
+# A split flight is cleared although another part is frozen or withdrawn
 
-Reports: record 4, flights 10, flights 11, followup 1, followup 2, followup 3, followup 4, followup 5
+Reports: record 4, flights 10, flights 11, followup 1 to 5, apps 4, t-record 4, t-flights 1, t-flights 2, t-flights 5, t-flights 9
 Status: partly fixed
 
 An independent tester (a model) of recorded histories froze and then withdrew the second half of a survey. The clearance of its first part
 stayed `true`, because the node read one plan, and parts had no link.
 
-`import` and `submit` now give each part `flight_parts`, which the id omits. A clearance follows every other part through its preemptions and
-amendments (`FlightPartFinder`), and is denied if one is not admitted, withdrawn or under a closure. A part that its operator cancelled
-only shortens the flight.
+`import` and `submit` now give each part `flight_parts`, which the id omits. Testers showed that this list is not enough. A route that is
+submitted again with a later end shares its first parts, which keep their first list. A part that is given `replaces` has another id than
+its list says. Parts of 0.2.0 have no list. We tried to give an extension its own plans by `retry_count`, and undid that: it booked some
+resent parts twice, and excluded an extension by its own first part.
 
-Testers of this fix found three more cases. An imported part that was given `replaces` named ids that were never saved, and got no clearance; a list
-now counts only if it leads to the plan itself. Two stay open. Such parts are cleared one by one. And a route that is submitted again with a later
-end shares its first parts, whose clearance covers only the parts that they named first.
+The node now lists the plans with the flight's reference (`SplitFlightFinder`), and relates them (`PartIndex`): by every list that names the
+plan or one that it amends, and without a list by a full part that ends where the next begins. A closure over any of them denies the
+clearance. One route must be admitted whole, and a withdrawn part counts unless a whole route without it was filed later. A part that its
+operator cancelled only shortens the flight.
 
-We tried to give such a route its own plans by `retry_count`, and undid that. It booked some resent parts twice, excluded an extension by its own first
-part, and let a repeated `--preempt` cancel the flight (`extendedEmergencyWithTargetsIsClearedAndSurvivesRepetition`).
+Testers found five more mistakes, which are fixed. `submit` overwrote a valid list with the parts of one batch. An unsaved first part was taken
+for an ended one. Another airborne flight with the reference counted as a part. A route counted as whole after an incomplete extension had replaced
+its end. And the listing needed a majority in every shard.
 
-Parts that 0.2.0 saved, and hand-written amendments that omit the field, have no link. Each of them still needs its own clearance.
+Tests: `SplitClearanceClusterTest`, `WithdrawalOutageTest` and `AmendmentClusterTest.changesAndClearanceIgnoreOtherFlightWithSameReference`.
 
-Tests: `SplitFlightClusterTest.clearanceCoversLaterParts`, `flightThatItsOperatorShortenedIsCleared`,
-`extensionAndSomePartsAreNotBookedAgain` and `clearanceIgnoresPartsOfEditedPlan`.
+Cost (unmeasured): every clearance reads the flight's earlier plans and the active plans in its first slot. That of a split flight also lists 30
+days of its reference, which needs one node of every shard, and does the work of all its parts.
 
-Cost: a split flight's clearance does the work of all its parts, 16 at a time, and needs all their shards (unmeasured). By the code, a part that was first
-saved for a flight that stayed incomplete gets no clearance, even if a later, whole flight shares it.
+**Open.** The last part of a flight without links looks like any flight, so the node finds the others only through an active part before it. If
+that one is withdrawn, the last part is cleared. A listing by reference for every clearance would fix that, and make every clearance depend on
+every shard; we have not tried it. By the code, a flight that consists exactly of the leading parts of an incomplete one is denied, because
+submitting it saves nothing.

@@ -16,7 +16,9 @@ While one shard has no majority, a plan that crosses into it can block cells of 
 - No archive removes a plan before its end, so an undecided change no longer blocks the cancellation of a plan until 2 hours after that end.
 - A decided plan whose home does not answer is read from another partition that it touches (`PlanCopyFinder`).
 - Once 32 MiB of plans across partitions wait, their home refuses further such flights. Its dry run cannot see that they wait elsewhere, and they stopped that shard.
-- Commands withdraw flights in groups by shard, list those that remain as active, and then fail.
+- Commands withdraw flights in groups by shard, list those that remain as active, and then fail. That includes a flight whose start cannot be read,
+  which a tester of the area shards saw listed as started, with exit code 0.
+- That tester also saw `--preempt` fail on a flight that crosses into the failed shard. After that timeout, it now searches again within the emergency's own shards.
 
 **Open.**
 

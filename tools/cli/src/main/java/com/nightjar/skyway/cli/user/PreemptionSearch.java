@@ -11,11 +11,15 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +52,9 @@ final class PreemptionSearch {
   /** The plans that the cluster reported as started or inactive. */
   private final Set<PlanId> rejectedIds = new HashSet<>();
 
+  private boolean hasUsedOtherShard;
+  private boolean avoidsOtherShards;
+
   /** The search starts with {@code initialFlights}, and keeps those that are needed. */
   PreemptionSearch(
       SkywayClient client,
@@ -60,7 +67,46 @@ final class PreemptionSearch {
     flights = new ArrayList<>(initialFlights);
   }
 
+  /**
+   * If a flight that touches another shard fails the search, it is repeated without such flights.
+   */
   Choice chooseTargets() {
+    try {
+      return searchTargets();
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.UNAVAILABLE || !hasUsedOtherShard) {
+        throw error;
+      }
+      avoidsOtherShards = true;
+      flights.clear();
+      Choice choice = searchTargets();
+      if (choice.conflict() != null) {
+        throw error;
+      }
+      return choice;
+    }
+  }
+
+  /** Returns whether the search may use a plan in {@code zones}. */
+  private boolean acceptZones(IntStream zones) {
+    ShardMap shardMap = client.getCluster().shardMap();
+    if (shardMap.shardCount() == 1) {
+      return true;
+    }
+    Set<Integer> ownShards =
+        emergencyParts.stream()
+            .flatMapToInt(part ->
+                IntStream.of(
+                    Zones.listPlanZones(
+                        client.computePlanId(part), part, List.of(), client.getAirspace())))
+            .mapToObj(shardMap::getShard)
+            .collect(Collectors.toSet());
+    boolean usesOtherShard = !zones.map(shardMap::getShard).allMatch(ownShards::contains);
+    hasUsedOtherShard |= usesOtherShard;
+    return !(usesOtherShard && avoidsOtherShards);
+  }
+
+  private Choice searchTargets() {
     ConflictAnswer ownConflict = null;
     for (int step = 0; step < MAX_STEP_COUNT; step++) {
       CheckAnswer answer = checkFlights(flights);
@@ -96,19 +142,25 @@ final class PreemptionSearch {
    */
   private boolean addReplaceableFlight(ConflictAnswer conflict) {
     for (PlanId id : conflict.core().reversed()) {
+      if (!acceptZones(IntStream.of(id.getHomeZone()))) {
+        continue;
+      }
       PlanAnswer saved = client.readPlan(id);
       Plan member = saved.plan();
       if (member != null
           && member.constraints().isEmpty()
           && !member.isEmergency()
-          && !rejectedIds.contains(id)) {
+          && !rejectedIds.contains(id)
+          && acceptZones(
+              IntStream.of(Zones.listPlanZones(id, member, List.of(), client.getAirspace())))) {
         SavedFlights.Flight flight =
             savedFlights.findFlight(
                 id,
                 member,
                 Objects.requireNonNull(saved.filedAt()),
                 emergencyParts.getFirst().operator());
-        if (!flight.hasStarted()) {
+        if (!flight.hasStarted()
+            && acceptZones(flight.activeIds().stream().mapToInt(PlanId::getHomeZone))) {
           flights.add(removeRejectedIds(flight.activeIds()));
           return true;
         }

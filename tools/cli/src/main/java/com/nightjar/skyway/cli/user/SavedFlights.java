@@ -53,6 +53,7 @@ final class SavedFlights {
   private final SkywayClient client;
   private final Map<Label, Map<PlanId, Flight>> splitFlightsByLabel = new ConcurrentHashMap<>();
   private final Map<PlanId, Flight> linkedFlightById = new ConcurrentHashMap<>();
+  private final Set<PlanId> unverifiedIds = ConcurrentHashMap.newKeySet();
   private volatile boolean isListingUnavailable;
   private volatile @Nullable Airspace firstAirspace;
 
@@ -99,6 +100,11 @@ final class SavedFlights {
         .toList();
   }
 
+  /** Returns whether {@code flight} counts as started because a plan could not be read. */
+  boolean isStartAssumed(Flight flight) {
+    return flight.hasStarted() && flight.activeIds().stream().anyMatch(unverifiedIds::contains);
+  }
+
   Flight findFlight(PlanId id, Plan plan, Instant filedAt, String filer) {
     if (plan.reservations().isEmpty()) {
       return new Flight(List.of(id), false);
@@ -118,6 +124,7 @@ final class SavedFlights {
       parts = readLinkedParts(versions);
     } catch (RequestException error) {
       requireCode(error, ErrorCode.UNAVAILABLE);
+      unverifiedIds.add(id);
       return new Flight(List.of(id), true);
     }
     if (!parts.isEmpty()) {
@@ -271,6 +278,9 @@ final class SavedFlights {
       return true;
     } catch (RequestException error) {
       requireCode(error, ErrorCode.INVALID_REQUEST, ErrorCode.FORBIDDEN, ErrorCode.UNAVAILABLE);
+      if (error.getCode() == ErrorCode.UNAVAILABLE) {
+        unverifiedIds.add(id);
+      }
       return false;
     }
   }
@@ -415,6 +425,7 @@ final class SavedFlights {
           }
         } catch (RequestException error) {
           requireCode(error, ErrorCode.UNAVAILABLE);
+          versions.forEach(part -> unverifiedIds.add(part.id()));
           hasStarted = true;
         }
       }
@@ -461,6 +472,7 @@ final class SavedFlights {
         target = findPlan(targetId, client::readLocalPlan);
       } catch (RequestException error) {
         requireCode(error, ErrorCode.UNAVAILABLE);
+        unverifiedIds.add(id);
         return true;
       }
       // If this node only lags, the one that gets the withdrawal still finds the plan.

@@ -56,6 +56,7 @@ final class Withdrawals {
   private final Map<PlanId, FlightState> states = new HashMap<>();
 
   private final Map<Set<Integer>, RequestException> errorByShards = new HashMap<>();
+  private boolean hasUnknownStart;
 
   Withdrawals(SkywayClient client, String operator, String reference) {
     this.client = client;
@@ -110,6 +111,11 @@ final class Withdrawals {
               "the withdrawal of the flights listed as active failed; run the command again: "
                   + error.getMessage());
         });
+    if (hasUnknownStart) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "no node can tell whether each flight listed as active has started; run the command again");
+    }
   }
 
   /** Of a part that is not in {@code planById}, only the home shard is known. */
@@ -145,7 +151,9 @@ final class Withdrawals {
     List<SavedFlights.Flight> flights = savedFlights.findFlights(newPlans, operator);
     Set<List<PlanId>> unstarted = new LinkedHashSet<>();
     for (int index = 0; index < flights.size(); index++) {
-      if (flights.get(index).hasStarted()) {
+      if (savedFlights.isStartAssumed(flights.get(index))) {
+        hasUnknownStart = true;
+      } else if (flights.get(index).hasStarted()) {
         states.put(newPlans.get(index).id(), FlightState.STARTED);
       } else {
         flights.get(index).activeIds().stream()

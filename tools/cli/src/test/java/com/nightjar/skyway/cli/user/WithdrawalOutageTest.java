@@ -119,9 +119,73 @@ class WithdrawalOutageTest {
     }
   }
 
+  @Test
+  void reportsAmendedFlightOfUnknownStartAsActive(@TempDir Path directory) throws Exception {
+    SecureCluster cluster = new SecureCluster(directory, 2);
+    try (OperatorClients clients = new OperatorClients(cluster)) {
+      PlanId firstId =
+          clients
+              .submitPlan(createFlight("acme", "order", findLatitude(cluster, 1), 1, false))
+              .id();
+      Plan route = createFlight("acme", "order", findLatitude(cluster, 0), 1, false);
+      PlanId id =
+          clients
+              .submitPlan(route.withEffects(route.reservations(), List.of(), List.of(firstId)))
+              .id();
+      killNodes(cluster, 3);
+      String cell = Cells.formatCell(route.reservations().getFirst().cells().getCell(0));
+
+      CommandResult result =
+          cluster.runAs(
+              "authority",
+              "close-area",
+              "--cells=" + cell,
+              "--end=+2h",
+              "--withdraw",
+              "--timeout-s=20");
+
+      assertThat(result.output()).containsPattern("active +" + id);
+      assertThat(result.exitCode()).isOne();
+    } finally {
+      cluster.nodes.stopAllNodes();
+    }
+  }
+
+  @Test
+  void preemptsOlderFlightIfNewestCrossesIntoFailedShard(@TempDir Path directory) throws Exception {
+    SecureCluster cluster = new SecureCluster(directory, 2);
+    try (OperatorClients clients = new OperatorClients(cluster)) {
+      int latitude = findLatitude(cluster, 0);
+      Plan local = createFlight("acme", "order", latitude, 2, false);
+      Plan remote = createFlight("acme", "crossing", findLatitude(cluster, 1), 2, false);
+      PlanId localId = clients.submitPlan(local).id();
+      clients.submitPlan(
+          remote.withEffects(
+              List.of(local.reservations().getFirst(), remote.reservations().getFirst()),
+              List.of(),
+              List.of()));
+      killNodes(cluster, 3);
+      String emergency =
+          cluster.writePlans(createFlight("authority", "medevac", latitude, 1, true));
+
+      assertThat(
+              cluster
+                  .runAs("authority", "submit", "--preempt", "--timeout-s=20", emergency)
+                  .output())
+          .startsWith("admitted")
+          .contains("replaces " + localId);
+    } finally {
+      cluster.nodes.stopAllNodes();
+    }
+  }
+
   private static void killMajority(SecureCluster cluster) throws Exception {
+    killNodes(cluster, 2);
+  }
+
+  private static void killNodes(SecureCluster cluster, int count) throws Exception {
     Topology topology = cluster.cluster.getTopology();
-    for (int region = 1; region < 3; region++) {
+    for (int region = 3 - count; region < 3; region++) {
       cluster
           .nodes
           .getProcess(topology.nodes().get(topology.getNodeIndex(1, region)).name())

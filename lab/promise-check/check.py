@@ -248,7 +248,8 @@ class Checker:
                     )
                 else:
                     is_replaced = self.create_predicate(event)(replacement_id)
-                expected = (False, replacement_id) if is_replaced else (True, None)
+                visible_id = REDACTED if self.is_hidden(event["operator"], replacement_id) else replacement_id
+                expected = (False, visible_id) if is_replaced else (True, None)
                 is_equal = (verdict.get("active"), verdict.get("replaced_by")) == expected
                 self.expect("active and replaced_by match the applied set", is_equal, expected, verdict, event)
 

@@ -19,3 +19,6 @@ Voiding such plans in the engine was not built, because verdicts would then depe
 
 **Cost** (unmeasured). A plan whose session is ahead of its partition waits for it, up to one round trip after a 202. A change of keys delays plans by a round trip and gives
 those in flight 503. The request between nodes has 8 more bytes.
+
+The promise check found a regression of this fix: a change of the token keys gave every operator's plans in flight 503. The node now authorizes such a request again, and
+sends it once more (`FinalRefusalTest.authorizesPlanAgainAfterConcurrentChangeOfAccess`). A node that has not yet applied the change still answers 503.

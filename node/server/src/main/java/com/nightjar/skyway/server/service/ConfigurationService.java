@@ -187,6 +187,10 @@ public final class ConfigurationService {
     return replica.getConfiguration().getVersion();
   }
 
+  boolean mayWithdrawAccess(String operator, long afterVersion) {
+    return replica.getConfiguration().mayWithdrawAccess(operator, afterVersion);
+  }
+
   /** Completes once this node knows every change at or below {@code position}. */
   CompletableFuture<Configuration> awaitConfiguration(long position) {
     return awaitPosition(position, MAX_POLL_COUNT).thenApply(_ -> replica.getConfiguration());

@@ -172,8 +172,8 @@ public final class PlanService {
     CompletableFuture<?> check = startCheck(context, plan, encoded.id());
     CompletableFuture<Acknowledgement> acknowledgement =
         check == null
-            ? sendSubmission(context, submission)
-            : check.thenCompose(_ -> sendSubmission(context, submission));
+            ? sendAuthorizedSubmission(context, submission)
+            : check.thenCompose(_ -> sendAuthorizedSubmission(context, submission));
     return acknowledgement.thenCompose(result -> completeAnswer(context, result, formatter));
   }
 
@@ -308,6 +308,26 @@ public final class PlanService {
                 new StatusAnswer.Bucket(
                     bucket.bucket(TimeUnit.MILLISECONDS), (long) bucket.count()))
             .toList());
+  }
+
+  /** Authorizes and sends {@code submission} again if a change of access has overtaken it. */
+  private CompletableFuture<Acknowledgement> sendAuthorizedSubmission(
+      RequestContext context, Submission submission) {
+    return RemovedPlans.recoverFrom(
+        ErrorCode.UNAVAILABLE,
+        sendSubmission(context, submission),
+        refusal -> {
+          long version = configurations.getVersion();
+          // A suspension also restricts the plan's content, which is not checked again here.
+          if (!configurations.mayWithdrawAccess(
+                  submission.operator(), submission.authorizedVersion())
+              || configurations.isSuspended(submission.operator())) {
+            throw refusal;
+          }
+          context.caller().accessCheck().run();
+          return flushAfter(
+              sendAuthorizedSubmission(context, submission.withAuthorizedVersion(version)));
+        });
   }
 
   private CompletableFuture<Acknowledgement> sendSubmission(

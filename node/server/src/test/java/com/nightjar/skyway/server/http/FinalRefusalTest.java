@@ -2,8 +2,10 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -175,6 +177,24 @@ final class FinalRefusalTest {
 
     acme.sendPost("/v1/plans", TestServer.createCancellation("acme", new PlanId(1, 2, 3)))
         .assertError(404, "target");
+  }
+
+  @Test
+  void authorizesPlanAgainAfterConcurrentChangeOfAccess() throws Exception {
+    Plan revocation =
+        new ConfigurationChange(
+                0, OperatorSettings.createDefault("acme").withAccess(false, Instant.EPOCH))
+            .toPlan("admin", "access");
+    server
+        .getReplica()
+        .interceptSubmissions(submission -> {
+          if (submission.authorizedVersion() == 0) {
+            server.getReplica().savePlan(revocation);
+            throw new RequestException(ErrorCode.UNAVAILABLE, "the access has changed");
+          }
+        });
+
+    assertThat(acme.submitPlan(FLIGHT).status()).isEqualTo(PlanStatus.ADMITTED);
   }
 
   private TestClient createClient(Instant issueTime) throws Exception {

@@ -153,10 +153,15 @@ class ReviewClusterTest {
   @Test
   void cancellationByReusedReferenceDismissesLaterEntry() throws IOException {
     clients.submitPlan(SecureCluster.createFlight("reuser", "entry", 38, 1, false));
-    assertThat(cluster.runAs("reuser", "cancel", "--reference=entry").exitCode()).isZero();
+    assertThat(
+            cluster
+                .runWithToken(clients.signToken("reuser"), "cancel", "--reference=entry")
+                .exitCode())
+        .isZero();
     quarantinePlan("reuser");
 
-    CommandResult dismissal = cluster.runAs("reuser", "cancel", "--reference=entry");
+    CommandResult dismissal =
+        cluster.runWithToken(clients.signToken("reuser"), "cancel", "--reference=entry");
 
     assertThat(
             clients
@@ -165,17 +170,20 @@ class ReviewClusterTest {
                 .plans())
         .extracting(ListedPlan::operator)
         .doesNotContain("reuser");
-    assertThat(cluster.runAs("reuser", "cancel", "--reference=entry")).isEqualTo(dismissal);
+    assertThat(cluster.runWithToken(clients.signToken("reuser"), "cancel", "--reference=entry"))
+        .isEqualTo(dismissal);
   }
 
   @Test
   void repeatedCancellationByReferenceIgnoresEarlierEntry() throws IOException {
     clients.submitPlan(SecureCluster.createFlight("repeater", "entry", 39, 1, false));
     quarantinePlan("repeater");
-    CommandResult first = cluster.runAs("repeater", "cancel", "--reference=entry");
+    CommandResult first =
+        cluster.runWithToken(clients.signToken("repeater"), "cancel", "--reference=entry");
 
     assertThat(first.exitCode()).isZero();
-    assertThat(cluster.runAs("repeater", "cancel", "--reference=entry")).isEqualTo(first);
+    assertThat(cluster.runWithToken(clients.signToken("repeater"), "cancel", "--reference=entry"))
+        .isEqualTo(first);
   }
 
   private static String readDigest() {

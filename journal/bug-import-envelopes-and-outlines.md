@@ -1,14 +1,14 @@
 # Fixes of F3548 envelopes, references and GPX outlines left areas open
 
-Reports: imports retest 2 to 8
-Status: fixed
+Reports: imports retest 2 to 8, amend 7, amend 8
+Status: partly fixed
 
 An independent tester (a model), area imports, checked those fixes. They had caused all of these but 6 and 8.
 
 | report | how it showed | cause and fix |
 |---|---|---|
 | 2 | An exit passed another zone's freeze. | Two split zones with one `--reference` had the same labels. The second is now numbered. |
-| 3, 4 | A constraint became part of a flight, and five aircraft one plan. | Every volume below the outermost `ordinal` was merged. Now an element must wrap exactly one volume of its own role. |
+| 3, 4 | A constraint became part of a flight, and five aircraft one plan. | Every volume below the outermost `ordinal` was merged. Now an element must wrap exactly one volume of its own role, and no `operational_intent`. |
 | 5 | A constraint's outline was skipped as a centre line. | Lines are now skipped only in a file without closures. |
 | 6 | Two opposite laps in one ring left its centre open, in every format. A GPX `wpt` outside all outlines was skipped. | The repair used winding numbers, and now takes every enclosed face. A `wpt` is a point as in the other formats. |
 | 7 | Ten holds without a position took 28 cells. | Their default radii added up. For a probable rotorcraft they no longer do. |
@@ -16,4 +16,5 @@ An independent tester (a model), area imports, checked those fixes. They had cau
 
 **Test.** Six methods of `CompleteClosureTest`, `MissionCoverTest`, `PlanLabelsTest` and `Volume4dLayoutTest` failed before. Report 8 depends on the time within a slot, and was checked only with the tester's script.
 
-**Cost.** A hole that one invalid ring draws by touching itself is now closed too.
+**Cost, still open.** A hole that one invalid ring reaches by a cut line is now closed too, as a further tester showed. Its winding number is 0, like the centre of two opposite laps.
+Closing too little was worse, so the fix stays. `lab/known-bugs/run.py import-envelopes-and-outlines` shows it.

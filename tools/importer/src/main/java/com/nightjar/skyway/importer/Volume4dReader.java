@@ -97,7 +97,9 @@ final class Volume4dReader {
       List<JsonField> fields =
           element.node().propertyStream().map(field -> element.getField(field.getKey())).toList();
       List<JsonField> volumes = fields.stream().filter(field -> field.hasField("volume")).toList();
-      if (volumes.size() == 1 && isInConstraint(volumes.getFirst()) == isInConstraint(element)) {
+      if (volumes.size() == 1
+          && !element.hasField("operational_intent")
+          && isInConstraint(volumes.getFirst()) == isInConstraint(element)) {
         elementPathByVolumePath.put(volumes.getFirst().path(), element.path());
       }
       fields.forEach(field -> addNumberedElements(field, elementPathByVolumePath));

@@ -65,6 +65,15 @@ class Volume4dLayoutTest {
   }
 
   @Test
+  void keepsNumberedIntentsOfOneVolumeSeparate() throws IOException {
+    assertThat(
+            importJson(
+                "[{'ordinal':0,'operational_intent':%s},{'ordinal':1,'operational_intent':%s}]"
+                    .formatted(FIRST_VOLUME, SECOND_VOLUME)))
+        .hasSize(2);
+  }
+
+  @Test
   void refusesALineInAFileWithConstraints() {
     String line = "{'type':'LineString','coordinates':[[7,46],[7.001,46],[7,46.001],[7,46]]}";
     assertThatThrownBy(() ->

@@ -6,6 +6,8 @@ Status: open
 An independent tester (a model) of recovery found it. One shard's survivor missed a crossing plan, and the other's crashed before the checkpoint with its verdict. After both were forced, the plan was gone,
 and two later plans that had depended on it had each other's verdicts.
 
+In one of ten further runs, a node that had started empty reported another digest than its peers, and stopped serving. That cause was not traced.
+
 **Cause.** A log holds entries, not verdicts. The replay asks the other shard, which has no part, so the attempt counts as void.
 
 **Why no fix was built.** The surviving disks are the same in three histories: the part was rejected, a lost plan of that shard excluded the crossing plan, or it was admitted. The later plans' verdicts differ between

@@ -30,7 +30,12 @@ def check_verdicts(is_control):
         cluster.stop_nodes(LOST_NODES)
         cluster.stop_nodes([CURRENT_SURVIVOR], signal.SIGTERM if is_control else signal.SIGKILL)
         cluster.erase_data(LOST_NODES)
-        cluster.force_recovery([STALE_SURVIVOR, CURRENT_SURVIVOR], LOST_NODES)
+        try:
+            cluster.force_recovery([STALE_SURVIVOR, CURRENT_SURVIVOR], LOST_NODES)
+        except RuntimeError as error:
+            if "diverged: digest" not in str(error):
+                raise
+            return expected, "a replica has other verdicts than its peers, and has stopped", True
         actual = {name: cluster.read_status(verdict, CURRENT_SURVIVOR) for name, verdict in verdicts.items()}
         return expected, actual, actual != expected
 

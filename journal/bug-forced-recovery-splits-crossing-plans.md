@@ -1,6 +1,6 @@
 # A forced recovery of one shard splits the plans that cross shards
 
-Reports: core 1, t-recovery 1, t-recovery 2, t-recovery 3
+Reports: core 1, t-recovery 1, t-recovery 2, t-recovery 3, t-forced 4
 Status: partly fixed
 
 An independent tester (a model) of the core found it. Plans and configuration changes that the forced shard lost stay decided in the other shards. Such a flight is still cleared although its cells
@@ -38,4 +38,8 @@ first, and a replica that is down during the recovery may be the only one that d
 | The amendment of a lost flight under a freeze counted as a contradiction. | The check omits the freeze rule. | `takesAmendmentOfLostFlightUnderFreeze` |
 | A shard waits for ever if its survivor predates the end of an archive. | None; the message now says to restore a backup. The plans are gone, and a shard that skipped them would contradict the archive's digest in every backup (reasoned). | `lab/known-bugs/run.py after_archive` |
 
-That tester also saw that the explanation of a kept exclusion with a lost core gets 503, that `skyway verify` fails on such plans, and that a layout change which a forced recovery interrupts must be aborted. None was followed up.
+That tester also saw that a layout change which a forced recovery interrupts must be aborted. That was not followed up.
+
+**Lost cores.** An independent tester (a model) of forced recoveries showed that the explanation of a kept exclusion got 503 for ever if its core was lost, because `Explainer` took a missing member for an undecided one.
+It now explains the exclusion without figures (`ExplainerTest.explainsExclusionWithLostCoreMember`, which failed before). `skyway verify` still reports `wrong_verdict` for such a plan, since the remaining history
+does not imply its verdict. No fix was tried; `lab/known-bugs/run.py lost_core` shows it.

@@ -12,20 +12,19 @@ import com.nightjar.skyway.model.CorridorClause;
 import com.nightjar.skyway.model.CorridorDemand;
 import com.nightjar.skyway.model.CorridorSolver;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -59,7 +58,10 @@ public final class Explainer {
     isCapacityKnown = decided.position() > originPosition;
     this.decided = decided;
     this.footprint = new Footprint(decided.plan().decodePlan(), rules.getAirspace());
-    this.related = related;
+    this.related = new HashMap<>(related);
+    for (PlanId id : listRelatedIds(decided)) {
+      this.related.putIfAbsent(id, new PlanState(null, false, null));
+    }
     this.rules = rules;
     airspace = rules.getAirspace();
   }
@@ -74,8 +76,8 @@ public final class Explainer {
   }
 
   /**
-   * Explains the verdict. Raises {@link RequestException} if a core member is not decided in {@code
-   * related}, which should be read at or above the plan's position.
+   * Explains the verdict. {@code related} must be read at or above the plan's position, so a core
+   * member that it lacks is lost.
    */
   public static Explanation explainPlan(
       DecidedPlan decided, Map<PlanId, PlanState> related, Airspace airspace) {
@@ -228,6 +230,10 @@ public final class Explainer {
   }
 
   private String explainLoad(Conflict conflict) {
+    if (conflict.core().stream().anyMatch(id -> findRelatedPlan(id) == null)) {
+      details.add("An earlier plan is missing from the history, as after a forced recovery.");
+      return "the load exceeded the limit at that time";
+    }
     boolean isNoise = conflict.rule() == Rule.NOISE;
     long total = 0;
     int flightCount = 0;
@@ -341,13 +347,12 @@ public final class Explainer {
     if (id.equals(decided.getId())) {
       return footprint;
     }
+    return new Footprint(Objects.requireNonNull(findRelatedPlan(id)).plan().decodePlan(), airspace);
+  }
+
+  private @Nullable DecidedPlan findRelatedPlan(PlanId id) {
     PlanState state = related.get(id);
-    DecidedPlan plan = state == null ? null : state.decided();
-    if (plan == null) {
-      throw new RequestException(
-          ErrorCode.UNAVAILABLE, "core member %s is not yet decided on this node".formatted(id));
-    }
-    return new Footprint(plan.plan().decodePlan(), airspace);
+    return state == null ? null : state.decided();
   }
 
   private String formatCorridors(Footprint.NetworkSlot location, BitSet indexes) {

@@ -62,6 +62,20 @@ class ExplainerTest {
   }
 
   @Test
+  void explainsExclusionWithLostCoreMember() {
+    PlanId lost = addPlan(createFlight("lost", 0, 4, 50));
+    DecidedPlan excluded = history.addPlan(createFlight("p", 0, 1, 50));
+
+    Explanation explanation = Explainer.explainPlan(excluded, Map.of(), AIRSPACE);
+
+    assertThat(explanation.formatText())
+        .contains("the load exceeded the limit", "forced recovery")
+        .doesNotContain(lost.toString());
+    assertThat(explanation.members()).containsExactly(PlanId.REDACTED, excluded.getId());
+    assertThat(explanation.figures()).isNull();
+  }
+
+  @Test
   void namesOrderDependentPairs() {
     PlanId freeze =
         addPlan(createConstraintPlan("f", new Constraint.Freeze(createWindow(0, 1), getCells(0))));

@@ -1,6 +1,6 @@
 # A restore with a slow clock hides a loss
 
-Reports: known 14
+Reports: known 14, t-forced 1, t-forced 2, t-forced 3
 Status: fixed
 
 The project's earlier reviews recorded this.
@@ -9,8 +9,16 @@ A lost plan's session gets no `history_lost` if it is later than the clock of th
 **Cause.** The lost range ends at that machine's time, not at the restored cluster's first position.
 
 **Fix.** A node that takes part in the first start computes the service time at which it was launched, and the lost range extends to it. The nodes store that position as `start-position`, pass it on, and keep the
-lowest. Backups inherit the longer range. This also covers an old cluster that ran on after the `restore` command.
+highest of each shard. The range ends at the lowest of those. Backups inherit the longer range. This also covers an old cluster that ran on after the `restore` command.
 
 **Test.** `lab/known-bugs/run.py restore-with-slow-clock`, which failed before.
 
-**Cost.** A node of a restored cluster polls two peers twice a second until it has voted for 20 s. One that missed the first start knows only the shorter range until a peer has answered.
+**Retest.** An independent tester (a model) of forced recoveries and restores found three faults in the first version. Their scripts are in the same table, and failed before.
+
+| fault | cause | fix |
+|---|---|---|
+| A shard that was bootstrapped while an earlier one was down gave `history_lost` to that shard's valid sessions. | It extended the range to its own launch. | Until every other shard is known to have started or has answered, the extension gets `unavailable`. |
+| `/v1/cluster`, and so backups, kept the short range. | The answer was cached by layout id. | The cache also compares the lineage. |
+| If nodes were switched one by one, the old majority's last plans were lost silently. | The first launch ended the range. | The last launch in a shard counts, or the end of its wait for the other shards. A node computes it once it votes, and so has the service time. |
+
+**Cost.** A node of a restored cluster polls two peers twice a second until it has voted for 20 s. A node knows only a shorter range until it has heard of the last launch (not timed). A shard that is bootstrapped alone answers `unavailable` to the ambiguous sessions.

@@ -15,8 +15,15 @@ import java.util.UUID;
  *
  * @param sessionKey the key under which clients store their sessions
  * @param lostRanges what earlier restores of the history lost
+ * @param ambiguousRanges positions that are either lost or issued by a shard that has not answered;
+ *     these are not stored
  */
-public record Lineage(UUID sessionKey, List<LostRange> lostRanges) {
+public record Lineage(
+    UUID sessionKey, List<LostRange> lostRanges, List<LostRange> ambiguousRanges) {
+  public Lineage(UUID sessionKey, List<LostRange> lostRanges) {
+    this(sessionKey, lostRanges, List.of());
+  }
+
   public static Lineage of(ClusterAnswer cluster) {
     return new Lineage(
         cluster.resolveSessionKey(),
@@ -46,6 +53,15 @@ public record Lineage(UUID sessionKey, List<LostRange> lostRanges) {
                     fieldName,
                     Positions.formatPosition(clientPosition),
                     Positions.formatPosition(range.after())));
+      }
+    }
+    for (LostRange range : ambiguousRanges) {
+      if (range.after() < clientPosition && clientPosition < range.before()) {
+        throw new RequestException(
+            ErrorCode.UNAVAILABLE,
+            ("%s is %s, and whether a restore lost that position is unknown until a node of every"
+                    + " shard has answered; retry later, or discard the value and read your plans again")
+                .formatted(fieldName, Positions.formatPosition(clientPosition)));
       }
     }
   }

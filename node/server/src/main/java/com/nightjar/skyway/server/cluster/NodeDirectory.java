@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.cluster;
 
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.Directories;
 import com.nightjar.skyway.storage.DurableFiles;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  */
 public record NodeDirectory(Path root) {
   private static final String START_POSITION_FILE_NAME = "start-position";
+  private static final int START_POSITION_BYTES = 2 * Long.BYTES;
   private static final String GENERATION_PREFIX = "generation-";
   private static final Pattern GENERATION_NAME =
       Pattern.compile(GENERATION_PREFIX + "([0-9]{1,9})-([0-9a-f-]{36})");
@@ -53,21 +54,30 @@ public record NodeDirectory(Path root) {
     LayoutFile.writeLayouts(root, layouts);
   }
 
-  /** Returns a position that precedes the first start of a restored cluster, or the origin. */
-  public long readStartPosition() throws IOException {
+  public StartPositions readStartPositions() throws IOException {
     Path file = root.resolve(START_POSITION_FILE_NAME);
     byte[] content = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
-    long position = ByteBuffer.wrap(Arrays.copyOf(content, Long.BYTES)).getLong();
+    StartPositions positions =
+        new StartPositions(
+            IntStream.range(0, content.length / START_POSITION_BYTES)
+                .mapToObj(shard -> ByteBuffer.wrap(content).getLong(shard * START_POSITION_BYTES))
+                .toList());
     // The peers replace a damaged file.
-    return Arrays.equals(content, encodeStartPosition(position)) ? position : Positions.ORIGIN;
+    return Arrays.equals(content, encodeStartPositions(positions))
+        ? positions
+        : StartPositions.NONE;
   }
 
-  public void writeStartPosition(long position) throws IOException {
-    DurableFiles.replaceFile(root.resolve(START_POSITION_FILE_NAME), encodeStartPosition(position));
+  public void writeStartPositions(StartPositions positions) throws IOException {
+    DurableFiles.replaceFile(
+        root.resolve(START_POSITION_FILE_NAME), encodeStartPositions(positions));
   }
 
-  private static byte[] encodeStartPosition(long position) {
-    return ByteBuffer.allocate(2 * Long.BYTES).putLong(position).putLong(~position).array();
+  private static byte[] encodeStartPositions(StartPositions positions) {
+    ByteBuffer output =
+        ByteBuffer.allocate(positions.positionsByShard().size() * START_POSITION_BYTES);
+    positions.positionsByShard().forEach(position -> output.putLong(position).putLong(~position));
+    return output.array();
   }
 
   public Path getGenerationPath(Layout layout) {

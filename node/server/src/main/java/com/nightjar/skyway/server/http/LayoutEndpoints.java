@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The endpoints that report and change the layout. It is thread-safe. */
 final class LayoutEndpoints {
-  private record ClusterDocument(UUID layoutId, ByteBuffer json) {}
+  private record ClusterDocument(UUID layoutId, Lineage lineage, ByteBuffer json) {}
 
   private final LayoutService layouts;
   private final String nodeName;
@@ -36,17 +36,22 @@ final class LayoutEndpoints {
 
   CompletableFuture<Response> getCluster() {
     Layout layout = layouts.getServingLayout();
+    Lineage currentLineage = lineage.get();
     ClusterDocument document = clusterDocument;
-    if (document == null || !document.layoutId().equals(layout.id())) {
+    if (document == null
+        || !document.layoutId().equals(layout.id())
+        || !document.lineage().equals(currentLineage)) {
       ClusterAnswer answer =
           new ClusterAnswer(
               nodeName,
               layout.topology(),
               layout.shardMap(),
               layout.generation(),
-              lineage.get().sessionKey(),
-              lineage.get().formatLostRanges());
-      document = new ClusterDocument(layout.id(), ByteBuffer.wrap(AnswerJson.formatAnswer(answer)));
+              currentLineage.sessionKey(),
+              currentLineage.formatLostRanges());
+      document =
+          new ClusterDocument(
+              layout.id(), currentLineage, ByteBuffer.wrap(AnswerJson.formatAnswer(answer)));
       clusterDocument = document;
     }
     return CompletableFuture.completedFuture(

@@ -13,6 +13,7 @@ import com.nightjar.skyway.replication.Replicators;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.cluster.StartPositions;
 import com.nightjar.skyway.storage.DataDirectory;
 import com.nightjar.skyway.storage.DiskPlanStore;
 import com.nightjar.skyway.storage.LogReader;
@@ -45,7 +46,7 @@ public final class StoppedCluster implements History, Closeable {
   private final Path dataRoot;
   private final List<DiskPlanStore> stores = new ArrayList<>();
   private final Resources resources = new Resources();
-  private final List<Long> startPositions = new ArrayList<>();
+  private StartPositions startPositions = StartPositions.NONE;
   private long through;
 
   /** Opens the directories in {@code dataRoot} that are named after the nodes. */
@@ -94,12 +95,7 @@ public final class StoppedCluster implements History, Closeable {
   public Lineage findLineage() {
     return cluster
         .getLineage()
-        .extendLoss(
-            cluster.getOrigin().position(),
-            startPositions.stream()
-                .filter(position -> position != Positions.ORIGIN)
-                .min(Long::compare)
-                .orElse(Positions.ORIGIN));
+        .extendLoss(cluster.getOrigin().position(), startPositions.findLowestPosition());
   }
 
   @Override
@@ -227,7 +223,7 @@ public final class StoppedCluster implements History, Closeable {
       }
       NodeDirectory directory = new NodeDirectory(dataRoot.resolve(node.name()));
       requireCurrentLayout(directory);
-      startPositions.add(directory.readStartPosition());
+      startPositions = startPositions.mergePositions(directory.readStartPositions());
       Path root = directory.getGenerationPath(cluster.getLayouts().current());
       if (DataDirectory.isInitialized(root)) {
         directories.add(

@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.LayoutProgress.Stage;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.StartPositions;
 import com.nightjar.skyway.server.transport.LayoutDocument;
 import com.nightjar.skyway.server.transport.PeerAddress;
 import com.nightjar.skyway.server.transport.PeerListener;
@@ -36,7 +37,7 @@ final class LayoutGossip {
       ClusterLayouts.Summary layouts,
       Map<String, AgedStage> reports,
       List<Integer> startedShards,
-      long startPosition) {}
+      StartPositions startPositions) {}
 
   private record AgedStage(Stage stage, long ageNanos) {}
 
@@ -123,7 +124,7 @@ final class LayoutGossip {
         layouts,
         listReports(layouts.successorId()),
         startedShards.listShards(),
-        restoredStart.getPosition());
+        restoredStart.getPositions());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {
@@ -138,8 +139,8 @@ final class LayoutGossip {
       ClusterLayouts.Summary own = ownLayouts.get().createSummary();
 
       if (own.clusterId().equals(summary.layouts().clusterId())) {
+        restoredStart.addPositions(summary.startPositions());
         startedShards.addShards(summary.startedShards());
-        restoredStart.addPosition(summary.startPosition());
       }
       if (own.isBehind(summary.layouts())) {
         receiver.accept(queryPeer(peer, LayoutDocument.FULL, ClusterLayouts.class));

@@ -18,8 +18,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -80,6 +82,8 @@ final class LayoutManager {
   private boolean hasUnknownGeneration;
   private boolean hasMissedChange;
   private boolean isFirstStartBlocked;
+  private OptionalLong lastBlockedNanos = OptionalLong.empty();
+  private volatile boolean isEveryShardKnown;
 
   /** The data of all generations below this one is deleted. */
   private int oldestStoredGeneration;
@@ -134,13 +138,33 @@ final class LayoutManager {
   /** Any thread may call it. */
   Lineage getLineage() {
     recordOwnLaunch();
-    return restoredStart.getLineage();
+    return restoredStart.getLineage(this::isEveryShardKnown);
+  }
+
+  /** Returns whether each other shard is known to have started, or has answered this process. */
+  private boolean isEveryShardKnown() {
+    if (!isEveryShardKnown) {
+      Topology topology = layouts.current().topology();
+      Optional<Integer> ownShard = findFirstShard();
+      Set<Integer> shards = new HashSet<>(startedShards.listShards());
+      ownShard.ifPresent(shards::add);
+      topology.nodes().stream()
+          .filter(gossip::hasAnswered)
+          .forEach(node -> shards.add(node.shard()));
+      if (ownShard.isEmpty() || shards.size() >= topology.getShardCount()) {
+        isEveryShardKnown = true;
+      }
+    }
+    return isEveryShardKnown;
   }
 
   private void recordOwnLaunch() {
     GenerationRuntime oldest = generations.listReplicas().getFirst();
     if (oldest.getLayout().generation() == 0) {
-      restoredStart.addOwnLaunch(oldest.getRegistry().getReport().replication());
+      Topology topology = oldest.getLayout().topology();
+      restoredStart.addOwnLaunch(
+          () -> topology.getShard(topology.findNodeIndex(settings.nodeName())),
+          oldest.getRegistry().getReport().replication());
     }
   }
 
@@ -347,10 +371,10 @@ final class LayoutManager {
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
     deletePredecessors();
-    boolean isShardUnknown = recordStartedShards();
     recordOwnLaunch();
     boolean isStartUnconfirmed =
         restoredStart.storePosition(generations.getService().getStatus().replication().isVoting());
+    boolean isShardUnknown = recordStartedShards();
     if (isFirstStartBlocked) {
       checkFirstStart();
     }
@@ -400,9 +424,16 @@ final class LayoutManager {
     missingNodes.forEach(node -> gossip.pollAbsentMember(node, this::receiveLayouts));
     if (missingNodes.isEmpty()) {
       isFirstStartBlocked = false;
+      if (!hasFirstGroupRun()) {
+        lastBlockedNanos.ifPresent(timeNanos ->
+            restoredStart.recordBlockedStart(
+                timeNanos, generations.getService().getStatus().replication()));
+      }
       generations
           .findReplica(layouts.clusterId())
           .ifPresent(replica -> replica.unblockFirstStart(hasFirstGroupRun()));
+    } else {
+      lastBlockedNanos = OptionalLong.of(System.nanoTime());
     }
   }
 
@@ -413,6 +444,7 @@ final class LayoutManager {
       return false;
     }
     if (generations.getService().getStatus().isServing()) {
+      recordOwnLaunch();
       startedShards.addShards(List.of(shard.get()));
     }
     startedShards.storeShards();

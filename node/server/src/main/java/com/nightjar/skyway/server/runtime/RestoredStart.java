@@ -5,24 +5,28 @@ import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.cluster.StartPositions;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
- * The position at which the first nodes of a restored cluster were launched. Only its predecessor
- * issued lower ones, whatever the clock of the restore showed. Nodes pass it on. Thread-safe.
+ * The positions that precede the first start of a restored cluster. Only its predecessor issued
+ * lower ones, whatever the clock of the restore showed. Nodes pass them on. Thread-safe.
  */
 final class RestoredStart {
   /** A node asks its peers in this many checks after it has begun to vote. */
   private static final int POLL_COUNT = 40;
 
-  private final long launchNanos = System.nanoTime();
   private final NodeDirectory directory;
   private final Lineage restoredLineage;
   private final long originPosition;
   private volatile Lineage lineage;
-  private long position = Positions.ORIGIN;
-  private long storedPosition;
+  private volatile long beforeStartNanos = System.nanoTime();
+  private volatile boolean hasOwnPosition;
+  private StartPositions positions = StartPositions.NONE;
+  private StartPositions storedPositions;
   private int remainingPollCount;
 
   RestoredStart(ClusterDirectory cluster, NodeDirectory directory) throws IOException {
@@ -31,43 +35,59 @@ final class RestoredStart {
     lineage = restoredLineage;
     originPosition = cluster.getOrigin().position();
     remainingPollCount = lineage.lostRanges().isEmpty() ? 0 : POLL_COUNT;
-    storedPosition = directory.readStartPosition();
-    addPosition(storedPosition);
+    storedPositions = directory.readStartPositions();
+    addPositions(storedPositions);
   }
 
-  Lineage getLineage() {
-    return lineage;
+  /** A shard in an unknown state may have started earlier, which makes the extension ambiguous. */
+  Lineage getLineage(BooleanSupplier isEveryShardKnown) {
+    return restoredLineage.lostRanges().isEmpty() || isEveryShardKnown.getAsBoolean()
+        ? lineage
+        : new Lineage(
+            restoredLineage.sessionKey(), restoredLineage.lostRanges(), lineage.lostRanges());
   }
 
-  /** Returns the origin while the position is unknown. */
-  synchronized long getPosition() {
-    return position;
+  synchronized StartPositions getPositions() {
+    return positions;
   }
 
-  /** Keeps the lowest position, because one shard can start before another's nodes are launched. */
-  synchronized void addPosition(long other) {
-    if (other != Positions.ORIGIN && (position == Positions.ORIGIN || other < position)) {
-      position = other;
-      lineage = restoredLineage.extendLoss(originPosition, other);
+  synchronized void addPositions(StartPositions other) {
+    positions = positions.mergePositions(other);
+    lineage = restoredLineage.extendLoss(originPosition, positions.findLowestPosition());
+  }
+
+  /**
+   * Records that this node blocked the first start at {@code timeNanos}, unless a bootstrap
+   * overrode it.
+   */
+  void recordBlockedStart(long timeNanos, ReplicationStatus status) {
+    if (!status.recovery().isFounder()) {
+      beforeStartNanos = timeNanos;
     }
   }
 
   /** Adds this node's launch if it preceded the first start of the group with {@code status}. */
-  void addOwnLaunch(ReplicationStatus status) {
+  void addOwnLaunch(IntSupplier ownShard, ReplicationStatus status) {
+    // Until a member votes, serviceMicros follows only its own clock.
     if (status.recovery().isFounder()
+        && status.isVoting()
         && !restoredLineage.lostRanges().isEmpty()
-        && getPosition() == Positions.ORIGIN) {
-      long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - launchNanos);
-      addPosition(Positions.createPosition(status.serviceMicros() - elapsedMicros, 0));
+        && !hasOwnPosition) {
+      long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - beforeStartNanos);
+      addPositions(
+          StartPositions.createForShard(
+              ownShard.getAsInt(),
+              Positions.createPosition(status.serviceMicros() - elapsedMicros, 0)));
+      hasOwnPosition = true;
     }
   }
 
-  /** Stores a changed position, and returns whether to ask the peers. One thread calls it. */
+  /** Stores changed positions, and returns whether to ask the peers. One thread calls it. */
   boolean storePosition(boolean isVoting) throws IOException {
-    long current = getPosition();
-    if (current != storedPosition) {
-      directory.writeStartPosition(current);
-      storedPosition = current;
+    StartPositions current = getPositions();
+    if (!current.equals(storedPositions)) {
+      directory.writeStartPositions(current);
+      storedPositions = current;
     }
     if (isVoting && remainingPollCount > 0) {
       remainingPollCount--;

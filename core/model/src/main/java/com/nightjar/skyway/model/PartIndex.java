@@ -67,6 +67,7 @@ public final class PartIndex {
   private final Airspace airspace;
   private final Map<PlanId, Part> partById = new HashMap<>();
   private final NavigableSet<Long> positions = new TreeSet<>();
+  private final Set<List<PlanId>> validLists = new HashSet<>();
   private long byteCount;
 
   public PartIndex(Airspace airspace) {
@@ -98,6 +99,9 @@ public final class PartIndex {
             findLinkedId(record.decided().getId(), plan));
     partById.put(part.id(), part);
     positions.add(part.position());
+    if (part.isLinked()) {
+      validLists.add(part.statedIds());
+    }
     byteCount +=
         PART_BYTES + (long) Long.BYTES * part.cells().size() + ID_BYTES * part.statedIds().size();
   }
@@ -248,9 +252,14 @@ public final class PartIndex {
   private boolean isNextPart(Part previous, Part next) {
     boolean sharesSlot = next.startSlot() == previous.endSlot() - 1;
     return previous.isFull()
-        && !(previous.isLinked() && next.isLinked())
         && (sharesSlot || next.startSlot() == previous.endSlot())
+        && !(hasValidList(previous) && hasValidList(next))
         && ((sharesSlot && Objects.equals(positions.higher(previous.position()), next.position()))
             || previous.cells().stream().anyMatch(next.cells()::contains));
+  }
+
+  /** An amendment states the list of the part that it replaces. */
+  private boolean hasValidList(Part part) {
+    return part.isLinked() || (part.hasTargets() && validLists.contains(part.statedIds()));
   }
 }

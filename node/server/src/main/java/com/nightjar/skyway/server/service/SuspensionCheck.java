@@ -20,6 +20,8 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -91,7 +93,7 @@ final class SuspensionCheck {
         CellSet.of(
             LongStream.concat(LongStream.of(exit.cell()), PlanParts.listCells(plan).stream())
                 .toArray());
-    Set<Long> frozenCells = new HashSet<>();
+    Set<CellSet> freezeAreas = new HashSet<>();
     Query.ActivePlans query =
         new Query.ActivePlans(cells, exit.getWindow(), /* requiresConstraint= */ true);
     CompletableFuture<ReadResult<List<Long>>> positions =
@@ -110,16 +112,18 @@ final class SuspensionCheck {
                   for (Constraint constraint : other.constraints()) {
                     if (constraint instanceof Constraint.Freeze freeze
                         && !other.operator().equals(plan.operator())
+                        && (freeze.layerMask() >>> exit.layer() & 1) != 0
                         && freeze.coversAnySlot(
                             airspace.getStartSlot(exit.getWindow()),
                             airspace.getEndSlot(exit.getWindow()),
                             airspace)) {
-                      cells.intersectCells(freeze.cells()).stream().forEach(frozenCells::add);
+                      freezeAreas.add(freeze.cells());
                     }
                   }
                   return true;
                 }))
-        .thenApply(_ ->
+        .thenApply(_ -> findConnectedCells(exit.cell(), freezeAreas))
+        .thenApply(frozenCells ->
             frozenCells.contains(exit.cell())
                 && cells.stream()
                     .allMatch(cell ->
@@ -127,6 +131,18 @@ final class SuspensionCheck {
                             || heldCells.stream().anyMatch(held -> held.contains(cell))
                             || Cells.H3.gridDisk(cell, Contingencies.MAX_GRID_DISTANCE).stream()
                                 .anyMatch(frozenCells::contains)));
+  }
+
+  /** Returns the connected component of {@code origin} in the union of {@code areas}. */
+  private static Set<Long> findConnectedCells(long origin, Set<CellSet> areas) {
+    Set<Long> connectedCells = new HashSet<>();
+    Deque<Long> queue = new ArrayDeque<>(List.of(origin));
+    while (queue.poll() instanceof Long cell) {
+      if (areas.stream().anyMatch(area -> area.contains(cell)) && connectedCells.add(cell)) {
+        queue.addAll(Cells.H3.gridDisk(cell, 1));
+      }
+    }
+    return connectedCells;
   }
 
   private boolean addsOnlyExit(List<Plan> targets) {

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -175,22 +176,28 @@ public final class AmendCommand implements Callable<Integer> {
     SavedFlights flights = new SavedFlights(client);
     Map<PlanId, Plan> versions =
         flights.readVersions(flight.id(), Objects.requireNonNull(flight.plan()));
-    int shiftCount = countShifts(versions, shiftSeconds);
+    long[] shifts = listShifts(client, versions);
+    String amendedPosition =
+        flight.replacedBy() == null ? null : client.readPlan(flight.replacedBy()).position();
+    List<PlanAnswer> activeParts = flights.readParts(versions);
     List<PlanAnswer> parts = new ArrayList<>();
-    for (PlanAnswer part : flights.readParts(versions)) {
+    for (PlanAnswer part : activeParts) {
+      // In a repeated run, a newer plan is the result of this change or of a later one.
+      if (amendedPosition != null
+          && Objects.requireNonNull(part.position()).compareTo(amendedPosition) >= 0) {
+        continue;
+      }
       Plan plan = Objects.requireNonNull(part.plan());
-      Map<PlanId, Plan> partVersions = flights.readVersions(part.id(), plan);
-      long lagSeconds = sumDelays(versions) - sumDelays(partVersions);
+      long[] partShifts = listShifts(client, flights.readVersions(part.id(), plan));
+      long lagSeconds = sumDelays(shifts) - sumDelays(partShifts);
       long missedSeconds =
           shiftSeconds > 0 && getEndSeconds(plan) <= now.getEpochSecond()
               ? Math.max(0, lagSeconds)
               : 0;
       boolean isShifted =
           shiftSeconds != 0
-              && (countShifts(partVersions, shiftSeconds) > shiftCount
-                  || (shiftSeconds > 0
-                      && lagSeconds == -shiftSeconds
-                      && streamEndShifts(partVersions).findFirst().orElseThrow() > shiftSeconds));
+              && LongStream.of(partShifts).anyMatch(seconds -> seconds == shiftSeconds)
+              && countShifts(partShifts, shiftSeconds) > countShifts(shifts, shiftSeconds);
       if (getEndSeconds(plan) + missedSeconds > start.getEpochSecond() && !isShifted) {
         missedSecondsById.put(part.id(), missedSeconds);
         parts.add(part);
@@ -199,29 +206,50 @@ public final class AmendCommand implements Callable<Integer> {
     if (flights.isListingUnavailable()) {
       output.printWarning(
           "a shard cannot be read, so only the parts in this plan's flight_parts are changed; amend any others by id");
+    } else if (activeParts.isEmpty()
+        && versions.values().stream().noneMatch(SavedFlights::hasLinks)
+        && versions.values().stream()
+            .anyMatch(plan -> FlightParts.isFull(plan, client.getAirspace()))) {
+      output.printWarning(
+          "this plan has no flight_parts, so only it is changed; if its flight is split, amend the other parts by id");
     }
     return shiftSeconds < 0 ? parts : parts.reversed();
   }
 
-  /**
-   * Counts the shifts by {@code shiftSeconds} among {@code versions}, newest first, less those that
-   * undid one.
-   */
-  private static int countShifts(Map<PlanId, Plan> versions, int shiftSeconds) {
-    return streamEndShifts(versions)
+  /** Counts the {@code shifts} by {@code shiftSeconds}, less those that undid one. */
+  private static int countShifts(long[] shifts, int shiftSeconds) {
+    return LongStream.of(shifts)
         .filter(seconds -> seconds == shiftSeconds || seconds == -(long) shiftSeconds)
         .mapToInt(seconds -> seconds == shiftSeconds ? 1 : -1)
         .sum();
   }
 
-  private static long sumDelays(Map<PlanId, Plan> versions) {
-    return streamEndShifts(versions).filter(seconds -> seconds > 0).sum();
+  private static long sumDelays(long[] shifts) {
+    return LongStream.of(shifts).filter(seconds -> seconds > 0).sum();
   }
 
-  private static LongStream streamEndShifts(Map<PlanId, Plan> versions) {
-    return versions.values().stream()
+  /** Returns the seconds of each shift among {@code versions}, which are newest first. */
+  private static long[] listShifts(SkywayClient client, Map<PlanId, Plan> versions) {
+    return versions.entrySet().stream()
         .gather(Gatherers.windowSliding(2))
-        .mapToLong(pair -> getEndSeconds(pair.getFirst()) - getEndSeconds(pair.getLast()));
+        .filter(pair ->
+            pair.size() == 2
+                && !keepsStart(
+                    client,
+                    pair.getFirst().getKey(),
+                    pair.getFirst().getValue(),
+                    pair.getLast().getValue()))
+        .mapToLong(pair ->
+            getEndSeconds(pair.getFirst().getValue()) - getEndSeconds(pair.getLast().getValue()))
+        .toArray();
+  }
+
+  /** A shift moves the start too, unless that is clipped to the slot of its filing. */
+  private static boolean keepsStart(SkywayClient client, PlanId id, Plan amendment, Plan target) {
+    long startSeconds = Objects.requireNonNull(amendment.findFlightWindow()).getStartSeconds();
+    return startSeconds == Objects.requireNonNull(target.findFlightWindow()).getStartSeconds()
+        && startSeconds
+            > Objects.requireNonNull(client.readLocalPlan(id).filedAt()).getEpochSecond();
   }
 
   private static long getEndSeconds(Plan flight) {

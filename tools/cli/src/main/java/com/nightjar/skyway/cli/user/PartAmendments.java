@@ -1,18 +1,22 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.ClearanceAnswer;
+import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Files one change for each part of a flight, and undoes them if one is not admitted. */
 final class PartAmendments {
@@ -24,6 +28,8 @@ final class PartAmendments {
 
   /** The admitted amendments of the leading steps. */
   private final List<PlanId> admittedIds = new ArrayList<>();
+
+  private @Nullable List<ClosedArea> closures;
 
   PartAmendments(SkywayClient client, Output output, List<Step> steps) {
     this.client = client;
@@ -56,10 +62,7 @@ final class PartAmendments {
   /** Returns the step to report. */
   private Step submitSteps(PlanId namedId) {
     if (steps.getFirst().part().replacedBy() == null
-        && steps.stream()
-                .filter(step -> failsDryRun(step.amendment(), namedId))
-                .findFirst()
-                .orElse(null)
+        && steps.stream().filter(step -> failsDryRun(step.amendment())).findFirst().orElse(null)
             instanceof Step failing
         && submitPlan(failing.amendment()).status() != PlanStatus.ADMITTED) {
       return failing;
@@ -92,7 +95,7 @@ final class PartAmendments {
   /**
    * Checks {@code amendment} without the airspace of any part. With a part's exit, that is invalid.
    */
-  private boolean failsDryRun(Plan amendment, PlanId namedId) {
+  private boolean failsDryRun(Plan amendment) {
     List<PlanId> partIds = steps.stream().map(step -> step.part().id()).toList();
     try {
       if (amendment.reservations().isEmpty()
@@ -106,11 +109,39 @@ final class PartAmendments {
                           amendment.reservations(), amendment.constraints(), partIds))
                   .status()
               != PlanStatus.ADMITTED
-          || client.confirmClearance(namedId).denial() == ClearanceAnswer.Denial.CLOSED;
+          || readClosures(partIds).stream()
+              .anyMatch(closure -> overlapsClosure(amendment, closure));
     } catch (RequestException error) {
       requireInvalidPlan(error);
       return false;
     }
+  }
+
+  /** A closure over any part denies every clearance, which lists those over one part only. */
+  private List<ClosedArea> readClosures(List<PlanId> partIds) {
+    if (closures == null) {
+      closures =
+          partIds.stream()
+              .map(client::confirmClearance)
+              .takeWhile(clearance -> !clearance.cleared())
+              .flatMap(clearance -> clearance.closed().stream())
+              .toList();
+    }
+    return closures;
+  }
+
+  private static boolean overlapsClosure(Plan plan, ClosedArea closure) {
+    Window window =
+        Window.ofSeconds(closure.start().getEpochSecond(), closure.end().getEpochSecond());
+    Set<String> cells = Set.copyOf(closure.cells());
+    return plan.reservations().stream()
+        .anyMatch(reservation ->
+            reservation.window().overlapsWindow(window)
+                && closure.layers().stream()
+                    .anyMatch(layer -> (reservation.layerMask() >>> layer & 1) != 0)
+                && reservation.cells().stream()
+                    .mapToObj(Cells::formatCell)
+                    .anyMatch(cells::contains));
   }
 
   private static void requireInvalidPlan(RequestException error) {

@@ -176,9 +176,7 @@ final class SavedFlights {
     return readParts(versions);
   }
 
-  /**
-   * Like {@link #readLinkedParts}, and also for a flight without links if a version is a full part.
-   */
+  /** Like {@link #readLinkedParts}, and also for a full plan that only its extension lists. */
   List<PlanAnswer> readParts(Map<PlanId, Plan> versions) {
     if (versions.values().stream()
         .noneMatch(plan -> hasLinks(plan) || FlightParts.isFull(plan, client.getAirspace()))) {
@@ -208,21 +206,13 @@ final class SavedFlights {
   /** Only a listing finds an extension. The stated parts need no other shard than their own. */
   private Set<PlanId> listPartIds(Map<PlanId, Plan> versions, String operator) {
     PartIndex index = new PartIndex(client.getAirspace());
-    Set<PlanId> listedIds = new HashSet<>();
     versions.values().stream()
         .map(Plan::reference)
         .distinct()
         .flatMap(reference -> Stream.ofNullable(listPlansIfAvailable(operator, reference)))
         .flatMap(List::stream)
-        .forEach(listed -> {
-          index.addPlan(listed.toRecord(client.getAirspace()));
-          listedIds.add(listed.id());
-        });
+        .forEach(listed -> index.addPlan(listed.toRecord(client.getAirspace())));
     Set<PlanId> partIds = new HashSet<>(index.listLinkedParts(versions.keySet()));
-    index
-        .findFlight(versions.keySet().stream().filter(listedIds::contains).toList())
-        .routes()
-        .forEach(partIds::addAll);
     versions.forEach((id, plan) -> partIds.addAll(FlightParts.listLinkedIds(id, plan)));
     return partIds;
   }
@@ -231,7 +221,7 @@ final class SavedFlights {
     return isListingUnavailable;
   }
 
-  private static boolean hasLinks(Plan plan) {
+  static boolean hasLinks(Plan plan) {
     return !plan.options().annotations().flightParts().isEmpty();
   }
 

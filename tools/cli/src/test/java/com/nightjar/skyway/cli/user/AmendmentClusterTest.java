@@ -186,12 +186,10 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
 
   /** No file records the run that has shifted the last part. */
   @ParameterizedTest
-  @CsvSource({"40, 0, true", "41, 1, true", "42, 0, false"})
-  void repetitionCompletesInterruptedShift(int latitude, int namedIndex, boolean isLinked)
-      throws IOException {
+  @CsvSource({"40, 0", "41, 1"})
+  void repetitionCompletesInterruptedShift(int latitude, int namedIndex) throws IOException {
     List<Plan> parts = createParts(latitude, 1800, 2, false);
-    (isLinked ? FlightParts.linkParts(parts, authority.getAirspace()) : parts)
-        .forEach(clients::submitPlan);
+    FlightParts.linkParts(parts, authority.getAirspace()).forEach(clients::submitPlan);
     delayFlight(authority.computePlanId(parts.getLast()));
     Plan named = parts.get(namedIndex);
     PlanId id = authority.computePlanId(named);
@@ -229,6 +227,91 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
         .isEqualTo(Output.EXIT_NOT_ADMITTED);
 
     assertThat(clients.listActiveIds(parts.getFirst())).isEqualTo(ids);
+  }
+
+  @Test
+  void shiftPastClosureMovesEveryPart() throws IOException {
+    List<Plan> parts =
+        createParts(45, 1800, 2, false).stream()
+            .map(part ->
+                new Plan(
+                    part.operator(),
+                    part.reference(),
+                    3,
+                    Noise.UNSTATED,
+                    false,
+                    part.reservations(),
+                    List.of(),
+                    List.of()))
+            .toList();
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    freezeLastSlot(shortenPart(parts.getFirst()));
+
+    assertShiftMovesEveryPart(parts.getFirst(), 600);
+  }
+
+  @Test
+  void repeatedReleaseKeepsPartThatWasDelayedSince() throws IOException {
+    List<Plan> parts = createParts(46, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    Plan first = parts.getFirst();
+    String[] release = {
+      "amend", authority.computePlanId(parts.getLast()).toString(), formatReleaseOption(first, 600)
+    };
+    assertThat(cluster.runAs(first.operator(), release).exitCode()).isZero();
+    amendCurrentVersion(first, "--shift-s=1800");
+    List<Window> expected = listActiveWindows(first);
+
+    assertThat(cluster.runAs(first.operator(), release).exitCode()).isZero();
+
+    assertThat(listActiveWindows(first)).hasSize(1).isEqualTo(expected);
+  }
+
+  @Test
+  void releaseOfFullPlanKeepsNextFlightWithSameReference() throws IOException {
+    List<Plan> flights = createParts(47, 1800, 2, false);
+    clients.submitPlan(flights.getFirst());
+    PlanId nextId = clients.submitPlan(shortenPart(flights.getLast())).id();
+
+    amendCurrentVersion(flights.getFirst(), formatReleaseOption(flights.getFirst(), 600));
+
+    assertThat(authority.readPlan(nextId).active()).isTrue();
+  }
+
+  @Test
+  void clearanceOfAmendedPartIgnoresOtherSplitFlight() throws IOException {
+    List<Plan> parts = createParts(48, 1800, 2, false);
+    List<Plan> otherParts =
+        parts.stream()
+            .map(part -> {
+              Reservation area = part.reservations().getFirst();
+              Window window = area.window().shiftWindow(600 * Window.NANOS_PER_SECOND);
+              return part.withEffects(
+                  List.of(new Reservation(area.cells(), area.layerMask(), window)),
+                  List.of(),
+                  List.of());
+            })
+            .toList();
+    assertThat(runSubmit(List.of(parts.getFirst(), shortenPart(parts.getLast()))).exitCode())
+        .isZero();
+    assertThat(runSubmit(otherParts).exitCode()).isZero();
+    amendCurrentVersion(parts.getFirst(), "--shift-s=600");
+
+    freezeLastSlot(otherParts.getLast());
+
+    assertThat(authority.confirmClearance(readCurrentId(parts.getFirst())).denial()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"49, 0, -600", "50, 1, 600"})
+  void shiftAfterReleaseOfSameDurationMovesEveryPart(int latitude, int namedIndex, int shiftSeconds)
+      throws IOException {
+    List<Plan> parts = createParts(latitude, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    amendCurrentVersion(parts.getLast(), formatReleaseOption(parts.getLast(), 600));
+
+    assertShiftMovesEveryPart(parts.get(namedIndex), shiftSeconds);
+    assertShiftMovesEveryPart(parts.get(namedIndex), shiftSeconds);
   }
 
   @Test
@@ -319,6 +402,31 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
         flight.withEffects(flight.reservations().subList(0, 1), List.of(), List.of()));
 
     assertThat(client.findAlternatives(flight, Duration.ZERO).layer()).isNull();
+  }
+
+  private void assertShiftMovesEveryPart(Plan part, int shiftSeconds) throws IOException {
+    List<Window> expected =
+        listActiveWindows(part).stream()
+            .map(window -> window.shiftWindow(shiftSeconds * Window.NANOS_PER_SECOND))
+            .toList();
+    amendCurrentVersion(part, "--shift-s=" + shiftSeconds);
+    assertThat(listActiveWindows(part)).hasSize(2).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  private void amendCurrentVersion(Plan part, String option) throws IOException {
+    CommandResult result =
+        cluster.runAs(part.operator(), "amend", readCurrentId(part).toString(), option);
+    assertThat(result.exitCode()).as("%s", result).isZero();
+  }
+
+  private PlanId readCurrentId(Plan part) {
+    PlanId id = authority.computePlanId(part);
+    return Objects.requireNonNullElse(authority.readPlan(id).current(), id);
+  }
+
+  private static String formatReleaseOption(Plan part, long releasedSeconds) {
+    return "--release-after="
+        + Instant.ofEpochSecond(part.findFlightWindow().getEndSeconds() - releasedSeconds);
   }
 
   private List<Window> listActiveWindows(Plan label) {

@@ -8,6 +8,7 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -100,6 +101,43 @@ class SuspendedFlightClusterTest extends AbstractSplitFlightTest {
               .build());
     }
     assertThat(authority.readPlan(id).current()).isNotNull();
+  }
+
+  @Test
+  void exitIgnoresFreezesOfOtherLayersAndDisconnectedAreas() throws Exception {
+    Plan part = createParts(22, -60, 1, false).getFirst();
+    Reservation area = part.reservations().getFirst();
+    long cell = Cells.H3.latLngToCell(22, -100, 9);
+    CellSet distantCells = CellSet.of(Cells.H3.latLngToCell(22.3, -100, 9));
+    Plan flight =
+        part.withEffects(
+            List.of(new Reservation(CellSet.of(cell), 1, area.window())), List.of(), List.of());
+    PlanId id = clients.submitPlan(flight).id();
+    SkywayClient client = clients.getClient(suspendOperator(flight));
+    long nowSeconds = client.readServiceTime().getEpochSecond();
+    FreezeExit exit = new FreezeExit(cell, 0, nowSeconds * Window.NANOS_PER_SECOND);
+    Window window = Window.ofSeconds(nowSeconds, nowSeconds + 300);
+    Amendments amendments = client.prepareAmendments(id);
+    Plan nearExit =
+        amendments.leaveFreeze("near", exit, List.of(new Reservation(area.cells(), 0b10, window)));
+    Plan distantExit =
+        amendments.leaveFreeze(
+            "distant", exit, List.of(new Reservation(distantCells, 0b10, window)));
+
+    freezeLayers(part, CellSet.of(cell), 0b1000, window);
+    assertThatThrownBy(() -> client.submitPlan(nearExit)).hasMessageContaining("is suspended");
+
+    freezeLayers(part, CellSet.of(cell), 1, window);
+    freezeLayers(part, distantCells, 1, window);
+    assertThatThrownBy(() -> client.submitPlan(distantExit)).hasMessageContaining("is suspended");
+    PlanId exitId = client.submitPlan(nearExit).id();
+    assertThat(authority.readPlan(id).current()).isEqualTo(exitId);
+  }
+
+  private void freezeLayers(Plan part, CellSet cells, long layerMask, Window window) {
+    Constraint freeze = new Constraint.Freeze(Constraint.Terms.of(window), cells, layerMask);
+    clients.submitPlan(
+        createObstacle(part, false).withEffects(List.of(), List.of(freeze), List.of()));
   }
 
   private String suspendOperator(Plan flight) throws IOException {

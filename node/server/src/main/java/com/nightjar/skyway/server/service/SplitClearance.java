@@ -3,8 +3,10 @@ package com.nightjar.skyway.server.service;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PartIndex;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +66,16 @@ final class SplitClearance {
                         null,
                         part.closed(),
                         part.appliedSet()))
-                .orElse(ownAnswer));
+                .orElseGet(this::confirmOwnAnswer));
+  }
+
+  private ClearanceAnswer confirmOwnAnswer() {
+    if (finder.hasUnorderedListing()) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "a shard without a majority may have another part of flight " + ownAnswer.id());
+    }
+    return ownAnswer;
   }
 
   /** Yields false if a part is under a closure, which decides the answer. */

@@ -135,7 +135,7 @@ final class SplitFlightFinder {
             Positions.ORIGIN,
             context.withConsistency(Consistency.LATEST).getBound());
     replica.flushRequests();
-    // A shard without a majority saves no plan, so what any of its nodes has stored is current.
+    // Any node of a shard without a majority answers, although it may lack the newest plans.
     return start
         .thenApply(result -> ReadBound.ofExact(result.through()))
         .exceptionally(failure -> {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -61,6 +62,24 @@ class WithdrawalOutageTest {
           FlightParts.linkParts(parts, clients.getClient("acme").getAirspace()).stream()
               .map(part -> clients.submitPlan(part).id())
               .toList();
+      PlanId unsplitId =
+          clients
+              .submitPlan(
+                  route
+                      .withReference("unsplit")
+                      .withEffects(
+                          List.of(
+                              new Reservation(
+                                  route.reservations().getFirst().cells(),
+                                  1,
+                                  route
+                                      .findFlightWindow()
+                                      .shiftWindow(3600 * Window.NANOS_PER_SECOND))),
+                          List.of(),
+                          List.of()))
+              .id();
+      assertThat(partIds)
+          .allMatch(partId -> clients.getClient("acme").confirmClearance(partId).cleared());
       killMajority(cluster);
 
       String emergency =
@@ -68,8 +87,18 @@ class WithdrawalOutageTest {
       assertThat(cluster.runAs("authority", "submit", "--preempt", emergency).output())
           .startsWith("admitted")
           .contains("replaces " + id);
-      assertThat(partIds)
-          .allMatch(partId -> clients.getClient("acme").confirmClearance(partId).cleared());
+      // The remaining node of shard 1 cannot know that it has every extension of the flight.
+      try (SkywayClient client =
+          SkywayClient.connect(
+              cluster
+                  .createConfig("acme", 0)
+                  .withTimeouts(Duration.ofSeconds(20), Duration.ofSeconds(20)))) {
+        assertThatThrownBy(() -> client.confirmClearance(partIds.getFirst()))
+            .isInstanceOfSatisfying(
+                RequestException.class,
+                error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+      }
+      assertThat(clients.getClient("acme").confirmClearance(unsplitId).cleared()).isTrue();
     } finally {
       cluster.nodes.stopAllNodes();
     }

@@ -1,6 +1,6 @@
 # A shift leaves a flight without its airspace
 
-Reports: apps 1, apps 2, t-flights 1, t-flights 3, t-flights 5, t-flights 7, t-flights 8, t-flights 10
+Reports: apps 1, apps 2, t-flights 1, t-flights 3, t-flights 5, t-flights 7, t-flights 8, t-flights 10, t-amend 1, t-amend 2, t-amend 4, t-amend 5
 Status: partly fixed
 
 An independent tester (a model) of the commands delayed a drone in the air twice, after which it held nothing for two minutes. And `amend --shift-s` moved
@@ -11,11 +11,16 @@ An amendment omits the passed slots, which a second delay moves into the present
 `--shift-s` and `--release-after` now change every part (`PartAmendments`): after dry runs, in an order in which no part meets another, and with
 an undo if a concurrent plan excludes one.
 
-A tester of this fix found five mistakes, which are fixed. Another flight with the reference was changed too. An interrupted shift was applied twice to a part;
+A tester of this fix found five mistakes, of which the first four are fixed. Another flight with the reference was changed too. An interrupted shift was applied twice to a part;
 the command now counts each part's shifts. The joint dry run passed a closure that then excluded a step and its undo. A part that had ended missed a delay.
 And flights of 0.2.0 were still shifted by part.
 
-Test: `AmendmentClusterTest`. Cost: one read for each earlier plan, and for a split flight one listing and up to two dry runs for each part.
+A second tester found four more, which are fixed. A repeated release cancelled a part that was delayed since; a repetition now skips every plan that is newer than its
+own amendment. Inferring the parts of 0.2.0 cancelled the next flight with the reference, so we removed that inference. A release counted as a shift, so a shift of the same length
+skipped a part. And a closure failed the dry run even if the shift avoided it.
+
+Test: `AmendmentClusterTest`. Cost: one read for each earlier plan, and for a split flight one listing and up to two dry runs for each part, and a clearance for each if the flight is not cleared.
 
 **Open.** While no node of some shard answers, the listing fails, so the commands miss the parts of an extension. `amend` then warns; refusing would keep a drone
-from delaying. By the code, the last part of a flight of 0.2.0 is changed alone if it is the one named, and a second concurrent plan can exclude an undo, which the command reports.
+from delaying. Of a flight without `flight_parts`, only the named part is changed: nothing stored distinguishes its next part from the next flight with its reference.
+By the code, a second concurrent plan can exclude an undo, which the command reports; and a `--route` that moves a part's end by N seconds counts as a shift by N, unless it keeps a future start.

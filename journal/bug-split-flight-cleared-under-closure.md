@@ -1,6 +1,6 @@
 # A split flight is cleared although another part is frozen or withdrawn
 
-Reports: record 4, flights 10, flights 11, followup 1 to 5, apps 4, t-record 4, t-flights 1, t-flights 2, t-flights 5, t-flights 9
+Reports: record 4, flights 10, flights 11, followup 1 to 5, apps 4, t-record 4, t-flights 1, t-flights 2, t-flights 5, t-flights 9, t-amend 3, t-amend 9
 Status: partly fixed
 
 An independent tester (a model) of recorded histories froze and then withdrew the second half of a survey. The clearance of its first part
@@ -16,14 +16,18 @@ plan or one that it amends, and without a list by a full part that ends where th
 clearance. One route must be admitted whole, and a withdrawn part counts unless a whole route without it was filed later. A part that its
 operator cancelled only shortens the flight.
 
-Testers found five more mistakes, which are fixed. `submit` overwrote a valid list with the parts of one batch. An unsaved first part was taken
+Testers found four more mistakes, which are fixed. `submit` overwrote a valid list with the parts of one batch. An unsaved first part was taken
 for an ended one. Another airborne flight with the reference counted as a part. A route counted as whole after an incomplete extension had replaced
-its end. And the listing needed a majority in every shard.
+its end.
 
-Tests: `SplitClearanceClusterTest`, `WithdrawalOutageTest` and `AmendmentClusterTest.changesAndClearanceIgnoreOtherFlightWithSameReference`.
+Another tester found two, which are fixed. An amended part was related to a part of another list; it now keeps the list of its target. And a flight under a closure was
+cleared, because we had let any node of a shard without a majority answer the listing, to keep clearances available (t-flights 2). That node may lack a part, so such a
+clearance now gets 503.
+
+Tests: `SplitClearanceClusterTest`, `WithdrawalOutageTest` and `AmendmentClusterTest`.
 
 Cost (unmeasured): every clearance reads the flight's earlier plans and the active plans in its first slot. That of a split flight also lists 30
-days of its reference, which needs one node of every shard, and does the work of all its parts.
+days of its reference, which needs a majority in every shard, and does the work of all its parts.
 
 **Open.** The last part of a flight without links looks like any flight, so the node finds the others only through an active part before it. If
 that one is withdrawn, the last part is cleared. A listing by reference for every clearance would fix that, and make every clearance depend on

@@ -1,6 +1,6 @@
 # A suspended operator cannot amend a flight in the air
 
-Reports: known 19, t-security 7, t-flights 4
+Reports: known 19, t-security 7, t-flights 4, t-amend 6
 Status: fixed
 
 The project's earlier reviews recorded that a suspended operator's drone could not land early, leave a closure or declare an overstay. A
@@ -11,7 +11,8 @@ The token keeps only its scopes for its own plans. `SuspensionCheck` permits a p
 airspace but an exit or a contingency. Clearances and feeds stay refused.
 
 Two independent testers (models) booked a new, distant flight by stating an exit. An exit now needs another operator's freeze over its position and a flight
-that has not ended, and its new cells lie within 6 of a frozen cell of the route.
+that has not ended, and its new cells lie within 6 of a frozen cell of the route. A third tester booked distant cells by freezes of another layer, so only the frozen
+cells of the exit's layer that are connected to its position count.
 
 Test: `SuspendedFlightClusterTest`. `FinalRefusalTest` used `/v1/cluster` as a refused read, and now uses `/v1/status`.
 

@@ -21,4 +21,6 @@ highest of each shard. The range ends at the lowest of those. Backups inherit th
 | `/v1/cluster`, and so backups, kept the short range. | The answer was cached by layout id. | The cache also compares the lineage. |
 | If nodes were switched one by one, the old majority's last plans were lost silently. | The first launch ended the range. | The last launch in a shard counts, or the end of its wait for the other shards. A node computes it once it votes, and so has the service time. |
 
+The first of these scripts then still failed in 2 of 6 runs: a node that stopped before its periodic check had not stored its position. It now stores it before it handles another request, and 8 of 8 runs passed.
+
 **Cost.** A node of a restored cluster polls two peers twice a second until it has voted for 20 s. A node knows only a shorter range until it has heard of the last launch (not timed). A shard that is bootstrapped alone answers `unavailable` to the ambiguous sessions.

@@ -4,6 +4,7 @@
 With --control the earlier shard keeps running. The harness is that of lab/known-bugs/backup.
 """
 
+import signal
 import time
 
 from maintenance_harness import IS_CONTROL, Cluster, create_flight, derive_cell, require, run_script
@@ -15,8 +16,10 @@ def bootstrap_node(cluster, name):
     while cluster.send_request("/v1/live", node=name)[0] != 200:
         require(time.monotonic() < deadline, f"{name} does not answer within 60 s")
         time.sleep(0.2)
-    print(cluster.run_on_cluster("cluster", "bootstrap", must_succeed=False)[1])
-    cluster.wait_until_healthy([name], 30)
+    command = cluster.start_command("cluster", "bootstrap", "--cluster", cluster.cluster_directory)
+    cluster.wait_until_healthy([name])
+    command.kill()
+    command.communicate()
 
 
 def check_session():
@@ -33,17 +36,17 @@ def check_session():
         bootstrap_node(cluster, "r0-0")
         session = cluster.submit_plan(create_flight("new", [cell], cluster.get_time() + 3600), "admitted")["session"]
         if not IS_CONTROL:
-            cluster.stop_nodes(["r0-0"])
+            cluster.stop_nodes(["r0-0"], signal.SIGKILL)
         bootstrap_node(cluster, "r0-1")
         time.sleep(25)  # RestoredStart polls its peers for 20 s.
         answer = cluster.send_request("/v1/cluster", node="r0-1", session=session)
         if not IS_CONTROL:
             cluster.start_nodes(["r0-0"])
         time.sleep(3)
-        later_status = cluster.send_request("/v1/cluster", node="r0-1", session=session)[0]
+        later_status, later_answer = cluster.send_request("/v1/cluster", node="r0-1", session=session)
         return (
             "no history_lost; with both shards: 200",
-            f"{str(answer)[:200]}; with both shards: {later_status}",
+            f"{str(answer)[:200]}; with both shards: {later_status} {later_answer.get('error')}",
             "history_lost" in str(answer) or later_status != 200,
         )
 

@@ -162,9 +162,13 @@ final class LayoutManager {
     GenerationRuntime oldest = generations.listReplicas().getFirst();
     if (oldest.getLayout().generation() == 0) {
       Topology topology = oldest.getLayout().topology();
-      restoredStart.addOwnLaunch(
-          () -> topology.getShard(topology.findNodeIndex(settings.nodeName())),
-          oldest.getRegistry().getReport().replication());
+      try {
+        restoredStart.addOwnLaunch(
+            () -> topology.getShard(topology.findNodeIndex(settings.nodeName())),
+            oldest.getRegistry().getReport().replication());
+      } catch (IOException exception) {
+        failure.reportFailure("cannot write start-position", exception);
+      }
     }
   }
 

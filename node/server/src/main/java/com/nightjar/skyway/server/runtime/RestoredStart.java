@@ -67,7 +67,7 @@ final class RestoredStart {
   }
 
   /** Adds this node's launch if it preceded the first start of the group with {@code status}. */
-  void addOwnLaunch(IntSupplier ownShard, ReplicationStatus status) {
+  void addOwnLaunch(IntSupplier ownShard, ReplicationStatus status) throws IOException {
     // Until a member votes, serviceMicros follows only its own clock.
     if (status.recovery().isFounder()
         && status.isVoting()
@@ -78,20 +78,25 @@ final class RestoredStart {
           StartPositions.createForShard(
               ownShard.getAsInt(),
               Positions.createPosition(status.serviceMicros() - elapsedMicros, 0)));
+      // A restarted node is no founder, so the position must be durable before the first request.
+      writeChangedPositions();
       hasOwnPosition = true;
     }
   }
 
   /** Stores changed positions, and returns whether to ask the peers. One thread calls it. */
   boolean storePosition(boolean isVoting) throws IOException {
-    StartPositions current = getPositions();
-    if (!current.equals(storedPositions)) {
-      directory.writeStartPositions(current);
-      storedPositions = current;
-    }
+    writeChangedPositions();
     if (isVoting && remainingPollCount > 0) {
       remainingPollCount--;
     }
     return remainingPollCount > 0;
+  }
+
+  private synchronized void writeChangedPositions() throws IOException {
+    if (!positions.equals(storedPositions)) {
+      directory.writeStartPositions(positions);
+      storedPositions = positions;
+    }
   }
 }

@@ -1,6 +1,6 @@
 # The airspace of a drone in the air is given away
 
-Reports: clients 1, rules 2, layout 3, rules 14, flights 2, flights 3, flights 4, flights 6, flights 7, t-record 1
+Reports: clients 1, rules 2, layout 3, rules 14, flights 2, flights 3, flights 4, flights 6, flights 7, later record 1
 Status: fixed
 
 Independent testers (models) of the clients, the rules and layout changes saw `close-area --withdraw`, `submit --preempt` and

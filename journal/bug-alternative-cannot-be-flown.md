@@ -1,6 +1,6 @@
 # An alternative omits where the aircraft is
 
-Reports: apps 3, apps 13, t-flights 6
+Reports: apps 3, apps 13, later flights 6
 Status: fixed
 
 An independent tester (a model) of the commands got a layer alternative that reserved no take-off, and a delay alternative that freed the cell of a

@@ -1,6 +1,6 @@
 # A forced recovery of several shards reverses recent verdicts
 
-Reports: t-recovery 4
+Reports: later recovery 4
 Status: open
 
 An independent tester (a model) of recovery found it. One shard's survivor missed a crossing plan, and the other's crashed before the checkpoint with its verdict. After both were forced, the plan was gone,

@@ -1,6 +1,6 @@
 # A forced recovery of one shard splits the plans that cross shards
 
-Reports: core 1, t-recovery 1, t-recovery 2, t-recovery 3, t-forced 4
+Reports: core 1, later recovery 1, later recovery 2, later recovery 3, later forced 4
 Status: partly fixed
 
 An independent tester (a model) of the core found it. Plans and configuration changes that the forced shard lost stay decided in the other shards. Such a flight is still cleared although its cells

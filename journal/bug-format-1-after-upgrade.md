@@ -10,7 +10,7 @@ records the log salts and the database id that it has when it becomes format 3, 
 `FormatFixtureTest.upgradedDirectoryRefusesFormat1FilesThatItDidNotHave` failed before the fix. A peer's store of format 1 is now refused too, until that peer has written a checkpoint. Files that
 were exchanged before the upgrade still cannot be told apart.
 
-An independent tester (a model) of the operator's tools then emptied `identity.properties` (t-ops 2). The node wrote it again without those records, and refused its own log at every start.
+An independent tester (a model) of the operator's tools then emptied `identity.properties` (later ops 2). The node wrote it again without those records, and refused its own log at every start.
 They now have a copy in `format-1-fingerprints`. `DataDirectoryTest.upgradesFormat1IdentityWithLocalizedDigits` failed before that.
 
 **Replicas disagreed on one kind of version 1 plan.** It needs `max_linked_corridors` above 24, and a formula that 0.1.0 solved but that exceeds the later search limit, such as

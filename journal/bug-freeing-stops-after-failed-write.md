@@ -1,6 +1,6 @@
 # After one failed write, a node never freed its archived plans
 
-Reports: t-ops 3
+Reports: later ops 3
 Status: fixed
 
 An independent tester (a model) of the operator's tools filled the disk for a few seconds while a node freed archived plans. The node kept serving, but a repeated `archive` waited for it until `--wait-minutes`.

@@ -1,6 +1,6 @@
 # A restore with a slow clock hides a loss
 
-Reports: known 14, t-forced 1, t-forced 2, t-forced 3
+Reports: known 14, later forced 1, later forced 2, later forced 3
 Status: fixed
 
 The project's earlier reviews recorded this.

@@ -35,5 +35,5 @@ fault to get their deferred attempt, as did several schedule tests. `lab/known-b
 **Cost.** The first crossing plan after 10 idle seconds waits for one ping within its region. While attempts are deferred, each page of a listing decodes up to 2 MiB of them.
 A default listing of all plans is 503 behind a plan that stays undecided for 9 s. None was measured.
 
-The clearance of a flight that may be split also gets 503 in such an outage (t-flights 2). Only the failed shard's majority knows whether it has another part;
+The clearance of a flight that may be split also gets 503 in such an outage (later flights 2). Only the failed shard's majority knows whether it has another part;
 [answering without it](bug-split-flight-cleared-under-closure.md) cleared a flight under a closure.

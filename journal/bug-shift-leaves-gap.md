@@ -1,6 +1,6 @@
 # A shift leaves a flight without its airspace
 
-Reports: apps 1, apps 2, t-flights 1, t-flights 3, t-flights 5, t-flights 7, t-flights 8, t-flights 10, t-amend 1, t-amend 2, t-amend 4, t-amend 5
+Reports: apps 1, apps 2, later flights 1, later flights 3, later flights 5, later flights 7, later flights 8, later flights 10, later amend 1, later amend 2, later amend 4, later amend 5
 Status: partly fixed
 
 An independent tester (a model) of the commands delayed a drone in the air twice, after which it held nothing for two minutes. And `amend --shift-s` moved

@@ -1,6 +1,6 @@
 # A split emergency that is not admitted leaves a flight withdrawn
 
-Reports: t-record 3
+Reports: later record 3
 Status: partly fixed
 
 An independent tester (a model) of recorded histories filed another emergency between the dry runs of `submit --preempt` and its submissions. Part 1

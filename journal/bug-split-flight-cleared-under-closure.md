@@ -1,6 +1,6 @@
 # A split flight is cleared although another part is frozen or withdrawn
 
-Reports: record 4, flights 10, flights 11, followup 1 to 5, apps 4, t-record 4, t-flights 1, t-flights 2, t-flights 5, t-flights 9, t-amend 3, t-amend 9
+Reports: record 4, flights 10, flights 11, followup 1 to 5, apps 4, later record 4, later flights 1, later flights 2, later flights 5, later flights 9, later amend 3, later amend 9
 Status: partly fixed
 
 An independent tester (a model) of recorded histories froze and then withdrew the second half of a survey. The clearance of its first part
@@ -21,7 +21,7 @@ for an ended one. Another airborne flight with the reference counted as a part. 
 its end.
 
 Another tester found two, which are fixed. An amended part was related to a part of another list; it now keeps the list of its target. And a flight under a closure was
-cleared, because we had let any node of a shard without a majority answer the listing, to keep clearances available (t-flights 2). That node may lack a part, so such a
+cleared, because we had let any node of a shard without a majority answer the listing, to keep clearances available (later flights 2). That node may lack a part, so such a
 clearance now gets 503.
 
 Tests: `SplitClearanceClusterTest`, `WithdrawalOutageTest` and `AmendmentClusterTest`.

@@ -1,6 +1,6 @@
 # A survivor that missed a layout change deletes the last copy
 
-Reports: recovery retest 3, last 1, t-ops 1
+Reports: recovery retest 3, last 1, later ops 1
 Status: partly fixed
 
 An independent tester (a model) of the recovery fixes found it. One node missed a layout change, and the other disks were then lost. The erased nodes knew the new layout from their

@@ -1,6 +1,6 @@
 # A suspended operator cannot amend a flight in the air
 
-Reports: known 19, t-security 7, t-flights 4, t-amend 6
+Reports: known 19, later security 7, later flights 4, later amend 6
 Status: fixed
 
 The project's earlier reviews recorded that a suspended operator's drone could not land early, leave a closure or declare an overstay. A

@@ -1,7 +1,7 @@
 # A restore with a slow clock hides a loss
 
 Reports: known 14, later forced 1, later forced 2, later forced 3
-Status: fixed
+Status: partly fixed
 
 The project's earlier reviews recorded this.
 A lost plan's session gets no `history_lost` if it is later than the clock of the machine that ran `restore`.
@@ -24,3 +24,6 @@ highest of each shard. The range ends at the lowest of those. Backups inherit th
 The first of these scripts then still failed in 2 of 6 runs: a node that stopped before its periodic check had not stored its position. It now stores it before it handles another request, and 8 of 8 runs passed.
 
 **Cost.** A node of a restored cluster polls two peers twice a second until it has voted for 20 s. A node knows only a shorter range until it has heard of the last launch (not timed). A shard that is bootstrapped alone answers `unavailable` to the ambiguous sessions.
+
+**Open.** A further independent tester (a model) of restores got a false `history_lost`: `LayoutManager.isEveryShardKnown` accepts the answer of a node that missed its shard's first start.
+It ends when another node of that shard returns. No fix was tried.

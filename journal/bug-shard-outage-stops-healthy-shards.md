@@ -37,3 +37,6 @@ A default listing of all plans is 503 behind a plan that stays undecided for 9 s
 
 The clearance of a flight that may be split also gets 503 in such an outage (later flights 2). Only the failed shard's majority knows whether it has another part;
 [answering without it](bug-split-flight-cleared-under-closure.md) cleared a flight under a closure.
+
+**Also open,** from a further independent tester (a model) of the commands. The shift of a split flight can fail, because it reads the clearance, which is now 503. With three shards,
+the second search of `--preempt` avoids every other shard, and not only the failed one. No fix was tried for either.

@@ -24,3 +24,6 @@ Test: `AmendmentClusterTest`. Cost: one read for each earlier plan, and for a sp
 **Open.** While no node of some shard answers, the listing fails, so the commands miss the parts of an extension. `amend` then warns; refusing would keep a drone
 from delaying. Of a flight without `flight_parts`, only the named part is changed: nothing stored distinguishes its next part from the next flight with its reference.
 By the code, a second concurrent plan can exclude an undo, which the command reports; and a `--route` that moves a part's end by N seconds counts as a shift by N, unless it keeps a future start.
+
+**Also open.** A further independent tester (a model) of `amend` moved the parts of a flight in the air by different totals, with exit code 0: by shifts of -600 and 600 s (a regression of the last fix),
+of 60, 240 and 300 s, or after a release. `amend` infers a part's earlier shifts from its windows. No fix was tried; a plan would have to record its total shift.

@@ -443,7 +443,9 @@ class Checker:
                 continue
             is_expired = status == 400 and event["kind"] in ("submit", "occupancy", "dry_run")
             is_unknown_plan = status == 404 and event["kind"] == "plan" and not event["session"]
-            if (status, event["kind"]) == (404, "submit"):
+            if (status, event["kind"]) == (404, "submit") and event["plan"]["reference"].endswith(
+                PENDING_TARGET_SUFFIX
+            ):
                 times = [acknowledgement_times.get(i, event["time"]) for i in event["plan"].get("replaces", [])]
                 is_unknown_plan = any(time > event["sent"] for time in times)
             is_permitted = status in (200, 202, 429, 503) or (status, event["kind"]) == (504, "submit")

@@ -18,7 +18,8 @@ While one shard has no majority, a plan that crosses into it can block cells of 
 - Once 32 MiB of plans across partitions wait, their home refuses further such flights. Its dry run cannot see that they wait elsewhere, and they stopped that shard.
 - Commands withdraw flights in groups by shard, list those that remain as active, and then fail. That includes a flight whose start cannot be read,
   which a tester of the area shards saw listed as started, with exit code 0.
-- That tester also saw `--preempt` fail on a flight that crosses into the failed shard. After that timeout, it now searches again within the emergency's own shards.
+- That tester also saw `--preempt` fail on a flight that crosses into the failed shard. After that timeout, it now probes the other shards that it used, and searches again without those that fail.
+  A first version avoided every other shard (`WithdrawalOutageTest.preemptsFlightThatCrossesIntoHealthyShard`).
 
 **Open.**
 
@@ -38,5 +39,4 @@ A default listing of all plans is 503 behind a plan that stays undecided for 9 s
 The clearance of a flight that may be split also gets 503 in such an outage (later flights 2). Only the failed shard's majority knows whether it has another part;
 [answering without it](bug-split-flight-cleared-under-closure.md) cleared a flight under a closure.
 
-**Also open,** from a further independent tester (a model) of the commands. The shift of a split flight can fail, because it reads the clearance, which is now 503. With three shards,
-the second search of `--preempt` avoids every other shard, and not only the failed one. No fix was tried for either.
+**Also open,** from a further independent tester (a model) of the commands. The shift of a split flight can fail, because it reads the clearance, which is now 503.

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The answer to a submission. {@code position} is null while the plan is pending.
  *
  * @param active null unless the plan is admitted; false if {@code replacedBy} has replaced it
- * @param current the active amendment of this plan, or of the inactive target that excluded it
+ * @param current the active amendment of this plan, or of the inactive target that excluded it;
+ *     {@link PlanId#REDACTED} if an outage keeps the node from determining it
  */
 public record SubmitAnswer(
     PlanId id,

@@ -34,7 +34,10 @@ public final class InactivePlanException extends RuntimeException {
     return replacedBy;
   }
 
-  /** Returns the active amendment of the plan, or null if it was cancelled or withdrawn. */
+  /**
+   * Returns the active amendment of the plan, or null if it was cancelled or withdrawn. It is
+   * {@link PlanId#REDACTED} if an outage keeps the node from determining it.
+   */
   public @Nullable PlanId findCurrent() {
     return current;
   }

@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
@@ -12,6 +13,7 @@ import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.PreemptionPlans;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
@@ -58,16 +60,24 @@ final class AmendmentChain {
   }
 
   /**
-   * Yields null if {@code id} is null, or if the flight was cancelled or withdrawn. It reads at or
-   * above {@code position}, with the session and consistency of {@code context}.
+   * Yields null if {@code id} is null, or if the flight was cancelled or withdrawn, and {@link
+   * PlanId#REDACTED} if the end of the chain is unavailable. It reads at or above {@code position},
+   * with the session and consistency of {@code context}.
    */
   static CompletableFuture<@Nullable PlanId> findCurrent(
       ReplicaCalls replica, RequestContext context, @Nullable PlanId id, long position) {
     AmendmentChain chain = new AmendmentChain(replica, context, id, position);
-    return Futures.repeatStep(chain::readNextPlan).thenApply(_ -> chain.current);
+    return RemovedPlans.recoverFrom(
+            ErrorCode.UNAVAILABLE,
+            Futures.repeatStep(chain::readNextPlan).thenApply(_ -> true),
+            _ -> CompletableFuture.completedFuture(false))
+        .thenApply(isComplete -> isComplete ? chain.current : PlanId.REDACTED);
   }
 
-  /** Like {@link #findCurrent}, for a read that has reached {@code through}. */
+  /**
+   * Like {@link #findCurrent}, for a read that has reached {@code through}. It fails if the end of
+   * the chain is unavailable.
+   */
   static CompletableFuture<Result> followChain(
       ReplicaCalls replica, RequestContext context, @Nullable PlanId id, long through) {
     AmendmentChain chain = new AmendmentChain(replica, context, id, through);
@@ -90,7 +100,8 @@ final class AmendmentChain {
     length++;
     // A replacement is permanent, and so is a cancellation, so only another end of the chain waits
     // for the bound.
-    return readPlan(query, ReadBound.NONE)
+    return RemovedPlans.recoverFrom(
+            ErrorCode.UNAVAILABLE, readPlan(query, ReadBound.NONE), error -> readCopy(query, error))
         .thenCompose(result ->
             needsBound(result) ? readPlan(query, bound) : CompletableFuture.completedFuture(result))
         .thenCompose(result -> addStub(query.id(), result))
@@ -98,6 +109,19 @@ final class AmendmentChain {
           boolean continues = visitPlan(result.value());
           context.requireCurrent(result.isStale() && current != null);
           return continues;
+        });
+  }
+
+  /** Another partition's copy may lack its replacement, so it cannot show an active amendment. */
+  private CompletableFuture<ReadResult<PlanState>> readCopy(
+      Query.PlanById query, RequestException homeError) {
+    return readPlan(query, new ReadBound(Positions.ORIGIN, ReadBound.Mode.UNORDERED))
+        .thenApply(result -> {
+          if (result.value().decided() instanceof DecidedPlan decided
+              && !(isActive(result.value()) && continuesFlight(decided))) {
+            return result;
+          }
+          throw homeError;
         });
   }
 

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Plan;
@@ -47,7 +48,10 @@ final class CurrentAnswersTest {
     server.getReplica().loseMajority();
 
     client.sendGet("/v1/plans/" + id).assertError(503, "majority");
-    client.sendPost("/v1/plans", FLIGHT).assertError(504, "is saved");
+    SubmitAnswer resend = client.submitPlan(FLIGHT);
+    assertThat(resend.active()).isFalse();
+    assertThat(resend.replacedBy()).isEqualTo(amendment);
+    assertThat(resend.current()).isEqualTo(PlanId.REDACTED);
     assertThat(
             client
                 .sendGet("/v1/plans/" + id + "?consistency=local")

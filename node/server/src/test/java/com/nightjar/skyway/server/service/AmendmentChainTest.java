@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -22,6 +23,8 @@ import com.nightjar.skyway.server.security.Caller;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AmendmentChainTest {
   @Test
@@ -89,6 +92,45 @@ final class AmendmentChainTest {
             new AmendmentChain.Result(
                 amendment.getId(),
                 new AppliedSet(Positions.formatPosition(5), List.of(amendment.getId()))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @SuppressWarnings("unchecked") // Every query reads one plan.
+  void distinguishesCancellationFromAmendmentWhoseHomeIsDown(boolean isCancellation) {
+    DecidedPlan flight = decidePlan(TestServer.createFlight("acme", "a", 1), 1);
+    DecidedPlan replacement =
+        decidePlan(
+            isCancellation
+                ? TestServer.createCancellation("acme", flight.getId())
+                : TestServer.createFlight("acme", "a", 2),
+            2);
+    Object replica =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicaService.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("runQuery")) {
+                var handler = (ResponseHandler<ReadResult<PlanState>>) arguments[2];
+                if (arguments[0].equals(new Query.PlanById(flight.getId()))) {
+                  handler.onResult(
+                      new ReadResult<>(9, new PlanState(flight, false, replacement.getId())));
+                } else if (((ReadBound) arguments[1]).mode() == ReadBound.Mode.UNORDERED) {
+                  handler.onResult(new ReadResult<>(9, new PlanState(replacement, false, null)));
+                } else {
+                  handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "no node answers"));
+                }
+              }
+              return null;
+            });
+
+    assertThat(
+            AmendmentChain.findCurrent(
+                new ReplicaCalls((ReplicaService) replica, TestServer.AIRSPACE, null),
+                new RequestContext(Caller.UNRESTRICTED, 9, Runnable::run, 0),
+                flight.getId(),
+                9))
+        .isCompletedWithValue(isCancellation ? null : PlanId.REDACTED);
   }
 
   private static DecidedPlan decidePlan(Plan plan, long position) {

@@ -26,7 +26,7 @@ final class ChangeSubmitter {
                 ? plan.replaces().stream().map(target -> "  cancelled " + target).toList()
                 : PlanText.describeContent(plan));
       } else if (answer.current() != null) {
-        lines.add("  the current plan is " + answer.current());
+        lines.add("  " + PlanText.describeCurrent(answer.current()));
       }
       output.printAnswer(answer, lines);
       return Output.getExitCode(answer.status());

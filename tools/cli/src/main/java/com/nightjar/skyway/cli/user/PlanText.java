@@ -49,7 +49,13 @@ final class PlanText {
   private static String describeReplacement(PlanId replacement, @Nullable PlanId current) {
     return "  NO LONGER ACTIVE: replaced by "
         + replacement
-        + (current == null ? "" : "; the current plan is " + current);
+        + (current == null ? "" : "; " + describeCurrent(current));
+  }
+
+  static String describeCurrent(PlanId current) {
+    return current.equals(PlanId.REDACTED)
+        ? "the flight may have an active amendment, which the node cannot read now"
+        : "the current plan is " + current;
   }
 
   /** An admitted plan that is no longer active has the status "replaced". */

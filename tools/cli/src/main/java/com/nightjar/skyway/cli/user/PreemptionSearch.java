@@ -14,10 +14,14 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Zones;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +56,10 @@ final class PreemptionSearch {
   /** The plans that the cluster reported as started or inactive. */
   private final Set<PlanId> rejectedIds = new HashSet<>();
 
-  private boolean hasUsedOtherShard;
-  private boolean avoidsOtherShards;
+  /** A zone of each shard that the search has used, and the emergency does not touch. */
+  private final Map<Integer, Integer> zoneByOtherShard = new HashMap<>();
+
+  private final Set<Integer> failedShards = new HashSet<>();
 
   /** The search starts with {@code initialFlights}, and keeps those that are needed. */
   PreemptionSearch(
@@ -68,22 +74,44 @@ final class PreemptionSearch {
   }
 
   /**
-   * If a flight that touches another shard fails the search, it is repeated without such flights.
+   * If another shard fails the search, it is repeated without the flights that touch a failed one.
    */
   Choice chooseTargets() {
     try {
       return searchTargets();
     } catch (RequestException error) {
-      if (error.getCode() != ErrorCode.UNAVAILABLE || !hasUsedOtherShard) {
+      if (error.getCode() != ErrorCode.UNAVAILABLE || !failedShards.addAll(listFailedShards())) {
         throw error;
       }
-      avoidsOtherShards = true;
+      zoneByOtherShard.clear();
       flights.clear();
-      Choice choice = searchTargets();
+      Choice choice = chooseTargets();
       if (choice.conflict() != null) {
         throw error;
       }
       return choice;
+    }
+  }
+
+  /** Returns the other shards that fail a probe, or else all that the failed search has used. */
+  private Collection<Integer> listFailedShards() {
+    if (zoneByOtherShard.size() <= 1) {
+      return zoneByOtherShard.keySet();
+    }
+    Map<Integer, CompletableFuture<Boolean>> probeByShard = new HashMap<>();
+    zoneByOtherShard.forEach(
+        (shard, zone) -> probeByShard.put(shard, client.callAsync(() -> isAvailable(zone))));
+    probeByShard.values().removeIf(CompletableFuture::join);
+    return probeByShard.isEmpty() ? zoneByOtherShard.keySet() : probeByShard.keySet();
+  }
+
+  /** Reads an unused id with the home zone {@code zone}, which needs a majority of its shard. */
+  private boolean isAvailable(int zone) {
+    try {
+      var _ = client.readPlan(new PlanId(zone, 1, 1));
+      return true;
+    } catch (RequestException error) {
+      return error.getCode() != ErrorCode.UNAVAILABLE;
     }
   }
 
@@ -101,9 +129,13 @@ final class PreemptionSearch {
                         client.computePlanId(part), part, List.of(), client.getAirspace())))
             .mapToObj(shardMap::getShard)
             .collect(Collectors.toSet());
-    boolean usesOtherShard = !zones.map(shardMap::getShard).allMatch(ownShards::contains);
-    hasUsedOtherShard |= usesOtherShard;
-    return !(usesOtherShard && avoidsOtherShards);
+    List<Integer> otherZones =
+        zones.filter(zone -> !ownShards.contains(shardMap.getShard(zone))).boxed().toList();
+    if (otherZones.stream().map(shardMap::getShard).anyMatch(failedShards::contains)) {
+      return false;
+    }
+    otherZones.forEach(zone -> zoneByOtherShard.put(shardMap.getShard(zone), zone));
+    return true;
   }
 
   private Choice searchTargets() {

@@ -229,7 +229,9 @@ final class SavedFlights {
    * Returns the {@code parts} of a flight with {@code inactiveId} replaced by its ordinary
    * amendment, or removed.
    */
-  List<PlanId> replacePart(List<PlanId> parts, PlanId inactiveId, @Nullable PlanId currentId) {
+  List<PlanId> replacePart(List<PlanId> parts, PlanId inactiveId, @Nullable PlanId reportedId) {
+    PlanId currentId =
+        PlanId.REDACTED.equals(reportedId) ? client.readPlan(inactiveId).current() : reportedId;
     List<PlanId> activeIds = new ArrayList<>(parts);
     if (activeIds.remove(inactiveId)
         && !activeIds.isEmpty()

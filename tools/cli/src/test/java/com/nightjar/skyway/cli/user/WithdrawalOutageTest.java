@@ -208,6 +208,37 @@ class WithdrawalOutageTest {
     }
   }
 
+  @Test
+  void preemptsFlightThatCrossesIntoHealthyShard(@TempDir Path directory) throws Exception {
+    SecureCluster cluster = new SecureCluster(directory, 3);
+    try (OperatorClients clients = new OperatorClients(cluster)) {
+      int latitude = findLatitude(cluster, 0);
+      Reservation local =
+          createFlight("acme", "order", latitude, 2, false).reservations().getFirst();
+      List<PlanId> ids =
+          Stream.of(2, 1)
+              .map(shard ->
+                  createFlight("acme", "order " + shard, findLatitude(cluster, shard), 2, false))
+              .map(remote ->
+                  remote.withEffects(
+                      List.of(local, remote.reservations().getFirst()), List.of(), List.of()))
+              .map(crossing -> clients.submitPlan(crossing).id())
+              .toList();
+      killNodes(cluster, 3);
+
+      String emergency =
+          cluster.writePlans(createFlight("authority", "medevac", latitude, 1, true));
+      assertThat(
+              cluster
+                  .runAs("authority", "submit", "--preempt", "--timeout-s=20", emergency)
+                  .output())
+          .startsWith("admitted")
+          .contains("replaces " + ids.getFirst());
+    } finally {
+      cluster.nodes.stopAllNodes();
+    }
+  }
+
   private static void killMajority(SecureCluster cluster) throws Exception {
     killNodes(cluster, 2);
   }

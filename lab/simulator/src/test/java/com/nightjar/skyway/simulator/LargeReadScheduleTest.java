@@ -29,8 +29,7 @@ final class LargeReadScheduleTest {
     long cell = script.getCell(0);
     // The service time takes this step after 10 s, and the positions after the statement.
     script.cluster.skipWallTime(3 * 3_600 * SECOND_MICROS);
-    script.loop.runFor(9 * SECOND_MICROS - SECOND_MICROS / 4);
-    script.connectShards();
+    script.loop.runFor(9 * SECOND_MICROS);
     script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
     Plan crossing = script.createFlight(1, cell, script.getCell(1));
     script.sendPlan(node, crossing);

@@ -21,6 +21,8 @@ import com.nightjar.skyway.replica.Submission;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules across shards that give a wrong answer under a simpler design. */
 final class ShardScheduleTest {
@@ -113,9 +115,12 @@ final class ShardScheduleTest {
     script.checkPromises();
   }
 
-  @Test
-  void decidesSecondAttemptAfterFirstIsVoidInOneShard() {
-    script.connectShards();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decidesSecondAttemptAfterFirstIsVoidInOneShard(boolean areShardsConnected) {
+    if (areShardsConnected) {
+      script.connectShards();
+    }
     script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.PROPOSAL);
     History.Exchange<Submission, Acknowledgement> exchange =
         script.sendPlan(script.getNode(0, 0), script.createFlight(3, firstCell, secondCell));
@@ -168,9 +173,12 @@ final class ShardScheduleTest {
     script.checkPromises();
   }
 
-  @Test
-  void restampsPartThatArrivesBelowItsStreamsWatermark() {
-    script.connectShards();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restampsPartThatArrivesBelowItsStreamsWatermark(boolean areShardsConnected) {
+    if (areShardsConnected) {
+      script.connectShards();
+    }
     // The stamping node's first message waits while the other shard's stream advances.
     script.cluster.getNetwork().setCategoryDelay(MessageCategory.PROPOSAL, 30_000);
     History.Exchange<Submission, Acknowledgement> exchange =
@@ -182,9 +190,12 @@ final class ShardScheduleTest {
     assertThat(script.checkPromises().get("rejected_parts")).isPositive();
   }
 
-  @Test
-  void doesNotReportVoidAttemptAsPending() {
-    script.connectShards();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotReportVoidAttemptAsPending(boolean areShardsConnected) {
+    if (areShardsConnected) {
+      script.connectShards();
+    }
     script
         .cluster
         .getNetwork()

@@ -1,7 +1,7 @@
 # Fixes of F3548 envelopes, references and GPX outlines left areas open
 
 Reports: imports retest 2 to 8, amend 7, amend 8
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model), area imports, checked those fixes. They had caused all of these but 6 and 8.
 
@@ -16,5 +16,8 @@ An independent tester (a model), area imports, checked those fixes. They had cau
 
 **Test.** Six methods of `CompleteClosureTest`, `MissionCoverTest`, `PlanLabelsTest` and `Volume4dLayoutTest` failed before. Report 8 depends on the time within a slot, and was checked only with the tester's script.
 
-**Cost, still open.** A hole that one invalid ring reaches by a cut line is now closed too, as a further tester showed. Its winding number is 0, like the centre of two opposite laps.
-Closing too little was worse, so the fix stays. `lab/known-bugs/run.py import-envelopes-and-outlines` shows it.
+**Retest.** A further tester showed that the fix of report 6 also closed a hole that one ring reaches by a cut line. `KeyholeRings` now splits a ring at its repeated vertices. The loops are holes only if
+they wind against the outline, lie inside it without touching it, and each have at most 80% of its area, which tells them from a second lap. Any other ring is closed whole.
+`CompleteClosureTest.omitsOnlyHoleOfOppositeWindingBehindCutLine` failed before.
+
+**Cost.** The cells of the cut line are closed too.

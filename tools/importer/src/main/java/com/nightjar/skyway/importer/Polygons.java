@@ -81,7 +81,10 @@ final class Polygons {
   private static List<Geometry> repairPolygon(String fieldName, Polygon polygon) {
     new MCIndexNoder(new CrossingLimit(fieldName))
         .computeNodes(SegmentStringUtil.extractSegmentStrings(polygon));
-    Geometry outline = fillRing(polygon.getExteriorRing());
+    Geometry outline =
+        KeyholeRings.findPolygon(polygon.getExteriorRing()) instanceof Polygon withHoles
+            ? withHoles
+            : fillRing(polygon.getExteriorRing());
     RelateNG outlineRelation = RelateNG.prepare(outline);
     List<Geometry> areas = new ArrayList<>();
     List<Geometry> holes = new ArrayList<>();

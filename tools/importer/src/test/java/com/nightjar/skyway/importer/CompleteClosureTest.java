@@ -173,6 +173,28 @@ class CompleteClosureTest {
         .contains(ImportFixture.findCell(46.02, 7.02));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [7.01,46.01],[7.01,46.03],[7.03,46.03],[7.03,46.01],[7.01,46.01]                     | false
+          [7.01,46.01],[7.03,46.01],[7.03,46.03],[7.01,46.03],[7.01,46.01]                     | true
+          [7.01,46.01],[7.01,46.05],[7.03,46.05],[7.03,46.01],[7.01,46.01]                     | true
+          [7.01,46.03],[7.03,46.03],[7.03,46.01]                                               | true
+          [7.001,46.001],[7.001,46.039],[7.039,46.039],[7.039,46.001],[7.001,46.001]           | true
+          """)
+  void omitsOnlyHoleOfOppositeWindingBehindCutLine(String innerVertices, boolean isCentreClosed)
+      throws IOException {
+    String rings =
+        "[[[7,46],[7.04,46],[7.04,46.04],[7,46.04],[7,46]," + innerVertices + ",[7,46]]]";
+
+    var cells = coverAreas(createFeature("", "Polygon", rings));
+
+    assertThat(cells).contains(ImportFixture.findCell(46.02, 7.035));
+    assertThat(cells.contains(ImportFixture.findCell(46.02, 7.02))).isEqualTo(isCentreClosed);
+  }
+
   @Test
   void reportsAGpxWaypointOutsideEveryOutline() throws IOException {
     fixture.polygonRole = AreaRole.CLOSURE;

@@ -52,13 +52,11 @@ final class TokenGrant {
       }
     }
     TokenVerifier latestVerifier = security.getVerifier(configuration);
-    if (!latestVerifier.equals(verifier) && !latestVerifier.mayFetchKeys(token)) {
-      verifyAgain(latestVerifier);
-      verifier = latestVerifier;
-    } else if (!latestVerifier.equals(verifier)
-        || nowNanos - verificationNanos >= Authenticator.MAX_CACHE_AGE.toNanos()) {
+    if (!latestVerifier.equals(verifier)) {
+      adoptVerifier(latestVerifier);
+    }
+    if (nowNanos - verificationNanos >= Authenticator.MAX_CACHE_AGE.toNanos()) {
       verificationExecutor.execute(() -> verifyAgain(latestVerifier));
-      verifier = latestVerifier;
       verificationNanos = nowNanos;
     }
     RequestException error = rejection;
@@ -78,6 +76,20 @@ final class TokenGrant {
         instanceof OperatorSettings settings) {
       settings.requireNotSuspended();
     }
+  }
+
+  /** The calling thread must not wait for keys, so a change of their issuer ends the grant. */
+  private void adoptVerifier(TokenVerifier latestVerifier) {
+    TrustedIssuer urlIssuer = latestVerifier.findUrlIssuer(token);
+    if (urlIssuer == null) {
+      verifyAgain(latestVerifier);
+    } else if (!urlIssuer.equals(verifier.findUrlIssuer(token))) {
+      rejection =
+          new RequestException(
+              ErrorCode.UNAVAILABLE,
+              "the settings of the token's issuer changed during the request; send it again");
+    }
+    verifier = latestVerifier;
   }
 
   private void verifyAgain(TokenVerifier latestVerifier) {

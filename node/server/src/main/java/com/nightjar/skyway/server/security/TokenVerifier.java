@@ -22,7 +22,6 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,12 +37,12 @@ public final class TokenVerifier {
   private static final Duration MAX_NOT_BEFORE_LEAD = Duration.ofSeconds(60);
 
   private final Map<String, JWTProcessor<SecurityContext>> processorByIssuer = new HashMap<>();
-  private final Set<String> urlIssuers = new HashSet<>();
+  private final Map<String, TrustedIssuer> urlIssuerByName = new HashMap<>();
 
   TokenVerifier(List<TrustedIssuer> issuers) {
     for (TrustedIssuer issuer : issuers) {
       if (!(issuer.keys() instanceof ImmutableJWKSet)) {
-        urlIssuers.add(issuer.issuer());
+        urlIssuerByName.put(issuer.issuer(), issuer);
       }
       if (processorByIssuer.put(issuer.issuer(), createProcessor(issuer)) != null) {
         throw RequestException.createInvalid("token issuer \"%s\" is repeated", issuer.issuer());
@@ -51,12 +50,12 @@ public final class TokenVerifier {
     }
   }
 
-  /** Returns whether the verification of {@code token} may wait for its issuer's keys. */
-  boolean mayFetchKeys(String token) {
+  /** Returns the issuer of {@code token} if a verification may wait for that issuer's keys. */
+  @Nullable TrustedIssuer findUrlIssuer(String token) {
     try {
-      return urlIssuers.contains(parseToken(token).getJWTClaimsSet().getIssuer());
+      return urlIssuerByName.get(parseToken(token).getJWTClaimsSet().getIssuer());
     } catch (ParseException _) {
-      return false;
+      return null;
     }
   }
 

@@ -191,13 +191,6 @@ public final class ConfigurationService {
     return replica.getConfiguration().mayWithdrawAccess(operator, afterVersion);
   }
 
-  /** The tokens of changed issuers are verified again only asynchronously. */
-  boolean hasChangedIssuers(long afterVersion) {
-    return replica.getConfiguration().listVersions().stream()
-        .skip(afterVersion)
-        .anyMatch(later -> later.edit() instanceof TokenIssuers);
-  }
-
   /** Completes once this node knows every change at or below {@code position}. */
   CompletableFuture<Configuration> awaitConfiguration(long position) {
     return awaitPosition(position, MAX_POLL_COUNT).thenApply(_ -> replica.getConfiguration());

@@ -321,7 +321,6 @@ public final class PlanService {
           // A suspension also restricts the plan's content, which is not checked again here.
           if (!configurations.mayWithdrawAccess(
                   submission.operator(), submission.authorizedVersion())
-              || configurations.hasChangedIssuers(submission.authorizedVersion())
               || configurations.isSuspended(submission.operator())) {
             throw refusal;
           }

@@ -160,6 +160,38 @@ class KeySetUrlTest {
   }
 
   @Test
+  void endsGrantAtOnceOnlyIfItsIssuerChanges() throws Exception {
+    TokenKeys.generateKeys(files);
+    ApiSecurity security = ApiSecurity.load(files, "issuer");
+    verifier = security.getVerifier(Configuration.INITIAL);
+    publishedKey.set(generateKey("first"));
+    String token = signToken(publishedKey.get());
+    // The executor drops its tasks, like one that has not reached them yet.
+    TokenGrant grant =
+        new TokenGrant(
+            token,
+            verifier.verifyToken(token),
+            verifier,
+            security,
+            () -> Configuration.INITIAL,
+            _ -> {});
+
+    TokenKeys.rotateKeys(files);
+    security.reloadIfChanged();
+    grant.requireAccess(System.nanoTime());
+
+    Path path = files.clusterDirectory().resolve(ApiSecurity.ISSUERS_FILE_NAME);
+    Files.writeString(path, Files.readString(path).replace("skyway", "other-audience"));
+    security.reloadIfChanged();
+
+    assertThat(
+            catchThrowableOfType(
+                RequestException.class, () -> grant.requireAccess(System.nanoTime())))
+        .extracting(RequestException::getCode)
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void cachesKeysForAtMostFiftyMinutesInTotal() throws Exception {
     Path path = files.clusterDirectory().resolve(ApiSecurity.ISSUERS_FILE_NAME);
     var keys =

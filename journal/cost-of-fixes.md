@@ -10,3 +10,12 @@ Latencies are in milliseconds, without the first 8 s. Every run passed the indep
 
 The median p99 rose by 1.5 ms, which lies within the earlier commit's range. The median CPU time rose by 9% during the load, and by 25% with the start.
 The later commit's runs also waited longer for the host, so three runs do not separate the two causes. No fix was measured by itself.
+
+A second comparison used the same method on a busier host:
+
+| commit | p50 | p99 | nodes' CPU during the load, s | wait for the host's CPUs, s |
+|---|---|---|---|---|
+| 1d545a2b | 85.7, 81.5, 78.5 | 160, 120, 93 | 491, 512, 482 | 125, 32, 33 |
+| 5abaebf5 | 79.6, 84.3, 88.8 | 111, 147, 261 | 502, 502, 473 | 4, 67, 182 |
+
+No run had a refusal. The p99 follows the wait for the host, so these runs neither show nor rule out a regression.

@@ -37,6 +37,7 @@ final class AuthorizationInterceptor implements ServerInterceptor {
           "SubmitFlight",
           "GetPlan",
           "FindPlans",
+          "ListPlans",
           "ListActivePlans");
 
   /** The estimated size of the library's objects for one call. */

@@ -31,12 +31,12 @@ record Target(String text, Route route, String path, Map<String, List<String>> p
           CHECK_PLAN,
           SUBMIT_FLIGHT,
           GET_PLAN,
+          LIST_PLANS,
           LIST_ACTIVE_PLANS,
           GET_AIRSPACE,
           GET_CLUSTER,
           GET_RECOVERY ->
           true;
-      case LIST_PLANS -> parameters.containsKey("reference");
       default -> false;
     };
   }

@@ -160,8 +160,14 @@ final class AlternativeSearch {
         presentReservations.stream()
             .map(
                 reservation -> new Reservation(reservation.cells(), reservation.layerMask(), wait));
+    // Only an unmoved amendment may repeat slots that are too old for a new plan.
+    List<Reservation> route =
+        presentReservations.isEmpty()
+            ? moved.reservations()
+            : Amendments.clipReservations(
+                moved.reservations(), Window.createOpenEnded(currentSlot.startNanos()));
     return moved.withEffects(
-        Stream.concat(held, moved.reservations().stream()).toList(), List.of(), moved.replaces());
+        Stream.concat(held, route.stream()).toList(), List.of(), moved.replaces());
   }
 
   /** Another freeze can change which ones an exit passes, so its core does not decide. */

@@ -3,9 +3,11 @@ package com.nightjar.skyway.server.service;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanRecord;
@@ -14,6 +16,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,14 +28,21 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets an exit pass all parts of the split closure over its position. The parts have one window,
- * which it records in {@link PlanAnnotations#exitFreezeWindows} unless another freeze on the way
- * has it too.
+ * Lets an exit pass all parts of the split closure over its position, and of a closure that has
+ * covered the aircraft since. The parts have one window, which it records in {@link
+ * PlanAnnotations#exitFreezeWindows} unless another freeze on the way has it too.
  */
 final class ExitResolver {
-  /** What the freezes of one closure share. {@code lastReference} is null unless it is split. */
+  /**
+   * What the freezes of one closure share. It has {@code lastReference} if it is split, and else
+   * {@code cells}.
+   */
   private record Closure(
-      String operator, @Nullable String lastReference, Constraint.Terms terms, long layerMask) {}
+      String operator,
+      @Nullable String lastReference,
+      @Nullable CellSet cells,
+      Constraint.Terms terms,
+      long layerMask) {}
 
   private final Plan plan;
   private final FreezeExit exit;
@@ -69,26 +79,58 @@ final class ExitResolver {
                 .toArray());
     Query.ActivePlans query =
         new Query.ActivePlans(cells, exit.getWindow(), /* requiresConstraint= */ true);
+    CompletableFuture<Plan> presence =
+        replica
+            .readDecidedPlans(context, plan.replaces(), bound)
+            .thenApply(targetById -> createPresence(targetById.values(), nowNanos));
     return replica
         .runQuery(context, query, bound)
         .thenCompose(result ->
-            replica.scanActivePlans(
-                context, query, result, Positions.ORIGIN, record -> addFreezes(record, cells)));
+            presence.thenCompose(present -> {
+              CompletableFuture<?> scan =
+                  replica.scanActivePlans(
+                      context,
+                      query,
+                      result,
+                      Positions.ORIGIN,
+                      record -> addFreezes(record, cells, present));
+              replica.flushRequests();
+              return scan;
+            }));
   }
 
-  private boolean addFreezes(PlanRecord record, CellSet cells) {
+  /** Returns what the targets that are already on this exit reserve in the current slot. */
+  private Plan createPresence(Collection<DecidedPlan> targets, long nowNanos) {
+    Window slot = airspace.alignWindow(new Window(nowNanos, nowNanos + 1));
+    return plan.withEffects(
+        targets.stream()
+            .map(target -> target.plan().decodePlan())
+            .filter(target -> exit.equals(target.options().exit()))
+            .flatMap(target -> Amendments.clipReservations(target.reservations(), slot).stream())
+            .toList(),
+        List.of(),
+        List.of());
+  }
+
+  private boolean addFreezes(PlanRecord record, CellSet cells, Plan presence) {
     Plan other = record.decided().plan().decodePlan();
+    String lastReference = PlanSplitter.findLastReference(other.reference());
     for (Constraint constraint : other.constraints()) {
       if (constraint instanceof Constraint.Freeze freeze) {
         Closure closure =
             new Closure(
                 other.operator(),
-                PlanSplitter.findLastReference(other.reference()),
+                lastReference,
+                lastReference == null ? cells.intersectCells(freeze.cells()) : null,
                 freeze.terms(),
                 freeze.layerMask());
         if (exit.startsUnder(freeze, airspace)) {
           closuresOverPosition.add(closure);
         } else {
+          // The aircraft cannot state a new exit yet.
+          if (Closures.coversFlight(freeze, presence, airspace)) {
+            closuresOverPosition.add(closure);
+          }
           freezesOnRoute.add(
               Map.entry(closure, freeze.withCells(cells.intersectCells(freeze.cells()))));
         }
@@ -107,9 +149,8 @@ final class ExitResolver {
             .collect(Collectors.groupingBy(closure -> closure.terms().window()));
     List<Window> windows =
         closuresOverPosition.stream()
-            .filter(closure ->
-                closure.lastReference() != null
-                    && List.of(closure).equals(closuresByWindow.get(closure.terms().window())))
+            .filter(
+                closure -> List.of(closure).equals(closuresByWindow.get(closure.terms().window())))
             .map(closure -> closure.terms().window())
             .limit(PlanValidator.MAX_CONSTRAINT_COUNT)
             .toList();

@@ -90,6 +90,30 @@ final class AlternativeSearchTest {
     }
   }
 
+  @Test
+  void movesNoPassedSlotOfAmendment() throws Exception {
+    try (TestServer server = TestServer.startInsecure()) {
+      TestClient client = TestClient.connect(server, HttpClient.Version.HTTP_1_1);
+      PlanId id = client.submitPlan(createBlocker(0, 91)).id();
+      client.submitPlan(createBlocker(95, 96));
+      long nowSeconds = createBlocker(90, 91).findFlightWindow().getStartSeconds();
+      server.getReplica().setServiceSeconds(nowSeconds);
+      List<Reservation> route =
+          List.of(
+              createBlocker(0, 91).reservations().getFirst(),
+              createBlocker(95, 96).reservations().getFirst());
+
+      AlternativesAnswer answer =
+          client
+              .sendPost(
+                  "/v1/plans/alternatives?max_delay_seconds=60",
+                  createBlocker(0, 1).withEffects(route, List.of(), List.of(id)))
+              .parseSuccess(AlternativesAnswer.class);
+
+      assertThat(answer.delay().plan().findFlightWindow().getStartSeconds()).isEqualTo(nowSeconds);
+    }
+  }
+
   private static Plan createBlocker(long startSlot, long endSlot) {
     long baseSeconds = TestServer.WINDOW.getStartSeconds() / 60 * 60;
     Window window = Window.ofSeconds(baseSeconds + 60 * startSlot, baseSeconds + 60 * endSlot);

@@ -2,11 +2,14 @@ package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.Review;
 import com.nightjar.skyway.api.ReviewAnswer;
+import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.UsageException;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.PlanId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +56,16 @@ public final class QuarantineCommand implements Callable<Integer> {
                 revisionFile == null
                     ? null
                     : PlanFileReader.readOnePlan(revisionFile, client.getAirspace()));
-        output.printAnswer(answer, List.of(describeReview(answer.review())));
+        List<String> lines = new ArrayList<>(List.of(describeReview(answer.review())));
+        if (answer.revision() instanceof SubmitAnswer revision
+            && revision.replacedBy() instanceof PlanId replacement) {
+          lines.addAll(
+              PlanText.describeInactive(
+                  revision.id(), "revision", replacement, revision.current()));
+          output.printAnswer(answer, lines);
+          return Output.EXIT_NOT_ADMITTED;
+        }
+        output.printAnswer(answer, lines);
         return answer.revision() == null
             ? CommandLine.ExitCode.OK
             : Output.getExitCode(answer.revision().status());

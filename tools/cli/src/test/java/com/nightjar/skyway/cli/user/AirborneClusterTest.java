@@ -153,6 +153,40 @@ class AirborneClusterTest {
   }
 
   @Test
+  void exitPassesLaterFreezeOnlyIfItCoversTheAircraft() {
+    Plan flight = createFlight("acme", "a", 37.5, -240, 600);
+    FreezeExit exit =
+        new FreezeExit(getCells(37.5).getCell(0), 1, createWindow(-180, 0).startNanos());
+    Reservation present = new Reservation(getCells(37.5), 0b10, createWindow(0, 240));
+    Plan leaving =
+        createAmendments(submitAdmitted(acme, flight), flight)
+            .leaveFreeze(
+                "exit",
+                exit,
+                List.of(present, new Reservation(getCells(37.52), 0b10, createWindow(240, 250))));
+    Amendments amendments = createAmendments(submitAdmitted(acme, leaving), leaving);
+    submitAdmitted(
+        authority,
+        createFlight("authority", "later", 37.5, 0, 1)
+            .withEffects(
+                List.of(),
+                List.of(
+                    new Constraint.Freeze(
+                        createWindow(-60, 3600),
+                        CellSet.of(exit.cell(), getCells(37.51).getCell(0))),
+                    new Constraint.Freeze(createWindow(-60, 7200), getCells(37.52))),
+                List.of()));
+    List<Plan> diversions =
+        Stream.of(37.51, 37.52)
+            .map(latitude -> new Reservation(getCells(latitude), 0b10, createWindow(0, 240)))
+            .map(leg -> amendments.leaveFreeze("diversion", exit, List.of(present, leg)))
+            .toList();
+
+    assertThat(findFailedRule(acme, diversions.getLast())).isEqualTo(Rule.FREEZE);
+    submitAdmitted(acme, diversions.getFirst());
+  }
+
+  @Test
   void contingencyKeepsNewPlansOutOfFullCell() {
     PlanId flight = submitAdmitted(acme, createFlight("acme", "a", 31, -120, 100));
     PlanId rivalFlight = submitAdmitted(rival, createFlight("rival", "b", 31.005, -60, 120));

@@ -444,6 +444,18 @@ class DailyWorkClusterTest {
                 .plan()
                 .operator())
         .isEqualTo("authority");
+
+    assertThat(
+            cluster.runAs("authority", "cancel", entry.review().revision().toString()).exitCode())
+        .isZero();
+    var repetition =
+        cluster.runWithToken(
+            reviewer,
+            "quarantine",
+            revised.toString(),
+            "--revise=" + cluster.writePlans((Plan) revision.get("plan")));
+    assertThat(repetition.exitCode()).as("%s", repetition).isEqualTo(3);
+    assertThat(repetition.output()).contains("replaced");
   }
 
   /** Returns a flight that fills one cell and layer from {@link #START_SECONDS}. */

@@ -30,6 +30,7 @@ class SuspendedFlightClusterTest extends AbstractSplitFlightTest {
     assertThat(runSubmit(parts).exitCode()).isZero();
     String operator = suspendOperator(parts.getFirst());
 
+    assertThat(cluster.runAs(operator, "flights").output()).contains("survey");
     CommandResult release =
         cluster.runAs(
             operator,

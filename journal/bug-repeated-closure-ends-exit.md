@@ -1,0 +1,14 @@
+# A repeated closure invalidated an exit
+
+Reports: record 1
+Status: fixed
+
+An independent tester (a model), area clients, repeated `close-area` while a drone was leaving the area. The drone's next route was excluded, and it could state no new exit for 20 minutes.
+
+**Cause.** The repetition files a freeze that starts now, and cancels the first. An exit passed only freezes that cover its own time. Any later closure over a leaving aircraft had that effect.
+
+**Fix.** `ExitResolver` also passes a closure that covers what a target with the same exit reserves in the current slot. A new exit would pass that closure too, and the exit still ends after 10 minutes.
+
+**Test.** `AirborneClusterTest.exitPassesLaterFreezeOnlyIfItCoversTheAircraft`, which failed before.
+
+**Cost.** One more read of the targets for a plan with an exit.

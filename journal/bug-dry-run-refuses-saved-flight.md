@@ -11,3 +11,6 @@ it is not saved, and with 410 if it may be archived.
 Test: `AirborneClusterTest.dryRunRepeatsVerdictOfFlightThatHasEnded`.
 
 Cost: such a refusal takes up to two round trips to a majority, and is 503 without one.
+
+**Retest.** A further tester, area clients, still got 400 once the plan's start was over an hour ago, because the read itself checks the age of its window. The dry run of an expired, saved plan now answers
+from the saved verdict. `AirborneClusterTest.dryRunRepeatsVerdictOfFlightThatStartedOverOneHourAgo` failed before.

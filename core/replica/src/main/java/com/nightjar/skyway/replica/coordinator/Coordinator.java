@@ -3,15 +3,20 @@ package com.nightjar.skyway.replica.coordinator;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
+import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
@@ -126,10 +131,30 @@ public final class Coordinator implements PartitionService {
     Runnable runQuery =
         () -> queryRouter.runQuery(request.query(), request.bound(), request.handler());
     if (request.query() instanceof Query.DryRun dryRun) {
-      checker.checkDryRun(dryRun, request.bound().position(), runQuery, request.handler());
+      @SuppressWarnings("unchecked") // A dry run is a Query<Verdict>.
+      var handler = (ResponseHandler<ReadResult<Verdict>>) (ResponseHandler<?>) request.handler();
+      checker.checkDryRun(
+          dryRun,
+          request.bound().position(),
+          runQuery,
+          saved -> repeatVerdict(saved, request.bound(), handler),
+          handler);
     } else {
       runQuery.run();
     }
+  }
+
+  /** Answers a dry run without the plan's slots, which may be evicted. */
+  private void repeatVerdict(
+      DecidedPlan saved, ReadBound bound, ResponseHandler<ReadResult<Verdict>> handler) {
+    queryRouter.runQuery(
+        new Query.PlanById(saved.getId()),
+        bound,
+        ResponseHandlers.createHandler(
+            result ->
+                handler.onResult(
+                    new ReadResult<>(result.through(), saved.verdict(), result.isStale(), 0)),
+            handler::onError));
   }
 
   @Override

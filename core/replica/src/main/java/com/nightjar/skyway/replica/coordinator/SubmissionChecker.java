@@ -176,9 +176,15 @@ final class SubmissionChecker {
             handler));
   }
 
-  /** Runs {@code onValid} if the plan is saved, or could be filed now. */
+  /**
+   * Runs {@code onValid} if the plan could be filed now, and else {@code onSaved} if it is saved.
+   */
   void checkDryRun(
-      Query.DryRun dryRun, long session, Runnable onValid, ResponseHandler<?> handler) {
+      Query.DryRun dryRun,
+      long session,
+      Runnable onValid,
+      Consumer<DecidedPlan> onSaved,
+      ResponseHandler<?> handler) {
     EncodedPlan plan = dryRun.plan();
     resources
         .guard()
@@ -186,11 +192,15 @@ final class SubmissionChecker {
             () ->
                 Submission.create(plan.decodePlan(), plan, airspace, session, 0, true)
                     .withVerifiedStarts(dryRun.verifiedStarts()),
-            submission -> checkDeadline(submission, onValid, handler),
+            submission -> checkDeadline(submission, onValid, onSaved, handler),
             handler);
   }
 
-  private void checkDeadline(Submission submission, Runnable onValid, ResponseHandler<?> handler) {
+  private void checkDeadline(
+      Submission submission,
+      Runnable onValid,
+      Consumer<DecidedPlan> onSaved,
+      ResponseHandler<?> handler) {
     ByteBudget.Lease lease = createLease(submission);
     checkLimits(
         submission,
@@ -203,7 +213,7 @@ final class SubmissionChecker {
                         submission,
                         PlanIdentity.listIds(submission.encodedPlan(), airspace),
                         result.deadline(),
-                        onValid,
+                        onSaved,
                         handler);
                   } else {
                     onValid.run();
@@ -219,7 +229,7 @@ final class SubmissionChecker {
       Submission submission,
       List<PlanId> ids,
       FilingDeadline deadline,
-      Runnable onSaved,
+      Consumer<DecidedPlan> onSaved,
       ResponseHandler<?> handler) {
     if (ids.isEmpty()) {
       ArchivedRange archived = registry.getConfiguration().getArchive().range();
@@ -236,15 +246,15 @@ final class SubmissionChecker {
         ids.getFirst(),
         submission.session(),
         ResponseHandlers.createHandler(
-            state ->
-                (PlanIdentity.isSamePlan(
-                            submission.encodedPlan(),
-                            Objects.requireNonNull(state.decided()).plan(),
-                            Objects.requireNonNull(state.decided()).position(),
-                            airspace)
-                        ? onSaved
-                        : readNextId)
-                    .run(),
+            state -> {
+              DecidedPlan saved = Objects.requireNonNull(state.decided());
+              if (PlanIdentity.isSamePlan(
+                  submission.encodedPlan(), saved.plan(), saved.position(), airspace)) {
+                onSaved.accept(saved);
+              } else {
+                readNextId.run();
+              }
+            },
             error -> {
               if (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.ARCHIVED) {
                 readNextId.run();

@@ -259,6 +259,15 @@ class AirborneClusterTest {
   }
 
   @Test
+  void dryRunRepeatsVerdictOfFlightThatStartedOverOneHourAgo() throws InterruptedException {
+    Plan flight = createFlight("acme", "long", 37.2, -3585, 600);
+    submitAdmitted(acme, flight);
+    Thread.sleep(Instant.now().until(Instant.ofEpochSecond(nowSeconds + 16)));
+
+    assertThat(acme.checkPlan(flight).active()).isTrue();
+  }
+
+  @Test
   void standingWeeklyNoiseCapBindsDefaultNoiseAtTheHorizon() {
     long offsetSeconds = 29 * 86_400;
     DayOfWeek day =

@@ -84,6 +84,15 @@ final class LayoutCache {
           || !cluster.topology().equals(known.topology())
           || !cluster.shardMap().equals(known.shardMap())) {
         view = readView(response);
+      } else {
+        // Capacities change with the configuration, and at scheduled times.
+        View current = view;
+        view =
+            new View(
+                current.cluster(),
+                current.origin(),
+                current.router(),
+                readAirspace(current.router()));
       }
     } catch (RequestException _) {
       // The caller's own requests report an unreachable cluster.
@@ -98,8 +107,12 @@ final class LayoutCache {
     ClusterAnswer cluster = parseCluster(response);
     URI origin = RequestSender.getEndpoint(response);
     Router router = new Router(config, origin, cluster);
-    byte[] airspace = requestDocument(router.listDefaultEndpoints(), "/v1/airspace").body();
-    return new View(cluster, origin, router, AirspaceJson.parseAirspace(airspace));
+    return new View(cluster, origin, router, readAirspace(router));
+  }
+
+  private Airspace readAirspace(Router router) {
+    return AirspaceJson.parseAirspace(
+        requestDocument(router.listDefaultEndpoints(), "/v1/airspace").body());
   }
 
   private HttpResponse<byte[]> requestDocument(List<URI> endpoints, String path) {

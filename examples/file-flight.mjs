@@ -9,7 +9,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 const MAX_ATTEMPT_COUNT = 12;
 const ATTEMPT_TIMEOUT_MS = 10_000;
-const RETRYABLE_STATUSES = [202, 429, 503, 504];
+const UNKNOWN_OUTCOME_STATUSES = [202, 504];
+const RETRYABLE_STATUSES = [429, 503, ...UNKNOWN_OUTCOME_STATUSES];
 
 const endpoints = (process.env.SKYWAY_ENDPOINT ?? "http://127.0.0.1:8000").split(",");
 const operator = process.argv[2] ?? "acme";
@@ -18,6 +19,7 @@ let session = "";
 /** Sends the same body until a node gives a final answer. A repeated plan is the same plan. */
 async function sendRequest(path, body) {
   let lastFailure;
+  let mayBeSaved = false;
   for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
     const headers = { "Content-Type": "application/json" };
     if (process.env.SKYWAY_TOKEN) headers.Authorization = `Bearer ${process.env.SKYWAY_TOKEN}`;
@@ -33,13 +35,19 @@ async function sendRequest(path, body) {
       answer = await response.json();
     } catch (error) {
       lastFailure = error.cause ?? error;
+      mayBeSaved = true;
+      await sleep(1000);
       continue;
     }
     if (answer.session > session) session = answer.session;
     if (response.status === 200) return answer;
     lastFailure = `${response.status} ${answer.error?.message ?? answer.status}`;
+    mayBeSaved ||= UNKNOWN_OUTCOME_STATUSES.includes(response.status);
     if (!RETRYABLE_STATUSES.includes(response.status)) break;
     await sleep(1000 * Number(response.headers.get("Retry-After") ?? 1));
+  }
+  if (mayBeSaved && path === "/v1/plans") {
+    throw new Error(`the plan may be saved (${lastFailure}); send it again: ${JSON.stringify(body)}`);
   }
   throw new Error(`${path} failed: ${lastFailure}`);
 }

@@ -1,6 +1,6 @@
 # Alternatives refused the amendment of a long flight
 
-Reports: record 2
+Reports: third record 2
 Status: fixed
 
 An independent tester (a model), area clients, got 400 for the alternatives of a flight that had started over an hour before, although a delay fitted.

@@ -1,6 +1,6 @@
 # A repeated closure invalidated an exit
 
-Reports: record 1
+Reports: third record 1
 Status: fixed
 
 An independent tester (a model), area clients, repeated `close-area` while a drone was leaving the area. The drone's next route was excluded, and it could state no new exit for 20 minutes.

@@ -1,6 +1,6 @@
 # A repeated revision reported success for an inactive plan
 
-Reports: record 3
+Reports: third record 3
 Status: fixed
 
 An independent tester (a model), area clients, repeated `quarantine --revise` after the revision had been cancelled. It exited with 0.

@@ -1,6 +1,6 @@
 # A suspended operator could not list its flights
 
-Reports: record 4
+Reports: third record 4
 Status: fixed
 
 An independent tester (a model), area clients, found that `skyway flights` failed for a suspended operator, which must still bring its airborne flights to their end.

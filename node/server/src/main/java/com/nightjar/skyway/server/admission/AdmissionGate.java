@@ -76,7 +76,7 @@ public final class AdmissionGate implements AutoCloseable {
 
   /** Returns whether the request may start now. Otherwise it needs {@link #queueRequest}. */
   public synchronized boolean tryStartRequest(Caller caller, int byteCount) {
-    return policy.tryStartRequest(getOperator(caller), byteCount, getNowMicros());
+    return !isClosed && policy.tryStartRequest(getOperator(caller), byteCount, getNowMicros());
   }
 
   /** Calls {@code operation} on {@code executor} in the caller's turn, or fails with a refusal. */
@@ -109,7 +109,7 @@ public final class AdmissionGate implements AutoCloseable {
     policy.finishParsing(getOperator(caller), byteCount);
   }
 
-  /** Refuses the requests that wait, now and later. */
+  /** Refuses the requests that wait, and all later ones. */
   @Override
   public synchronized void close() {
     isClosed = true;

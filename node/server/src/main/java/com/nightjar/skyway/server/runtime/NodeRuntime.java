@@ -158,6 +158,7 @@ public final class NodeRuntime {
     api.drainConnections(
         () -> replicas.forEach(replica -> replica.getService().startShutdown()),
         () -> {
+          replicas.forEach(replica -> replica.getService().refuseRequests());
           replicas.forEach(GenerationRuntime::startHandover);
           waitUntil(
               () -> replicas.stream().noneMatch(GenerationRuntime::isHandoverPending),

@@ -29,15 +29,20 @@ final class QueuedReplicaService implements ReplicaService {
   private final SystemEnvironment environment;
 
   private volatile boolean isShuttingDown;
+  private volatile boolean isRefusing;
 
   QueuedReplicaService(SystemEnvironment environment, WorkerThreads workers) {
     this.environment = environment;
     this.workers = workers;
   }
 
-  /** Refuses all later requests, and fails the health check. */
+  /** Fails the health check. API requests in progress can still take their further steps. */
   void startShutdown() {
     isShuttingDown = true;
+  }
+
+  void refuseRequests() {
+    isRefusing = true;
   }
 
   @Override
@@ -135,7 +140,7 @@ final class QueuedReplicaService implements ReplicaService {
   private void queueRequest(WorkerMessage.ClientRequest request, long position) {
     ResponseHandler<?> handler = request.handler();
     NodeStatus status = workers.getStatus();
-    if (isShuttingDown) {
+    if (isRefusing) {
       handler.onError(new RequestException(ErrorCode.UNAVAILABLE, SHUTDOWN_DETAIL));
     } else if (!status.isServing()) {
       // A worker that is catching up would take up to seconds to give the same answer.

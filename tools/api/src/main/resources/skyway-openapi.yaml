@@ -627,6 +627,10 @@ components:
           description: The ids of all parts of this plan's split flight. Not part of the id.
           type: array
           items: {type: string}
+        total_shift_ns:
+          description: The sum of the shifts by "amend" that this part has had. The default is that of its target. Not part of the id.
+          type: integer
+          format: int64
         silent:
           description: Present in answers if the plan states 0 dB and amends a silent flight, and so adds no noise. Ignored in requests.
           type: boolean

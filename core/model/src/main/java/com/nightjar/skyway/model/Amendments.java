@@ -2,10 +2,12 @@ package com.nightjar.skyway.model;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +17,12 @@ import org.jspecify.annotations.Nullable;
  * status, exit and constraints, and omits the slots that have passed.
  */
 public final class Amendments {
+  private static final long PLACEHOLDER_NANOS = 1000;
+
   private final PlanId flightId;
   private final Plan flight;
   private final long currentSlotStartNanos;
+  private final long nowNanos;
   private final int noiseDb;
   private final Supplier<List<Reservation>> readRoute;
 
@@ -39,6 +44,7 @@ public final class Amendments {
     this.readRoute = readRoute;
     this.flightId = flightId;
     this.flight = flight;
+    nowNanos = Instant.EPOCH.until(now).toNanos();
     // Under the current rules, an absent level would count as the default.
     noiseDb = flight.getCountedNoiseDb(airspace) == Noise.SILENT ? 0 : flight.noiseDb();
     currentSlotStartNanos = airspace.getSlotStartNanos(airspace.getStartSlot(now.getEpochSecond()));
@@ -74,23 +80,78 @@ public final class Amendments {
   /**
    * Returns the reservations of {@code amendment} with the part of {@code targetRoute} that it
    * omits as passed.
+   *
+   * @param statedShiftNanos by how much its total shift exceeds its target's, if it states one
    */
-  public static List<Reservation> restoreRoute(Plan amendment, List<Reservation> targetRoute) {
+  public static List<Reservation> restoreRoute(
+      Plan amendment,
+      Instant filedAt,
+      List<Reservation> targetRoute,
+      @Nullable Long statedShiftNanos) {
+    List<Reservation> statedRoute =
+        shiftReservations(targetRoute, Objects.requireNonNullElse(statedShiftNanos, 0L));
+    if (isPlaceholder(amendment)) {
+      return statedRoute;
+    }
     Window window = Objects.requireNonNull(amendment.findFlightWindow());
-    long targetEndNanos =
-        targetRoute.stream()
-            .mapToLong(reservation -> reservation.window().endNanos())
-            .max()
-            .orElseThrow();
-    List<Reservation> shifted = shiftReservations(targetRoute, window.endNanos() - targetEndNanos);
+    boolean hasStarted = hasStarted(amendment, filedAt);
+    Window remainder =
+        hasStarted ? window : new Window(Instant.EPOCH.until(filedAt).toNanos(), window.endNanos());
+    List<Reservation> passed =
+        hasStarted ? clipReservations(statedRoute, new Window(0, window.startNanos())) : List.of();
+    return Stream.concat(
+            Stream.ofNullable(statedShiftNanos),
+            Stream.of(window.endNanos() - getEndNanos(targetRoute)))
+        .map(shiftNanos -> shiftReservations(targetRoute, shiftNanos))
+        .filter(route ->
+            Set.copyOf(clipReservations(route, remainder))
+                .equals(Set.copyOf(amendment.reservations())))
+        .findFirst()
+        .map(route -> clipReservations(route, new Window(0, window.endNanos())))
+        .orElseGet(
+            () -> Stream.concat(passed.stream(), amendment.reservations().stream()).toList());
+  }
 
-    return Set.copyOf(clipReservations(shifted, window))
-            .equals(Set.copyOf(amendment.reservations()))
-        ? shifted
-        : Stream.concat(
-                clipReservations(targetRoute, new Window(0, window.startNanos())).stream(),
-                amendment.reservations().stream())
-            .toList();
+  /** Allows for a filer's clock that is up to 1 s ahead of {@code time}. */
+  public static boolean hasStarted(Plan plan, Instant time) {
+    return plan.findFlightWindow() instanceof Window window
+        && window.getStartSeconds() <= time.getEpochSecond() + 1;
+  }
+
+  /**
+   * Returns whether {@code plan} stands for a part that was shifted wholly into the past. Unlike a
+   * cancellation, it can be amended when a delay brings the part back.
+   */
+  public static boolean isPlaceholder(Plan plan) {
+    return plan.options().annotations().totalShiftNanos() != null
+        && plan.findFlightWindow() instanceof Window window
+        && window.endNanos() - window.startNanos() == PLACEHOLDER_NANOS;
+  }
+
+  /**
+   * Returns the total shift that {@code plan} states or inherits.
+   *
+   * @param findTarget gives the flight that a plan amends, or null
+   */
+  public static long resolveTotalShiftNanos(Plan plan, Function<Plan, @Nullable Plan> findTarget) {
+    for (Plan version = plan; version != null; version = findTarget.apply(version)) {
+      if (version.options().annotations().totalShiftNanos() instanceof Long shiftNanos) {
+        return shiftNanos;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns {@code plan} with another {@link PlanAnnotations#totalShiftNanos}. */
+  public static Plan annotateTotalShift(Plan plan, @Nullable Long totalShiftNanos) {
+    return plan.withAnnotations(plan.options().annotations().withTotalShift(totalShiftNanos));
+  }
+
+  private static long getEndNanos(List<Reservation> route) {
+    return route.stream()
+        .mapToLong(reservation -> reservation.window().endNanos())
+        .max()
+        .orElseThrow();
   }
 
   private static List<Reservation> shiftReservations(
@@ -104,17 +165,70 @@ public final class Amendments {
         .toList();
   }
 
-  /** Returns the amendment that moves the flight by {@code shift}, which may be negative. */
+  /** Returns the end of the flight, or of the part for which it is a placeholder. */
+  public long readEndNanos() {
+    return getEndNanos(isPlaceholder(flight) ? readRoute.get() : flight.reservations());
+  }
+
+  /**
+   * Returns the amendment that moves the flight and its constraints by {@code shift}, which may be
+   * negative. Of a split flight it moves this part, relative to the others.
+   */
   public Plan shiftFlight(String reference, Duration shift) {
-    // A delay moves passed reservations into the present.
-    List<Reservation> shifted =
-        shiftReservations(
-            shift.isPositive() ? readRoute.get() : flight.reservations(), shift.toNanos());
-    Plan amendment = replaceReservations(reference, shifted);
+    Plan amendment = createShift(reference, shift);
     if (amendment.reservations().isEmpty()) {
-      throw RequestException.createInvalid(
-          "flight %s has wholly ended after a shift of %s", flightId, shift);
+      throw createEndedError(flightId, shift);
     }
+    return annotateTotalShift(amendment, null);
+  }
+
+  public static RequestException createEndedError(PlanId flightId, Duration shift) {
+    return RequestException.createInvalid(
+        "flight %s has wholly ended after a shift of %s", flightId, shift);
+  }
+
+  /**
+   * Returns the amendment of one part in a shift of its whole flight, which is a placeholder if the
+   * part has then ended.
+   */
+  public Plan shiftPart(String reference, long shiftNanos, long totalShiftNanos) {
+    Plan amendment =
+        annotateTotalShift(createShift(reference, Duration.ofNanos(shiftNanos)), totalShiftNanos);
+    if (amendment.findFlightWindow() instanceof Window window && window.endNanos() > nowNanos) {
+      return amendment;
+    }
+    Reservation first = Collections.min(flight.reservations());
+    long startNanos = first.window().startNanos();
+    Reservation placeholder =
+        new Reservation(
+            CellSet.of(first.cells().getCell(0)),
+            Long.lowestOneBit(first.layerMask()),
+            new Window(startNanos, startNanos + PLACEHOLDER_NANOS));
+    return amendment.withEffects(
+        List.of(placeholder), amendment.constraints(), amendment.replaces());
+  }
+
+  /** A constraint that is in force stays so until its shifted end. */
+  private Constraint shiftConstraint(Constraint constraint, long shiftNanos) {
+    Window shifted = constraint.window().shiftWindow(shiftNanos);
+    return constraint.withWindow(
+        constraint.window().startNanos() <= nowNanos && shiftNanos > 0
+            ? new Window(constraint.window().startNanos(), shifted.endNanos())
+            : shifted);
+  }
+
+  private Plan createShift(String reference, Duration shift) {
+    // A delay moves passed reservations into the present.
+    List<Reservation> route =
+        shift.isPositive() || isPlaceholder(flight) ? readRoute.get() : flight.reservations();
+    Plan amendment =
+        createAmendment(
+            reference,
+            shiftReservations(route, shift.toNanos()),
+            flight.constraints().stream()
+                .map(constraint -> shiftConstraint(constraint, shift.toNanos()))
+                .toList(),
+            flight.options().exit());
     // The flight's first part may or may not be shifted too, so the earlier start holds.
     PlanAnnotations annotations = amendment.options().annotations();
     return shift.isNegative() && annotations.flightStartNanos() instanceof Long startNanos
@@ -134,16 +248,19 @@ public final class Amendments {
 
   /** Returns the amendment that leaves the freezes over {@code exit} by {@code reservations}. */
   public Plan leaveFreeze(String reference, FreezeExit exit, List<Reservation> reservations) {
-    return createAmendment(reference, reservations, exit);
+    return createAmendment(reference, reservations, flight.constraints(), exit);
   }
 
   /** Returns the amendment that reserves {@code reservations} instead. */
   public Plan replaceReservations(String reference, List<Reservation> reservations) {
-    return createAmendment(reference, reservations, flight.options().exit());
+    return createAmendment(reference, reservations, flight.constraints(), flight.options().exit());
   }
 
   private Plan createAmendment(
-      String reference, List<Reservation> reservations, @Nullable FreezeExit exit) {
+      String reference,
+      List<Reservation> reservations,
+      List<Constraint> constraints,
+      @Nullable FreezeExit exit) {
     Window remainder = Window.createOpenEnded(currentSlotStartNanos);
     return new Plan(
             flight.operator(),
@@ -152,11 +269,12 @@ public final class Amendments {
             noiseDb,
             flight.isEmergency(),
             clipReservations(reservations, remainder),
-            clipConstraints(flight.constraints(), currentSlotStartNanos),
+            clipConstraints(constraints, currentSlotStartNanos),
             List.of(flightId),
             new Plan.Options(RuleVersion.CURRENT, exit, null, false))
         .withAnnotations(
             PlanAnnotations.NONE
+                .withTotalShift(flight.options().annotations().totalShiftNanos())
                 .withFlightParts(FlightParts.listPartIds(flightId, flight))
                 .withFlightStart(flight.options().annotations().flightStartNanos()));
   }

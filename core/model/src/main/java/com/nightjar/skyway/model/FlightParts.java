@@ -2,6 +2,7 @@ package com.nightjar.skyway.model;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The plans into which a flight is split, in time order, if it exceeds the triples of one. */
@@ -28,6 +29,18 @@ public final class FlightParts {
                     * Long.bitCount(reservation.layerMask()))
             .sum();
     return tripleCount + airspace.getConfig().layerCount() > PlanValidator.MAX_TRIPLE_COUNT;
+  }
+
+  /**
+   * Returns whether a plan begins where {@code import} would continue a full one. A split within a
+   * slot can separate disjoint cells, whose parts are then filed in succession.
+   *
+   * @param overlapSlotCount the end slot of the full plan less the start slot of the other
+   */
+  public static boolean isSplitPoint(
+      long overlapSlotCount, boolean isFiledNext, BooleanSupplier sharesCell) {
+    return (overlapSlotCount == 1 && isFiledNext)
+        || ((overlapSlotCount == 0 || overlapSlotCount == 1) && sharesCell.getAsBoolean());
   }
 
   /** Returns the parts of one flight, annotated with its start and with the ids of all. */

@@ -144,11 +144,10 @@ public final class PartIndex {
     return new Flight(currentRoutes, partIds);
   }
 
-  /** Returns the parts of the stated lists that have one of {@code versionIds}. */
-  public List<PlanId> listLinkedParts(Set<PlanId> versionIds) {
+  /** Returns the stated lists that have one of {@code versionIds}. */
+  public List<List<PlanId>> listRoutes(Set<PlanId> versionIds) {
     return listLinkedRoutes(versionIds).stream()
         .filter(route -> !Collections.disjoint(route, versionIds))
-        .flatMap(List::stream)
         .toList();
   }
 
@@ -246,16 +245,13 @@ public final class PartIndex {
                 || earlier.endSlot() <= later.startSlot() + 1));
   }
 
-  /**
-   * A split within a slot can separate disjoint cells, whose parts are then filed in succession.
-   */
   private boolean isNextPart(Part previous, Part next) {
-    boolean sharesSlot = next.startSlot() == previous.endSlot() - 1;
     return previous.isFull()
-        && (sharesSlot || next.startSlot() == previous.endSlot())
         && !(hasValidList(previous) && hasValidList(next))
-        && ((sharesSlot && Objects.equals(positions.higher(previous.position()), next.position()))
-            || previous.cells().stream().anyMatch(next.cells()::contains));
+        && FlightParts.isSplitPoint(
+            previous.endSlot() - next.startSlot(),
+            Objects.equals(positions.higher(previous.position()), next.position()),
+            () -> previous.cells().stream().anyMatch(next.cells()::contains));
   }
 
   /** An amendment states the list of the part that it replaces. */

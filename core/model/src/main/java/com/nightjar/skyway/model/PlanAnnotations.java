@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     receiving node sets them
  * @param isSilent whether the plan states 0 dB and amends a silent flight, and so adds no noise.
  *     The receiving node sets it. No rule reads any annotation but these two
+ * @param totalShiftNanos the sum of the shifts of the whole flight that this part has had, or null
+ *     if it is that of its target
  */
 public record PlanAnnotations(
     @Nullable Long flightStartNanos,
@@ -23,13 +25,20 @@ public record PlanAnnotations(
     @Nullable Long retryShiftSeconds,
     List<PlanId> preemptionTargets,
     List<Window> exitFreezeWindows,
-    boolean isSilent) {
+    boolean isSilent,
+    @Nullable Long totalShiftNanos) {
   public static final PlanAnnotations NONE =
-      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false);
+      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false, null);
 
   public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
     return new PlanAnnotations(
-        startNanos, flightParts, retryShiftSeconds, preemptionTargets, exitFreezeWindows, isSilent);
+        startNanos,
+        flightParts,
+        retryShiftSeconds,
+        preemptionTargets,
+        exitFreezeWindows,
+        isSilent,
+        totalShiftNanos);
   }
 
   public PlanAnnotations withFlightParts(List<PlanId> partIds) {
@@ -39,7 +48,8 @@ public record PlanAnnotations(
         retryShiftSeconds,
         preemptionTargets,
         exitFreezeWindows,
-        isSilent);
+        isSilent,
+        totalShiftNanos);
   }
 
   public PlanAnnotations withRetryShift(long shiftSeconds) {
@@ -49,17 +59,30 @@ public record PlanAnnotations(
         shiftSeconds,
         preemptionTargets,
         exitFreezeWindows,
-        isSilent);
+        isSilent,
+        totalShiftNanos);
   }
 
   public PlanAnnotations withPreemptionTargets(List<PlanId> targets) {
     return new PlanAnnotations(
-        flightStartNanos, flightParts, retryShiftSeconds, targets, exitFreezeWindows, isSilent);
+        flightStartNanos,
+        flightParts,
+        retryShiftSeconds,
+        targets,
+        exitFreezeWindows,
+        isSilent,
+        totalShiftNanos);
   }
 
   public PlanAnnotations withExitFreezeWindows(List<Window> windows) {
     return new PlanAnnotations(
-        flightStartNanos, flightParts, retryShiftSeconds, preemptionTargets, windows, isSilent);
+        flightStartNanos,
+        flightParts,
+        retryShiftSeconds,
+        preemptionTargets,
+        windows,
+        isSilent,
+        totalShiftNanos);
   }
 
   public PlanAnnotations withSilence(boolean newIsSilent) {
@@ -69,7 +92,19 @@ public record PlanAnnotations(
         retryShiftSeconds,
         preemptionTargets,
         exitFreezeWindows,
-        newIsSilent);
+        newIsSilent,
+        totalShiftNanos);
+  }
+
+  public PlanAnnotations withTotalShift(@Nullable Long shiftNanos) {
+    return new PlanAnnotations(
+        flightStartNanos,
+        flightParts,
+        retryShiftSeconds,
+        preemptionTargets,
+        exitFreezeWindows,
+        isSilent,
+        shiftNanos);
   }
 
   static PlanAnnotations decodeAnnotations(byte[] bytes) {
@@ -80,7 +115,8 @@ public record PlanAnnotations(
         readOptionalLong(reader),
         reader.readList(PlanId::readFrom),
         reader.readList(_ -> new Window(reader.readLong(), reader.readLong())),
-        reader.hasRemaining() && reader.readBoolean());
+        reader.hasRemaining() && reader.readBoolean(),
+        reader.hasRemaining() ? readOptionalLong(reader) : null);
   }
 
   byte[] encodeAnnotations() {
@@ -93,8 +129,11 @@ public record PlanAnnotations(
         .writeList(
             exitFreezeWindows,
             (window, _) -> writer.writeLong(window.startNanos()).writeLong(window.endNanos()));
-    if (isSilent) {
-      writer.writeBoolean(true);
+    if (isSilent || totalShiftNanos != null) {
+      writer.writeBoolean(isSilent);
+    }
+    if (totalShiftNanos != null) {
+      writeOptionalLong(totalShiftNanos, writer);
     }
     return writer.toByteArray();
   }

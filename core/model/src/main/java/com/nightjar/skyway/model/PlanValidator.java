@@ -18,6 +18,7 @@ public final class PlanValidator {
   public static final long MAX_PAST_SECONDS = 3600;
   public static final long MAX_FUTURE_SECONDS = 30 * 86_400;
 
+  private static final long MAX_TOTAL_SHIFT_NANOS = 3650L * 86_400 * Window.NANOS_PER_SECOND;
   private static final long NANOS_PER_MICRO = 1000;
 
   private PlanValidator() {}
@@ -151,6 +152,9 @@ public final class PlanValidator {
     requireRange("retry_count", options.retryCount(), 0, Integer.MAX_VALUE);
     validateIds("preemption_targets", options.annotations().preemptionTargets());
     validateIds("flight_parts", options.annotations().flightParts());
+    if (options.annotations().totalShiftNanos() instanceof Long shiftNanos) {
+      requireRange("total_shift_ns", shiftNanos, -MAX_TOTAL_SHIFT_NANOS, MAX_TOTAL_SHIFT_NANOS);
+    }
     validateIds("unless_started_except", options.unsparedTargets());
     for (PlanId target : options.unsparedTargets()) {
       if (!options.sparesStarted() || !plan.replaces().contains(target)) {

@@ -64,6 +64,7 @@ class PlanCodecTest {
             .withFlightStart(seed)
             .withFlightParts(List.of(new PlanId(1, 2, 3)))
             .withRetryShift(-60)
+            .withTotalShift(seed % 2 == 0 ? null : seed)
             .withPreemptionTargets(List.of(getId(plan)));
     EncodedPlan plain = PlanCodec.encodePlan(plan, AIRSPACE);
     EncodedPlan annotated = PlanCodec.encodePlan(plan.withAnnotations(annotations), AIRSPACE);

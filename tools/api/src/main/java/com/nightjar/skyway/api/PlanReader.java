@@ -43,6 +43,7 @@ public final class PlanReader {
           "unless_started_except",
           "flight_start",
           "flight_parts",
+          "total_shift_ns",
           "exit_freeze_windows",
           "silent",
           "retry_count",
@@ -127,6 +128,9 @@ public final class PlanReader {
         case "flight_start" ->
             annotations = annotations.withFlightStart(timeFormat.readNanos(input));
         case "flight_parts" -> annotations = annotations.withFlightParts(parseIds(readIds(input)));
+        case "total_shift_ns" ->
+            annotations =
+                annotations.withTotalShift(input.readLong(Long.MIN_VALUE, Long.MAX_VALUE));
         case "exit_freeze_windows" ->
             annotations =
                 annotations.withExitFreezeWindows(

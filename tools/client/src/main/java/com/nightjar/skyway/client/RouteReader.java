@@ -8,7 +8,6 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.Window;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -24,27 +23,59 @@ final class RouteReader {
   static List<Reservation> readRoute(SkywayClient client, PlanAnswer flight) {
     Deque<PlanAnswer> versions = new ArrayDeque<>(List.of(flight));
     while (versions.size() < MAX_VERSION_COUNT
-        && findTarget(client, versions.getFirst()) instanceof PlanAnswer target) {
+        && findEarlierVersion(client, versions.getFirst()) instanceof PlanAnswer target) {
       versions.addFirst(target);
     }
-    List<Reservation> route = getPlan(versions.removeFirst()).reservations();
+    Plan target = getPlan(versions.removeFirst());
+    List<Reservation> route = target.reservations();
     for (PlanAnswer version : versions) {
-      route = Amendments.restoreRoute(getPlan(version), route);
+      Plan plan = getPlan(version);
+      Long shiftNanos =
+          plan.options().annotations().totalShiftNanos() instanceof Long totalNanos
+              ? totalNanos - readTotalShiftNanos(client, target)
+              : null;
+      route =
+          Amendments.restoreRoute(
+              plan, Objects.requireNonNull(version.filedAt()), route, shiftNanos);
+      target = plan;
     }
     return route;
   }
 
+  private static long readTotalShiftNanos(SkywayClient client, Plan plan) {
+    return Amendments.resolveTotalShiftNanos(
+        plan,
+        version -> findTarget(client, version) instanceof PlanAnswer target ? target.plan() : null);
+  }
+
   /** Returns the flight that {@code version} amends, unless it can have omitted no passed slot. */
-  private static @Nullable PlanAnswer findTarget(SkywayClient client, PlanAnswer version) {
+  private static @Nullable PlanAnswer findEarlierVersion(SkywayClient client, PlanAnswer version) {
     Plan plan = getPlan(version);
-    if (plan.replaces().size() != 1
-        || !(plan.findFlightWindow() instanceof Window window)
-        || window.getStartSeconds()
-            > Objects.requireNonNull(version.filedAt()).getEpochSecond() + 1) {
+    if (Amendments.hasStarted(plan, Objects.requireNonNull(version.filedAt()))
+        || Amendments.isPlaceholder(plan)) {
+      return findTarget(client, plan);
+    }
+    try {
+      // An amendment that is filed in a pause of the route omits what is before the pause.
+      return plan.options().annotations().totalShiftNanos() == null
+          ? null
+          : findTarget(client, plan);
+    } catch (RequestException error) {
+      // A flight that was rerouted out of a failed shard before its take-off must not depend on it.
+      if (error.getCode() != ErrorCode.UNAVAILABLE) {
+        throw error;
+      }
+      return null;
+    }
+  }
+
+  /** Returns the one flight that the flight {@code plan} amends, or null. */
+  private static @Nullable PlanAnswer findTarget(SkywayClient client, Plan plan) {
+    if (plan.replaces().size() != 1 || plan.reservations().isEmpty()) {
       return null;
     }
     try {
-      PlanAnswer target = client.readLocalPlan(plan.replaces().getFirst());
+      PlanAnswer target = client.readDecidedPlan(plan.replaces().getFirst());
       return target.plan() instanceof Plan earlier
               && !earlier.reservations().isEmpty()
               && !PreemptionPlans.withdrawsTarget(

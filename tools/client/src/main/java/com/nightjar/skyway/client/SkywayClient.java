@@ -243,6 +243,21 @@ public final class SkywayClient implements AutoCloseable {
     return caller.sendSingleRoundRead("/v1/plans/" + id + "?consistency=local", PlanAnswer.class);
   }
 
+  /** Reads a plan that is known to be decided, from a majority only if the node lacks it. */
+  public PlanAnswer readDecidedPlan(PlanId id) {
+    try {
+      PlanAnswer answer = readLocalPlan(id);
+      if (answer.plan() != null) {
+        return answer;
+      }
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.NOT_FOUND) {
+        throw error;
+      }
+    }
+    return readPlan(id);
+  }
+
   /** Returns the plans with these labels, in position order. */
   public List<ListedPlan> findPlans(String operator, String reference) {
     return listings.readPages(

@@ -71,6 +71,9 @@ public final class PlanEncoder {
     if (options.annotations().flightStartNanos() instanceof Long startNanos) {
       builder.setFlightStart(encodeTime(Instant.EPOCH.plusNanos(startNanos)));
     }
+    if (options.annotations().totalShiftNanos() instanceof Long shiftNanos) {
+      builder.setTotalShiftNs(shiftNanos);
+    }
     if (options.ruleVersion() != RuleVersion.CURRENT) {
       builder.setRuleVersion(options.ruleVersion().getNumber());
     }

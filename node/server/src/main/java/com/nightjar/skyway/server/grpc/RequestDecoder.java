@@ -92,6 +92,7 @@ final class RequestDecoder {
   private static PlanAnnotations decodeAnnotations(SkywayProto.Plan plan) {
     return PlanAnnotations.NONE
         .withFlightStart(plan.hasFlightStart() ? decodeTime(plan.getFlightStart()) : null)
+        .withTotalShift(plan.hasTotalShiftNs() ? plan.getTotalShiftNs() : null)
         .withFlightParts(PlanReader.parseIds(plan.getFlightPartsList()))
         .withPreemptionTargets(PlanReader.parseIds(plan.getPreemptionTargetsList()));
   }

@@ -169,6 +169,7 @@ public final class TestServer implements AutoCloseable {
             .withAnnotations(
                 PlanAnnotations.NONE
                     .withFlightStart(window.startNanos() - 1)
+                    .withTotalShift(-60 * Window.NANOS_PER_SECOND)
                     .withFlightParts(List.of(new PlanId(4, 5, 6)))
                     .withPreemptionTargets(List.of(new PlanId(1, 2, 3)))));
   }

@@ -8,7 +8,6 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
@@ -21,15 +20,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -91,9 +86,6 @@ public final class AmendCommand implements Callable<Integer> {
 
   private @Nullable Plan routePlan;
 
-  /** The delays that a part has missed, because it would have ended even with them. */
-  private final Map<PlanId, Long> missedSecondsById = new HashMap<>();
-
   @Override
   public Integer call() throws IOException {
     if ((exitPoint == null) != (exitAltitudeMeters == null)
@@ -118,158 +110,98 @@ public final class AmendCommand implements Callable<Integer> {
     List<PlanAnswer> plans = selector.readPlans(client, connection);
     Instant now = client.readServiceTime();
     if (runFile.findRun(now) instanceof UndecidedRunFile.Run run
-        && plans.stream().anyMatch(plan -> plan.id().equals(run.flightId()))) {
-      List<PlanAnswer> parts = run.partIds().stream().map(client::readPlan).toList();
-      Map<PlanId, Plan> savedById = new HashMap<>();
-      for (PlanAnswer part : parts) {
-        if (findSavedAmendment(client, part, run.time()) instanceof Plan saved) {
-          savedById.put(part.id(), saved);
-        }
-      }
-      if (!savedById.isEmpty()) {
+        && plans.stream().anyMatch(plan -> plan.id().equals(run.flightId()))
+        && run.partIds().stream()
+            .anyMatch(id -> findSavedAmendment(client, client.readPlan(id), run.time()) != null)) {
+      PlanAnswer flight = client.readPlan(run.flightId());
+      Plan saved = findSavedAmendment(client, flight, run.time());
+      if (saved != null || flight.replacedBy() == null) {
         output.printWarning("completing the run at " + run.time());
-        return submitRun(client, runFile, run, parts, savedById);
+        return submitRun(client, runFile, run, listSteps(client, flight, saved, run.time(), now));
       }
     }
     if (findRepeatableTarget(plans) instanceof PlanAnswer target
         && findSavedAmendment(client, target, now) instanceof Plan saved) {
-      return amendParts(client, runFile, target, now, Map.of(target.id(), saved));
+      return amendParts(client, runFile, target, saved, now);
     }
-    return amendParts(client, runFile, PlanSelector.selectActiveFlight(plans), now, Map.of());
+    return amendParts(client, runFile, PlanSelector.selectActiveFlight(plans), null, now);
   }
 
-  /**
-   * {@code savedById} has {@code flight} if an earlier run, which may have been interrupted,
-   * amended it.
-   */
   private int amendParts(
       SkywayClient client,
       UndecidedRunFile runFile,
       PlanAnswer flight,
-      Instant now,
-      Map<PlanId, Plan> savedById) {
-    boolean isAmendedAgain =
-        flight.current() != null && !flight.current().equals(flight.replacedBy());
-    List<PlanAnswer> parts =
-        new ArrayList<>(
-            routePlan != null || isAmendedAgain
-                ? List.of()
-                : listAffectedParts(client, flight, now));
-    if (parts.stream().noneMatch(part -> part.id().equals(flight.id()))) {
-      parts.addFirst(flight);
-    }
-    UndecidedRunFile.Run run =
-        new UndecidedRunFile.Run(flight.id(), now, parts.stream().map(PlanAnswer::id).toList());
-    return submitRun(client, runFile, run, parts, savedById);
+      @Nullable Plan saved,
+      Instant now) {
+    List<PartAmendments.Step> steps = listSteps(client, flight, saved, now, now);
+    List<PlanId> partIds = steps.stream().map(step -> step.part().id()).toList();
+    return submitRun(client, runFile, new UndecidedRunFile.Run(flight.id(), now, partIds), steps);
   }
 
   /**
-   * Returns the active parts that lack the change, in an order in which none is moved into the
-   * airspace of another.
+   * @param saved the amendment of {@code flight} by an earlier run, which may have been interrupted
+   * @param runTime the time to which the options are relative
    */
-  private List<PlanAnswer> listAffectedParts(SkywayClient client, PlanAnswer flight, Instant now) {
-    int shiftSeconds = Objects.requireNonNullElse(change.shiftSeconds, 0);
-    Instant start =
-        change.releaseTime != null
-            ? change.releaseTime.resolveTime(now)
-            : now.minusSeconds(shiftSeconds);
-    SavedFlights flights = new SavedFlights(client);
-    Map<PlanId, Plan> versions =
-        flights.readVersions(flight.id(), Objects.requireNonNull(flight.plan()));
-    long[] shifts = listShifts(client, versions);
-    String amendedPosition =
-        flight.replacedBy() == null ? null : client.readPlan(flight.replacedBy()).position();
-    List<PlanAnswer> activeParts = flights.readParts(versions);
-    List<PlanAnswer> parts = new ArrayList<>();
-    for (PlanAnswer part : activeParts) {
-      // In a repeated run, a newer plan is the result of this change or of a later one.
-      if (amendedPosition != null
-          && Objects.requireNonNull(part.position()).compareTo(amendedPosition) >= 0) {
-        continue;
-      }
-      Plan plan = Objects.requireNonNull(part.plan());
-      long[] partShifts = listShifts(client, flights.readVersions(part.id(), plan));
-      long lagSeconds = sumDelays(shifts) - sumDelays(partShifts);
-      long missedSeconds =
-          shiftSeconds > 0 && getEndSeconds(plan) <= now.getEpochSecond()
-              ? Math.max(0, lagSeconds)
-              : 0;
-      boolean isShifted =
-          shiftSeconds != 0
-              && LongStream.of(partShifts).anyMatch(seconds -> seconds == shiftSeconds)
-              && countShifts(partShifts, shiftSeconds) > countShifts(shifts, shiftSeconds);
-      if (getEndSeconds(plan) + missedSeconds > start.getEpochSecond() && !isShifted) {
-        missedSecondsById.put(part.id(), missedSeconds);
-        parts.add(part);
-      }
+  private List<PartAmendments.Step> listSteps(
+      SkywayClient client, PlanAnswer flight, @Nullable Plan saved, Instant runTime, Instant now) {
+    Plan plan = Objects.requireNonNull(flight.plan());
+    if (saved != null
+        && (routePlan != null
+            || (!saved.reservations().isEmpty()
+                && !Objects.equals(flight.current(), flight.replacedBy())))) {
+      return List.of(new PartAmendments.Step(flight, saved, 0, true));
     }
-    if (flights.isListingUnavailable()) {
+    if (change.shiftSeconds != null) {
+      Duration shift = Duration.ofSeconds(change.shiftSeconds);
+      return saved == null
+          ? prepareChange(client, flight.id(), plan, now, now).listShiftSteps(shift)
+          : prepareChange(client, Objects.requireNonNull(flight.replacedBy()), saved, now, now)
+              .listRepeatedShiftSteps(shift);
+    }
+    if (change.releaseTime != null) {
+      Instant end = change.releaseTime.resolveTime(runTime);
+      return prepareChange(client, flight.id(), plan, end, now)
+          .listReleaseSteps(flight, end, saved);
+    }
+    Plan amendment = createAmendment(flight, client, runTime);
+    if (!PartAmendments.holdsAirspace(plan, now)) {
+      amendment =
+          Amendments.annotateTotalShift(
+              amendment, prepareChange(client, flight.id(), plan, now, now).readFlightShiftNanos());
+    }
+    return List.of(new PartAmendments.Step(flight, amendment, 0, false));
+  }
+
+  /**
+   * Reads the parts of the flight of {@code plan}, for a change of its route from {@code start}.
+   */
+  private FlightChange prepareChange(
+      SkywayClient client, PlanId id, Plan plan, Instant start, Instant now) {
+    SavedFlights flights = new SavedFlights(client);
+    Map<PlanId, Plan> versions = flights.readVersions(id, plan);
+    // A release is permanent, so it changes no plan that may be another flight with the reference.
+    boolean includesUnlinkedParts = change.releaseTime == null;
+    List<PartReader.Part> parts =
+        new PartReader(client, flights, includesUnlinkedParts, Instant.EPOCH.until(start).toNanos())
+            .readParts(versions);
+    if (flights.isListingUnavailable() && flights.mayBeSplit(versions)) {
       output.printWarning(
           "a shard cannot be read, so only the parts in this plan's flight_parts are changed; amend any others by id");
-    } else if (activeParts.isEmpty()
+    } else if (!includesUnlinkedParts
+        && parts.size() == 1
         && versions.values().stream().noneMatch(SavedFlights::hasLinks)
-        && versions.values().stream()
-            .anyMatch(plan -> FlightParts.isFull(plan, client.getAirspace()))) {
+        && flights.mayBeSplit(versions)) {
       output.printWarning(
           "this plan has no flight_parts, so only it is changed; if its flight is split, amend the other parts by id");
     }
-    return shiftSeconds < 0 ? parts : parts.reversed();
-  }
-
-  /** Counts the {@code shifts} by {@code shiftSeconds}, less those that undid one. */
-  private static int countShifts(long[] shifts, int shiftSeconds) {
-    return LongStream.of(shifts)
-        .filter(seconds -> seconds == shiftSeconds || seconds == -(long) shiftSeconds)
-        .mapToInt(seconds -> seconds == shiftSeconds ? 1 : -1)
-        .sum();
-  }
-
-  private static long sumDelays(long[] shifts) {
-    return LongStream.of(shifts).filter(seconds -> seconds > 0).sum();
-  }
-
-  /** Returns the seconds of each shift among {@code versions}, which are newest first. */
-  private static long[] listShifts(SkywayClient client, Map<PlanId, Plan> versions) {
-    return versions.entrySet().stream()
-        .gather(Gatherers.windowSliding(2))
-        .filter(pair ->
-            pair.size() == 2
-                && !keepsStart(
-                    client,
-                    pair.getFirst().getKey(),
-                    pair.getFirst().getValue(),
-                    pair.getLast().getValue()))
-        .mapToLong(pair ->
-            getEndSeconds(pair.getFirst().getValue()) - getEndSeconds(pair.getLast().getValue()))
-        .toArray();
-  }
-
-  /** A shift moves the start too, unless that is clipped to the slot of its filing. */
-  private static boolean keepsStart(SkywayClient client, PlanId id, Plan amendment, Plan target) {
-    long startSeconds = Objects.requireNonNull(amendment.findFlightWindow()).getStartSeconds();
-    return startSeconds == Objects.requireNonNull(target.findFlightWindow()).getStartSeconds()
-        && startSeconds
-            > Objects.requireNonNull(client.readLocalPlan(id).filedAt()).getEpochSecond();
-  }
-
-  private static long getEndSeconds(Plan flight) {
-    return Objects.requireNonNull(flight.findFlightWindow()).getEndSeconds();
+    return new FlightChange(client, parts, now, newReference);
   }
 
   private int submitRun(
       SkywayClient client,
       UndecidedRunFile runFile,
       UndecidedRunFile.Run run,
-      List<PlanAnswer> parts,
-      Map<PlanId, Plan> savedById) {
-    List<PartAmendments.Step> steps =
-        parts.stream()
-            .map(part ->
-                new PartAmendments.Step(
-                    part,
-                    Objects.requireNonNullElseGet(
-                        savedById.get(part.id()), () -> createAmendment(part, client, run.time()))))
-            .toList();
+      List<PartAmendments.Step> steps) {
     int exitCode = new PartAmendments(client, output, steps).submitAmendments(run.flightId());
     if (exitCode == Output.EXIT_UNDECIDED) {
       try {
@@ -319,9 +251,6 @@ public final class AmendCommand implements Callable<Integer> {
         || Objects.requireNonNull(flight.plan()).reservations().isEmpty()) {
       return null;
     }
-    Plan amendment = createAmendment(flight, client, time);
-    Window remainder =
-        Window.createOpenEnded(Instant.EPOCH.until(client.readServiceTime()).toNanos());
     Plan saved;
     try {
       saved = client.readPlan(flight.replacedBy()).plan();
@@ -332,11 +261,32 @@ public final class AmendCommand implements Callable<Integer> {
       }
       throw error;
     }
-    return saved != null
-            && hashRemainder(saved, remainder, client.getAirspace())
-                .equals(hashRemainder(amendment, remainder, client.getAirspace()))
-        ? saved
-        : null;
+    return saved != null && isRequestedChange(client, flight, saved, time) ? saved : null;
+  }
+
+  private boolean isRequestedChange(
+      SkywayClient client, PlanAnswer flight, Plan saved, Instant time) {
+    Plan plan = Objects.requireNonNull(flight.plan());
+    if (change.shiftSeconds instanceof Integer shiftSeconds
+        && shiftSeconds != 0
+        && saved.options().annotations().totalShiftNanos() instanceof Long totalNanos) {
+      if (!saved.replaces().equals(List.of(flight.id()))
+          || saved.reservations().isEmpty()
+          || !saved.operator().equals(plan.operator())
+          || !saved
+              .reference()
+              .equals(Objects.requireNonNullElse(newReference, plan.reference()))) {
+        return false;
+      }
+      return totalNanos - Duration.ofSeconds(shiftSeconds).toNanos()
+          == prepareChange(client, flight.id(), plan, time, time)
+              .readFlightShiftNanos(flight.replacedBy());
+    }
+    Window remainder =
+        Window.createOpenEnded(Instant.EPOCH.until(client.readServiceTime()).toNanos());
+    return hashRemainder(saved, remainder, client.getAirspace())
+        .equals(
+            hashRemainder(createAmendment(flight, client, time), remainder, client.getAirspace()));
   }
 
   /** Omits what depends on the time of the run: the past, and the time of an exit. */
@@ -363,10 +313,7 @@ public final class AmendCommand implements Callable<Integer> {
     String reference = Objects.requireNonNullElse(newReference, flight.reference());
     Amendments amendments = client.prepareAmendments(answer, now);
     if (change.shiftSeconds != null) {
-      return amendments.shiftFlight(
-          reference,
-          Duration.ofSeconds(
-              change.shiftSeconds + missedSecondsById.getOrDefault(answer.id(), 0L)));
+      return amendments.shiftFlight(reference, Duration.ofSeconds(change.shiftSeconds));
     }
     if (change.releaseTime != null) {
       return amendments.releaseRemainder(reference, change.releaseTime.resolveTime(now));

@@ -6,21 +6,28 @@ import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Files one change for each part of a flight, and undoes them if one is not admitted. */
 final class PartAmendments {
-  record Step(PlanAnswer part, Plan amendment) {}
+  /**
+   * @param totalShiftNanos that of {@code part}
+   * @param isSaved whether an earlier run has filed {@code amendment}
+   */
+  record Step(PlanAnswer part, Plan amendment, long totalShiftNanos, boolean isSaved) {}
 
   private final SkywayClient client;
   private final Output output;
@@ -29,12 +36,11 @@ final class PartAmendments {
   /** The admitted amendments of the leading steps. */
   private final List<PlanId> admittedIds = new ArrayList<>();
 
-  private @Nullable List<ClosedArea> closures;
-
   PartAmendments(SkywayClient client, Output output, List<Step> steps) {
     this.client = client;
     this.output = output;
-    this.steps = steps;
+    // The saved steps come first, so that a failure undoes them all.
+    this.steps = steps.stream().sorted(Comparator.comparing(step -> !step.isSaved())).toList();
   }
 
   /**
@@ -49,7 +55,7 @@ final class PartAmendments {
     } catch (RequestException error) {
       if (error.getCode() != ErrorCode.OUTCOME_UNKNOWN
           && admittedIds.isEmpty()
-          && steps.getFirst().part().replacedBy() == null) {
+          && steps.stream().noneMatch(Step::isSaved)) {
         throw error;
       }
       output.printWarning(
@@ -61,7 +67,7 @@ final class PartAmendments {
 
   /** Returns the step to report. */
   private Step submitSteps(PlanId namedId) {
-    if (steps.getFirst().part().replacedBy() == null
+    if (steps.stream().noneMatch(Step::isSaved)
         && steps.stream().filter(step -> failsDryRun(step.amendment())).findFirst().orElse(null)
             instanceof Step failing
         && submitPlan(failing.amendment()).status() != PlanStatus.ADMITTED) {
@@ -109,25 +115,23 @@ final class PartAmendments {
                           amendment.reservations(), amendment.constraints(), partIds))
                   .status()
               != PlanStatus.ADMITTED
-          || readClosures(partIds).stream()
-              .anyMatch(closure -> overlapsClosure(amendment, closure));
+          || meetsClosure(amendment, partIds);
     } catch (RequestException error) {
       requireInvalidPlan(error);
       return false;
     }
   }
 
-  /** A closure over any part denies every clearance, which lists those over one part only. */
-  private List<ClosedArea> readClosures(List<PlanId> partIds) {
-    if (closures == null) {
-      closures =
-          partIds.stream()
-              .map(client::confirmClearance)
-              .takeWhile(clearance -> !clearance.cleared())
-              .flatMap(clearance -> clearance.closed().stream())
-              .toList();
-    }
-    return closures;
+  private boolean meetsClosure(Plan amendment, List<PlanId> partIds) {
+    return !amendment.isEmergency()
+        && client
+            .readOccupancy(
+                PlanParts.listCells(amendment),
+                Objects.requireNonNull(amendment.findFlightWindow()))
+            .closed()
+            .stream()
+            .anyMatch(closure ->
+                !partIds.contains(closure.plan()) && overlapsClosure(amendment, closure));
   }
 
   private static boolean overlapsClosure(Plan plan, ClosedArea closure) {
@@ -153,18 +157,7 @@ final class PartAmendments {
 
   private void undoSteps() {
     for (int index = admittedIds.size() - 1; index >= 0; index--) {
-      PlanAnswer part = steps.get(index).part();
-      Plan plan = Objects.requireNonNull(part.plan());
-      Plan original =
-          client
-              .prepareAmendments(part, client.readServiceTime())
-              .replaceReservations(plan.reference(), plan.reservations());
-      SubmitAnswer answer =
-          submitPlan(
-              original.withEffects(
-                  original.reservations(),
-                  original.constraints(),
-                  List.of(admittedIds.get(index))));
+      SubmitAnswer answer = submitPlan(createUndo(steps.get(index), admittedIds.get(index)));
       if (answer.status() != PlanStatus.ADMITTED && answer.current() == null) {
         output.printWarning(
             "the amendments %s cannot be undone, so the flight has a gap"
@@ -173,6 +166,31 @@ final class PartAmendments {
       }
     }
     admittedIds.clear();
+  }
+
+  private Plan createUndo(Step step, PlanId admittedId) {
+    Plan plan = Objects.requireNonNull(step.part().plan());
+    Instant now = client.readServiceTime();
+    if (!holdsAirspace(plan, now)
+        && !step.amendment().reservations().isEmpty()
+        && step.amendment().options().annotations().totalShiftNanos() instanceof Long totalNanos) {
+      return client
+          .prepareAmendments(admittedId)
+          .shiftPart(plan.reference(), step.totalShiftNanos() - totalNanos, step.totalShiftNanos());
+    }
+    Plan original =
+        client
+            .prepareAmendments(step.part(), now)
+            .replaceReservations(plan.reference(), plan.reservations());
+    return Amendments.annotateTotalShift(
+        original.withEffects(original.reservations(), original.constraints(), List.of(admittedId)),
+        step.totalShiftNanos());
+  }
+
+  static boolean holdsAirspace(Plan flight, Instant time) {
+    return !Amendments.isPlaceholder(flight)
+        && Objects.requireNonNull(flight.findFlightWindow()).endNanos()
+            > Instant.EPOCH.until(time).toNanos();
   }
 
   /** An amendment that an earlier run has undone still counts as admitted. */

@@ -9,7 +9,6 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.FlightStarts;
-import com.nightjar.skyway.model.PartIndex;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -25,14 +24,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -157,7 +157,8 @@ final class SavedFlights {
     while (versions.size() < MAX_VERSION_COUNT && queue.poll() instanceof Plan version) {
       for (PlanId targetId : version.replaces()) {
         if (!(version.isEmergency() && version.options().sparesTarget(targetId))
-            && findOwnFlight(targetId, plan.operator()) instanceof PlanAnswer target) {
+            && findOwnFlight(targetId, plan.operator(), client::readDecidedPlan)
+                instanceof PlanAnswer target) {
           versions.put(targetId, Objects.requireNonNull(target.plan()));
           queue.add(Objects.requireNonNull(target.plan()));
         }
@@ -166,55 +167,23 @@ final class SavedFlights {
     return versions;
   }
 
-  /**
-   * Returns the active plans, in time order, of a flight whose {@code versions} state its parts.
-   */
-  List<PlanAnswer> readLinkedParts(Map<PlanId, Plan> versions) {
+  /** Returns the active plans of a flight whose {@code versions} state its parts. */
+  private List<PlanAnswer> readLinkedParts(Map<PlanId, Plan> versions) {
     if (versions.values().stream().noneMatch(SavedFlights::hasLinks)) {
       return List.of();
     }
-    return readParts(versions);
+    return new PartReader(client, this, /* includesUnlinkedParts= */ true, Long.MAX_VALUE)
+        .readParts(versions).stream()
+            .map(PartReader.Part::id)
+            .sorted()
+            .map(client::readDecidedPlan)
+            .toList();
   }
 
-  /** Like {@link #readLinkedParts}, and also for a full plan that only its extension lists. */
-  List<PlanAnswer> readParts(Map<PlanId, Plan> versions) {
-    if (versions.values().stream()
-        .noneMatch(plan -> hasLinks(plan) || FlightParts.isFull(plan, client.getAirspace()))) {
-      return List.of();
-    }
-    String operator = versions.values().iterator().next().operator();
-    Map<PlanId, PlanAnswer> partById = new TreeMap<>();
-    for (PlanId partId : listPartIds(versions, operator)) {
-      PlanAnswer part = findOwnFlight(partId, operator);
-      if (part != null
-          && part.status() == PlanStatus.ADMITTED
-          && part.current() instanceof PlanId currentId) {
-        part = findOwnFlight(currentId, operator);
-      }
-      if (part != null && PlanSelector.isActiveFlight(part)) {
-        partById.put(part.id(), part);
-      }
-    }
-    return partById.values().stream()
-        .sorted(
-            Comparator.comparingLong(part ->
-                Objects.requireNonNull(Objects.requireNonNull(part.plan()).findFlightWindow())
-                    .startNanos()))
-        .toList();
-  }
-
-  /** Only a listing finds an extension. The stated parts need no other shard than their own. */
-  private Set<PlanId> listPartIds(Map<PlanId, Plan> versions, String operator) {
-    PartIndex index = new PartIndex(client.getAirspace());
-    versions.values().stream()
-        .map(Plan::reference)
-        .distinct()
-        .flatMap(reference -> Stream.ofNullable(listPlansIfAvailable(operator, reference)))
-        .flatMap(List::stream)
-        .forEach(listed -> index.addPlan(listed.toRecord(client.getAirspace())));
-    Set<PlanId> partIds = new HashSet<>(index.listLinkedParts(versions.keySet()));
-    versions.forEach((id, plan) -> partIds.addAll(FlightParts.listLinkedIds(id, plan)));
-    return partIds;
+  /** A full plan without links may be listed by its extension. */
+  boolean mayBeSplit(Map<PlanId, Plan> versions) {
+    return versions.values().stream()
+        .anyMatch(plan -> hasLinks(plan) || FlightParts.isFull(plan, client.getAirspace()));
   }
 
   boolean isListingUnavailable() {
@@ -245,9 +214,10 @@ final class SavedFlights {
     return activeIds;
   }
 
-  private @Nullable PlanAnswer findOwnFlight(PlanId id, String operator) {
+  static @Nullable PlanAnswer findOwnFlight(
+      PlanId id, String operator, Function<PlanId, PlanAnswer> readPlan) {
     try {
-      PlanAnswer answer = findPlan(id, client::readLocalPlan);
+      PlanAnswer answer = findPlan(id, readPlan);
       return answer != null
               && answer.plan() instanceof Plan plan
               && plan.operator().equals(operator)
@@ -295,6 +265,8 @@ final class SavedFlights {
   static List<List<ListedPlan>> groupParts(List<ListedPlan> plans, Airspace airspace) {
     List<List<ListedPlan>> groups = new ArrayList<>();
     NavigableMap<String, List<ListedPlan>> openGroups = new TreeMap<>();
+    NavigableSet<String> positions =
+        plans.stream().map(ListedPlan::position).collect(Collectors.toCollection(TreeSet::new));
     List<List<ListedPlan>> fullGroups = new ArrayList<>();
     List<ListedPlan> flights =
         plans.stream()
@@ -312,11 +284,15 @@ final class SavedFlights {
           Stream.concat(
                   earlierGroups.values().stream(),
                   openGroups.tailMap(listed.position()).values().stream())
-              .filter(parts -> isNextPart(parts, listed, airspace))
+              .filter(parts -> isNextPart(parts, parts.getLast(), listed, positions, airspace))
               .findFirst()
+              // A flight that was submitted again with a later end has two plans after a part.
               .or(() ->
                   fullGroups.stream()
-                      .filter(parts -> isSecondContinuation(parts, listed, airspace))
+                      .filter(parts ->
+                          parts.stream()
+                              .anyMatch(
+                                  part -> isNextPart(parts, part, listed, positions, airspace)))
                       .findFirst())
               .orElseGet(ArrayList::new);
       if (group.isEmpty()) {
@@ -335,37 +311,35 @@ final class SavedFlights {
     return groups;
   }
 
-  private static boolean isNextPart(List<ListedPlan> parts, ListedPlan next, Airspace airspace) {
-    ListedPlan previous = parts.getLast();
-    List<PlanId> partIds = FlightParts.listPartIds(previous.id(), getPlan(previous));
-    if (!partIds.isEmpty()) {
-      return partIds.contains(next.id());
+  private static boolean isNextPart(
+      List<ListedPlan> parts,
+      ListedPlan previous,
+      ListedPlan next,
+      NavigableSet<String> positions,
+      Airspace airspace) {
+    List<PlanId> previousIds = FlightParts.listPartIds(previous.id(), getPlan(previous));
+    List<PlanId> nextIds = FlightParts.listPartIds(next.id(), getPlan(next));
+    if (!previousIds.isEmpty() || !nextIds.isEmpty()) {
+      return previousIds.isEmpty()
+          ? nextIds.contains(previous.id())
+          : previousIds.contains(next.id());
     }
-    Long startNanos = getPlan(next).options().annotations().flightStartNanos();
-    return !(previous.replacedPosition() instanceof String replaced
-            && replaced.compareTo(next.position()) < 0)
-        && airspace.getEndSlot(getWindow(previous)) - 1 <= airspace.getStartSlot(getWindow(next))
-        && (startNanos == null
-            || startNanos.equals(getPlan(parts.getFirst()).findFlightStartNanos()));
-  }
-
-  /**
-   * A flight that was submitted again with a later end has two plans after its last common part.
-   */
-  private static boolean isSecondContinuation(
-      List<ListedPlan> parts, ListedPlan next, Airspace airspace) {
-    long startSlot = airspace.getStartSlot(getWindow(next));
-    return getPlan(next).options().annotations().flightStartNanos() == null
-        && parts.stream()
-            .filter(part ->
-                airspace.getEndSlot(getWindow(part)) == startSlot
-                    || airspace.getEndSlot(getWindow(part)) == startSlot + 1)
-            .map(SavedFlights::getPlan)
-            .anyMatch(part ->
-                part.options().annotations().flightParts().isEmpty()
-                    && FlightParts.isFull(part, airspace)
-                    && PlanParts.listCells(part).stream()
-                        .anyMatch(PlanParts.listCells(getPlan(next))::contains));
+    if (!FlightParts.isFull(getPlan(previous), airspace)
+        || (previous.replacedPosition() instanceof String replaced
+            && replaced.compareTo(next.position()) < 0)) {
+      return false;
+    }
+    long overlapSlotCount =
+        airspace.getEndSlot(getWindow(previous)) - airspace.getStartSlot(getWindow(next));
+    return getPlan(next).options().annotations().flightStartNanos() instanceof Long startNanos
+        ? overlapSlotCount <= 1
+            && startNanos.equals(getPlan(parts.getFirst()).findFlightStartNanos())
+        : FlightParts.isSplitPoint(
+            overlapSlotCount,
+            next.position().equals(positions.higher(previous.position())),
+            () ->
+                PlanParts.listCells(getPlan(previous)).stream()
+                    .anyMatch(PlanParts.listCells(getPlan(next))::contains));
   }
 
   /** Returns the flights of several parts, by the ids of their active parts or amendments. */

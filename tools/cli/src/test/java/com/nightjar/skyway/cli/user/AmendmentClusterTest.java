@@ -8,6 +8,7 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.FreezeExit;
@@ -186,11 +187,17 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
 
   /** No file records the run that has shifted the last part. */
   @ParameterizedTest
-  @CsvSource({"40, 0", "41, 1"})
-  void repetitionCompletesInterruptedShift(int latitude, int namedIndex) throws IOException {
+  @CsvSource({"40, 0, true", "41, 1, true", "42, 0, false", "51, 1, false"})
+  void repetitionCompletesInterruptedShift(int latitude, int namedIndex, boolean isLinked)
+      throws IOException {
     List<Plan> parts = createParts(latitude, 1800, 2, false);
-    FlightParts.linkParts(parts, authority.getAirspace()).forEach(clients::submitPlan);
-    delayFlight(authority.computePlanId(parts.getLast()));
+    (isLinked ? FlightParts.linkParts(parts, authority.getAirspace()) : parts)
+        .forEach(clients::submitPlan);
+    long shiftNanos = 300 * Window.NANOS_PER_SECOND;
+    clients.submitPlan(
+        authority
+            .prepareAmendments(authority.computePlanId(parts.getLast()))
+            .shiftPart("survey", shiftNanos, shiftNanos));
     Plan named = parts.get(namedIndex);
     PlanId id = authority.computePlanId(named);
 
@@ -207,6 +214,38 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
                   .toList());
       id = authority.readPlan(id).current();
     }
+  }
+
+  @Test
+  void shiftKeepsSeparateDelayOfOnePart() throws IOException {
+    List<Plan> parts = createParts(52, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    delayFlight(authority.computePlanId(parts.getLast()));
+
+    assertShiftMovesEveryPart(parts.getFirst(), 300);
+  }
+
+  @Test
+  void shiftMovesConstraintsOfFlight() throws IOException {
+    Plan route = createRoute(53, 1800, 1);
+    Reservation leg = route.reservations().getFirst();
+    Plan flight =
+        route.withEffects(
+            route.reservations(),
+            List.of(new Constraint.Freeze(leg.window(), leg.cells())),
+            List.of());
+    PlanId id = clients.submitPlan(flight).id();
+
+    assertThat(
+            cluster
+                .runWithToken(
+                    clients.signToken(flight.operator()), "amend", id.toString(), "--shift-s=600")
+                .exitCode())
+        .isZero();
+
+    assertThat(authority.readPlan(readCurrentId(flight)).plan().constraints())
+        .extracting(Constraint::window)
+        .containsExactly(leg.window().shiftWindow(600 * Window.NANOS_PER_SECOND));
   }
 
   @Test

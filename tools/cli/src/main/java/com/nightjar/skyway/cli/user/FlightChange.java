@@ -7,6 +7,7 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,7 +45,9 @@ final class FlightChange {
   }
 
   List<Step> listShiftSteps(Duration shift) {
-    long targetNanos = readFlightShiftNanos() + shift.toNanos();
+    long currentNanos = readFlightShiftNanos();
+    requireNewShift(currentNanos, shift);
+    long targetNanos = currentNanos + shift.toNanos();
     if (parts.stream().allMatch(part -> hasEnded(part, targetNanos, now))) {
       throw Amendments.createEndedError(named.id(), shift);
     }
@@ -60,6 +63,20 @@ final class FlightChange {
       }
     }
     return steps;
+  }
+
+  /**
+   * A script that shifts each part by id must not move the flight again at a part that has ended.
+   */
+  private void requireNewShift(long currentNanos, Duration shift) {
+    for (Part part : parts) {
+      if (getMissingNanos(named, currentNanos) != 0
+          && isLastShift(part, currentNanos, shift, named.id())) {
+        throw RequestException.createInvalid(
+            "part %s has ended, and its flight has since been shifted by %s; to shift it again, amend %s",
+            named.id(), shift, part.id());
+      }
+    }
   }
 
   /** Returns the steps of the {@code shift} whose result the named plan is. */

@@ -173,6 +173,7 @@ final class PreemptionSearch {
    * one. A core is minimal, so replacing any one member removes its conflict.
    */
   private boolean addReplaceableFlight(ConflictAnswer conflict) {
+    PlanId unverifiedId = null;
     for (PlanId id : conflict.core().reversed()) {
       if (!acceptZones(IntStream.of(id.getHomeZone()))) {
         continue;
@@ -196,7 +197,16 @@ final class PreemptionSearch {
           flights.add(removeRejectedIds(flight.activeIds()));
           return true;
         }
+        if (savedFlights.isStartAssumed(flight)) {
+          unverifiedId = id;
+        }
       }
+    }
+    if (unverifiedId != null) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "no node can tell whether flight %s has started; submit the emergency again"
+              .formatted(unverifiedId));
     }
     return false;
   }

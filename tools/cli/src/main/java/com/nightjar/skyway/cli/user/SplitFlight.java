@@ -15,6 +15,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -73,9 +74,9 @@ final class SplitFlight {
       parts.removeFirst();
     }
     // A part that fails its dry run goes first, and those that preempt flights go last, so that
-    // none
-    // holds or preempts airspace in vain.
+    // none holds or preempts airspace in vain.
     List<Plan> orderedParts = new ArrayList<>(parts);
+    List<Plan> preemptingParts = new ArrayList<>();
     String startPosition = "";
     for (Plan part : parts) {
       Report check = checker.apply(part);
@@ -88,11 +89,21 @@ final class SplitFlight {
       if (check.json().has("replaces")) {
         orderedParts.remove(part);
         orderedParts.addLast(part);
+        preemptingParts.add(part);
       }
     }
     List<Report> reports = new ArrayList<>();
-    for (Plan part : orderedParts) {
-      Report report = submitter.apply(part);
+    while (!orderedParts.isEmpty()) {
+      // Another plan may have taken their airspace while the earlier parts were submitted.
+      if (!reports.isEmpty()
+          && preemptingParts.size() > 1
+          && orderedParts.equals(preemptingParts)) {
+        preemptingParts.stream()
+            .filter(part -> checker.apply(part).exitCode() != CommandLine.ExitCode.OK)
+            .findFirst()
+            .ifPresent(failing -> Collections.swap(orderedParts, 0, orderedParts.indexOf(failing)));
+      }
+      Report report = submitter.apply(orderedParts.removeFirst());
       if (report.exitCode() == CommandLine.ExitCode.OK) {
         reports.add(report);
         continue;

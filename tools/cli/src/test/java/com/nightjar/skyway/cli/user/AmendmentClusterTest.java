@@ -226,6 +226,25 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
   }
 
   @Test
+  void shiftOfEachPartByIdMovesFlightOnce() throws IOException {
+    List<Plan> parts = createParts(54, -1200, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    amendCurrentVersion(parts.getLast(), "--shift-s=-900");
+
+    for (PlanId id : parts.reversed().stream().map(this::readCurrentId).toList()) {
+      cluster.runAs(parts.getFirst().operator(), "amend", id.toString(), "--shift-s=60");
+    }
+
+    assertThat(
+            authority
+                .readPlan(readCurrentId(parts.getLast()))
+                .plan()
+                .findFlightWindow()
+                .getEndSeconds())
+        .isEqualTo(parts.getLast().findFlightWindow().getEndSeconds() - 840);
+  }
+
+  @Test
   void shiftMovesConstraintsOfFlight() throws IOException {
     Plan route = createRoute(53, 1800, 1);
     Reservation leg = route.reservations().getFirst();

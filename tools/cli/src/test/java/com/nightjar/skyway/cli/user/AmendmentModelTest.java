@@ -19,9 +19,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -66,6 +68,7 @@ class AmendmentModelTest extends AbstractSplitFlightTest {
     private final List<Leg> legs = new ArrayList<>();
     private final List<PlanId> partIds = new ArrayList<>();
     private final List<String> history = new ArrayList<>();
+    private final Set<Integer> shiftLengths = new HashSet<>();
     private int totalShift;
     private int cellCount;
 
@@ -131,8 +134,17 @@ class AmendmentModelTest extends AbstractSplitFlightTest {
 
     private void shiftFlight() throws IOException {
       int shift = random.nextInt(Math.max(-4, -getInterval(legs.getLast())), 4);
+      int chosenIndex = chooseLeg().partIndex();
+      // At a part that has ended, the flight's last shift or its undo is refused as a repetition.
+      boolean isAmbiguous =
+          shiftLengths.contains(Math.abs(shift))
+              && legs.stream()
+                  .noneMatch(leg -> leg.partIndex() == chosenIndex && getInterval(leg) >= 0);
+      shiftLengths.add(Math.abs(shift));
       List<String> command =
-          createCommand(chooseLeg().partIndex(), "--shift-s=" + shift * LEG_SECONDS);
+          createCommand(
+              isAmbiguous ? legs.getLast().partIndex() : chosenIndex,
+              "--shift-s=" + shift * LEG_SECONDS);
       if (random.nextInt(5) == 0) {
         // A refusal of one part undoes the others.
         if (runCommand(command, createFault(ErrorCode.INVALID_REQUEST)).exitCode() != 0) {

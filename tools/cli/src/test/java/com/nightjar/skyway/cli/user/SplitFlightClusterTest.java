@@ -445,6 +445,69 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
   }
 
   @Test
+  void splitEmergencyIsCheckedAgainBeforeItsFirstPreemption() throws IOException {
+    List<Plan> parts = createParts(64, 1800, 3, true);
+    PlanId obstacleId = clients.submitPlan(createObstacle(parts.get(0), false)).id();
+    clients.submitPlan(createObstacle(shortenPart(parts.get(1)), false));
+
+    CommandResult result =
+        clients
+            .createProxy(
+                parts.getFirst().operator(),
+                _ -> clients.submitPlan(createObstacle(parts.get(1), true)))
+            .runCommand("submit", "--preempt", writeParts(parts));
+
+    assertThat(result.exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
+    assertThat(authority.readPlan(obstacleId).active()).isTrue();
+    assertThat(clients.listActiveIds(parts.getFirst())).isEmpty();
+  }
+
+  @Test
+  void preemptionGivesNoVerdictWhileStartIsUnknown() throws IOException {
+    Plan flight = shortenPart(createParts(65, 1800, 1, false).getFirst());
+    PlanId originalId = clients.submitPlan(flight).id();
+    PlanId id = delayFlight(originalId);
+    String file = cluster.writePlans(createObstacle(authority.readPlan(id).plan(), true));
+    SubmissionProxy proxy =
+        new SubmissionProxy(
+            authority,
+            cluster.cluster.getTopology().nodes().getFirst(),
+            _ -> {},
+            (target, answer) -> {
+              if (target.contains(originalId.toString())) {
+                throw SubmissionProxy.createFailure(ErrorCode.UNAVAILABLE);
+              }
+              return answer;
+            });
+
+    CommandResult result = proxy.runCommand("submit", "--preempt", file);
+
+    assertThat(result.exitCode()).as("%s", result).isOne();
+    assertThat(result.output()).contains("whether flight " + id + " has started");
+    assertThat(cluster.runAs("authority", "submit", "--preempt", file).exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withdrawalSeparatesFullPlanFromLaterFlightWithItsReference(boolean hasStarted)
+      throws IOException {
+    int latitude = hasStarted ? 66 : 67;
+    Plan full = createParts(latitude, hasStarted ? -60 : 1800, 1, false).getFirst();
+    PlanId fullId = clients.submitPlan(full).id();
+    PlanId laterId =
+        clients.submitPlan(shortenPart(createParts(latitude, 7200, 1, false).getFirst())).id();
+
+    cluster.runAs(
+        "authority",
+        "close-area",
+        "--withdraw",
+        "--at=" + latitude + ",-100",
+        hasStarted ? "--end=+3h" : "--end=+1h");
+
+    assertThat(clients.listActiveIds(full)).containsExactly(hasStarted ? fullId : laterId);
+  }
+
+  @Test
   void nodeSparesUnlinkedPartsOfStartedFlight() {
     List<PlanId> ids =
         createUnlinkedParts(54, -60).stream().map(part -> clients.submitPlan(part).id()).toList();

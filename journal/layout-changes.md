@@ -58,6 +58,8 @@ rose from 57 ms to at most 123 ms during the copy.
 
 ## Open failure
 
+A later change [fixed it](bug-layout-change-stops-in-handover.md).
+
 Seed 20028025, one of 40,000, makes no progress. A new group of three started while one member was down, and a second member's disk was erased before
 the first had voted. A disk that was never used looks like an erased one, so two of three were empty, and recovery waits for an operator. In this seed the first member had lost
 its old disk too, but a crash alone has the same effect. The simulator allows this schedule because it counts only replaced disks as damaged.

@@ -14,15 +14,23 @@ import sys
 import time
 
 
-from layout_cluster import IS_CONTROL, Cluster, create_flight, get_future_slot_start, run_reproduction, wait_until
+from layout_cluster import (
+    IS_CONTROL,
+    Cluster,
+    create_flight,
+    finish_command,
+    get_future_slot_start,
+    run_reproduction,
+    wait_until,
+)
 
 OUTAGE_SECONDS = 45
 
 
 def run_scenario():
-    with Cluster("abc", base_port=16100) as cluster:
+    with Cluster("abc", is_secure=True, base_port=16100) as cluster:
         cluster.start_cluster()
-        cluster.submit_admitted_plan("a-0", create_flight("before", get_future_slot_start()))
+        cluster.submit_admitted_plan("a-0", create_flight("before", get_future_slot_start(), operator="admin"))
         command = cluster.start_layout_change("ade")
         if "--at-drain" in sys.argv:
             wait_until(lambda: "moving the clients" in command.output_path.read_text(), 90, "the drain has begun", 0.01)
@@ -31,7 +39,7 @@ def run_scenario():
         cluster.stop_nodes("d-0" if IS_CONTROL else "a-0")
         time.sleep(2)
 
-        plan, answer_by_node = create_flight("after", get_future_slot_start()), {}
+        plan, answer_by_node = create_flight("after", get_future_slot_start(), operator="admin"), {}
 
         def submit_to_all_nodes():
             for name in cluster.processes:
@@ -40,10 +48,11 @@ def run_scenario():
             return any(status == 200 for status, _ in answer_by_node.values())
 
         has_verdict = wait_until(submit_to_all_nodes, OUTAGE_SECONDS, interval_seconds=1)
+        exit_code, output = finish_command(command, OUTAGE_SECONDS if has_verdict else 0)
         return (
-            f"a node decides a new plan within {OUTAGE_SECONDS} s",
-            f"last answers: {answer_by_node}",
-            not has_verdict,
+            f"a node decides a new plan within {OUTAGE_SECONDS} s, and the command succeeds",
+            f"last answers: {answer_by_node}; exit code {exit_code}: {output[-300:]!r}",
+            not has_verdict or exit_code != 0,
         )
 
 

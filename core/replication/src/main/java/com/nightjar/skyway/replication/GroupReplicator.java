@@ -90,6 +90,18 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public long findRecoveredPosition() {
+    return member.isWitness
+        ? streams.stream().mapToLong(StreamReplica::findMaxPosition).min().orElseThrow()
+        : 0;
+  }
+
+  @Override
+  public void markUnused() {
+    member.isMarkedUnused = true;
+  }
+
+  @Override
   public void markSuccessor() {
     requireStarted(false, "markSuccessor");
     member.isSuccessor = true;

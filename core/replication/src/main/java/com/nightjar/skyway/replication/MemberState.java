@@ -78,6 +78,9 @@ final class MemberState {
   /** See {@link Replicator#markSuccessor}. */
   boolean isSuccessor;
 
+  /** See {@link Replicator#markUnused}. */
+  boolean isMarkedUnused;
+
   /** An {@link OperatorStatement} names the current incarnation. */
   boolean isAttested;
 
@@ -187,6 +190,10 @@ final class MemberState {
         : hasLostData && loadedStoredPosition > releasedPosition;
   }
 
+  boolean isUnused() {
+    return isMarkedUnused && !isWitnessDurable;
+  }
+
   RecoveryReport createRecoveryReport() {
     return new RecoveryReport(
         isWitnessDurable,
@@ -198,6 +205,7 @@ final class MemberState {
         forcedMask,
         !isForced && hasPlansBeyondLog(),
         isFirstStartBlocked,
+        isUnused(),
         reportedForcedRecovery);
   }
 }

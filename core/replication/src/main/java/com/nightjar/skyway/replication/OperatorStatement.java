@@ -9,7 +9,7 @@ public sealed interface OperatorStatement {
   record CurrentDisk(long incarnation) implements OperatorStatement {
     @Override
     public String findContradiction(ReplicationStatus status) {
-      return status.recovery().isWitness()
+      return status.recovery().hasAllVotes()
           ? compareIncarnation(incarnation, status)
           : "its disk is empty, or has not finished a recovery since it was";
     }

@@ -128,6 +128,7 @@ final class Recovery {
     return new RecoveryStatus(
         member.ownIncarnation,
         member.isWitnessDurable,
+        member.isUnused(),
         hasRun(),
         message.listNames(member.getDurableSuspendedMask()),
         isAwaitingProxies,
@@ -222,6 +223,7 @@ final class Recovery {
   private boolean hasSameRole(Answer first, Answer second) {
     return first.report.isVoting() == second.report.isVoting()
         && first.report.recovery().isWitness() == second.report.recovery().isWitness()
+        && first.report.recovery().isUnused() == second.report.recovery().isUnused()
         && first.report.recovery().isAttested() == second.report.recovery().isAttested()
         && first.report.recovery().hasLostData() == second.report.recovery().hasLostData()
         && first.report.recovery().isFirstStartBlocked()

@@ -12,6 +12,7 @@ final class RecoveryQuorum {
   private int voterMask;
   private int attestedMask;
   private int witnessMask;
+  private int unusedMask;
   private int lostDataMask;
   private int proxyMask;
   private boolean hasForcedVoter;
@@ -27,6 +28,8 @@ final class RecoveryQuorum {
           answer.report.isVoting()
               && MemberMasks.containsMember(answer.getForcedMask(member), member.memberIndex);
     }
+    // Unused disks alone make no first start.
+    witnessMask |= witnessMask == 0 ? 0 : unusedMask;
   }
 
   /** Returns whether the voting peers share a member, other than this one, with every majority. */
@@ -106,7 +109,8 @@ final class RecoveryQuorum {
     voterMask |= isVoting ? bit : 0;
     attestedMask |= report.isAttested() ? bit : 0;
     witnessMask |= report.isWitness() ? bit : 0;
-    lostDataMask |= report.hasLostData() ? bit : 0;
+    unusedMask |= report.isUnused() ? bit : 0;
+    lostDataMask |= report.hasLostData() && !report.isUnused() ? bit : 0;
     isFirstStartBlocked |= report.isFirstStartBlocked();
   }
 }

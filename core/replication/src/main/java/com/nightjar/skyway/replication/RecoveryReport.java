@@ -14,6 +14,7 @@ package com.nightjar.skyway.replication;
  * @param needsRewind a partition's store is ahead of the sender's released position, and the sender
  *     was not started for a forced recovery
  * @param isFirstStartBlocked see {@link Replicator#setFirstStartBlocked}
+ * @param isUnused see {@link Replicator#markUnused}
  */
 record RecoveryReport(
     boolean isWitness,
@@ -25,7 +26,8 @@ record RecoveryReport(
     int forcedMask,
     boolean needsRewind,
     boolean isFirstStartBlocked,
+    boolean isUnused,
     ForcedRecovery forcedRecovery) {
   static final RecoveryReport EMPTY =
-      new RecoveryReport(false, false, false, 0, 0, 0, 0, false, false, ForcedRecovery.NONE);
+      new RecoveryReport(false, false, false, 0, 0, 0, 0, false, false, false, ForcedRecovery.NONE);
 }

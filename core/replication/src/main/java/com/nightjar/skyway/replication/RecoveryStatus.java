@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param incarnation identifies the current recovery in an {@link OperatorStatement}
  * @param isWitness the member has finished a recovery with this disk
+ * @param isUnused the member has never voted, with any disk
  * @param hasRun the member knows of a ballot or of lost data, so its group has run before
  * @param suspendedMembers the names of the members that must recover before their votes count again
  * @param isAwaitingProxies a member is unreachable and no peer holds its proxy, so a restart of
@@ -18,11 +19,17 @@ import java.util.List;
 public record RecoveryStatus(
     long incarnation,
     boolean isWitness,
+    boolean isUnused,
     boolean hasRun,
     List<String> suspendedMembers,
     boolean isAwaitingProxies,
     boolean isSuperseded,
     boolean isFounder) {
   public static final RecoveryStatus UNKNOWN =
-      new RecoveryStatus(0, false, false, List.of(), false, false, false);
+      new RecoveryStatus(0, false, false, false, List.of(), false, false, false);
+
+  /** Returns whether the disk, unless it is an old copy, has all votes in a group that has run. */
+  public boolean hasAllVotes() {
+    return isWitness || (isUnused && hasRun);
+  }
 }

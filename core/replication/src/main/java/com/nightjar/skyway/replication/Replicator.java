@@ -26,6 +26,19 @@ public interface Replicator {
    */
   void markSuccessor();
 
+  /**
+   * Reports that this member has voted with no other log, and that this log has lost no record.
+   * Until its first vote, the disk then counts as a witness that missed every entry. An old copy
+   * can bear the mark, as it can bear a witness mark.
+   */
+  void markUnused();
+
+  /**
+   * Returns a bound of the positions that the group had closed before this log existed, or 0 if the
+   * log has finished no recovery. It may precede {@link #startRecovery}.
+   */
+  long findRecoveredPosition();
+
   /** Sets whether another shard, which would know if this group has run, has yet to answer. */
   void setFirstStartBlocked(boolean isBlocked);
 

@@ -17,6 +17,7 @@ final class ReportCodec {
   private static final int REWIND_FLAG = 16;
   private static final int FIRST_START_BLOCKED_FLAG = 32;
   private static final int FORCED_RECOVERY_FLAG = 64;
+  private static final int UNUSED_FLAG = 128;
 
   // The flags of a stream report announce its optional fields.
   private static final int OLDER_TAIL_FLAG = 1;
@@ -85,6 +86,7 @@ final class ReportCodec {
                 | (hasMasks ? MASKS_FLAG : 0)
                 | (report.needsRewind() ? REWIND_FLAG : 0)
                 | (report.isFirstStartBlocked() ? FIRST_START_BLOCKED_FLAG : 0)
+                | (report.isUnused() ? UNUSED_FLAG : 0)
                 | (hasForcedRecovery ? FORCED_RECOVERY_FLAG : 0)));
     if (hasMasks) {
       output.putInt(report.silentMask()).putInt(report.suspendedMask()).putInt(report.proxyMask());
@@ -140,6 +142,7 @@ final class ReportCodec {
         hasMasks ? input.getInt() & fullMask : 0,
         (flags & REWIND_FLAG) != 0,
         (flags & FIRST_START_BLOCKED_FLAG) != 0,
+        (flags & UNUSED_FLAG) != 0,
         (flags & FORCED_RECOVERY_FLAG) != 0 ? ForcedRecovery.readFrom(input) : ForcedRecovery.NONE);
   }
 

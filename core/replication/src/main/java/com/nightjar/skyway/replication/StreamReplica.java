@@ -91,8 +91,11 @@ final class StreamReplica {
 
   /** Returns the highest position of any entry or horizon that the log holds or has held. */
   long findMaxPosition() {
-    long maxPosition = committedMaxPosition;
-    for (long index = commitIndex + 1; index <= log.getLastIndex(); index++) {
+    // Until the replay is finished, the base can be ahead of commitIndex.
+    long maxPosition = Math.max(committedMaxPosition, log.getBase().maxPosition());
+    for (long index = Math.max(commitIndex, log.getBase().index()) + 1;
+        index <= log.getLastIndex();
+        index++) {
       maxPosition = Math.max(maxPosition, log.getEntry(index).position);
     }
     return maxPosition;

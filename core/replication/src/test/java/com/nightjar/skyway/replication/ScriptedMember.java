@@ -23,7 +23,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   long clockErrorMicros;
   long peerOriginPosition;
   RecoveryReport peerRecoveryReport =
-      new RecoveryReport(true, false, false, 0, 0, 0, 0, false, false, ForcedRecovery.NONE);
+      new RecoveryReport(true, false, false, 0, 0, 0, 0, false, false, false, ForcedRecovery.NONE);
   LinkReport peerLinkReport = LinkReport.EMPTY;
   Frame lastFrame;
 

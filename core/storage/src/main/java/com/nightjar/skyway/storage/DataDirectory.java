@@ -57,6 +57,9 @@ public final class DataDirectory implements Closeable {
   /** An empty file that exists once a used log was found without records. */
   private static final String LOG_LOST_FILE_NAME = "log-lost";
 
+  /** An empty file that exists if the node has voted in this generation with no other log. */
+  private static final String FIRST_LOG_FILE_NAME = "first-log";
+
   private final Path root;
   private final NodeIdentity identity;
   private final FileChannel lockChannel;
@@ -206,6 +209,24 @@ public final class DataDirectory implements Closeable {
       createMarker(LOG_LOST_FILE_NAME);
     }
     return Files.exists(root.resolve(LOG_LOST_FILE_NAME));
+  }
+
+  /** Records that the node has voted in this generation with no other directory. */
+  public void markFirstLog() throws IOException {
+    createMarker(FIRST_LOG_FILE_NAME);
+  }
+
+  /** Removes the mark, which must not outlast the witness mark of a log that is damaged later. */
+  public void unmarkFirstLog() throws IOException {
+    if (Files.deleteIfExists(root.resolve(FIRST_LOG_FILE_NAME))) {
+      DurableFiles.syncPath(root);
+    }
+  }
+
+  /** Returns whether {@link #markFirstLog} still holds. It must follow {@link #detectLostLog}. */
+  public boolean hasFirstLog() {
+    return Files.exists(root.resolve(FIRST_LOG_FILE_NAME))
+        && Files.notExists(root.resolve(LOG_LOST_FILE_NAME));
   }
 
   /** Releases the lock. */

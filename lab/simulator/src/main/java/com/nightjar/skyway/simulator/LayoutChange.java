@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.GenerationStatus;
+import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replication.OperatorStatement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ final class LayoutChange {
   private final SimulatedGeneration successor;
   private final long archivedThrough;
   private Decision decision = Decision.HAND_OVER;
+  private final List<SimulatedNode> unmarkedNodes;
   private boolean isReady;
   private boolean isFinished;
 
@@ -61,6 +63,8 @@ final class LayoutChange {
                 archivedThrough),
             airspace,
             machines);
+    unmarkedNodes = new ArrayList<>(successor.getNodes());
+    unmarkedNodes.removeIf(node -> !newMachines.contains(node.getMachine()));
     newMachines.forEach(machine -> machine.startMachine(false));
     cluster.getLoop().scheduleTask(0, this::runNextStep);
   }
@@ -113,7 +117,7 @@ final class LayoutChange {
       deleteGeneration(successor);
       return;
     }
-    if (!isReady) {
+    if (!isReady && markNewNodes()) {
       for (SimulatedNode node : successor.getNodes()) {
         node.submitStatement(
             new OperatorStatement.NewGroup(node.getRecoveryStatus().incarnation()));
@@ -128,6 +132,18 @@ final class LayoutChange {
     if (!isFinished) {
       cluster.getLoop().scheduleTask(POLL_INTERVAL_MICROS, this::runNextStep);
     }
+  }
+
+  /** Returns whether all new machines have answered and know that their disks are unused. */
+  private boolean markNewNodes() {
+    for (SimulatedNode node : List.copyOf(unmarkedNodes)) {
+      if (node.getProcess() instanceof SimulatedProcess process) {
+        node.getDisk().markFirstLog();
+        process.postToSequencer(new SequencerMessage.MarkUnused());
+        unmarkedNodes.remove(node);
+      }
+    }
+    return unmarkedNodes.isEmpty();
   }
 
   private void submitEdit(boolean isAbandonment) {

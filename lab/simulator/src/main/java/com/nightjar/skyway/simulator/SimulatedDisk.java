@@ -1,6 +1,7 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.sequencer.Sequencer;
 import com.nightjar.skyway.storage.MemoryPlanStore;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ final class SimulatedDisk {
   private long firstSequence = 1;
   private long durableSequence;
   private long requiredPosition;
+  private boolean hasFirstLog;
 
   SimulatedDisk(ReplicaConfig config) {
     for (int partition : config.shardMap().listShardPartitions(config.getShard())) {
@@ -79,8 +81,16 @@ final class SimulatedDisk {
     storesByPartition.putAll(emptyDisk.storesByPartition);
   }
 
+  /** Records that the node has voted in its group with no other disk. */
+  void markFirstLog() {
+    hasFirstLog = true;
+  }
+
   void replayRecords(Sequencer sequencer) {
     sequencer.requireStoredPosition(requiredPosition);
+    if (hasFirstLog) {
+      sequencer.handleMessage(new SequencerMessage.MarkUnused());
+    }
     long sequence = firstSequence;
     for (byte[] record : List.copyOf(records)) {
       sequencer.replayRecord(sequence++, ByteBuffer.wrap(record));
@@ -106,6 +116,7 @@ final class SimulatedDisk {
     copy.records.addAll(records);
     copy.firstSequence = firstSequence;
     copy.requiredPosition = requiredPosition;
+    copy.hasFirstLog = hasFirstLog;
     copy.durableSequence = durableSequence;
     copy.dropUnsyncedWrites(random);
     return copy;

@@ -42,6 +42,10 @@ final class SimulatedGeneration {
     return identity.id();
   }
 
+  Generation getIdentity() {
+    return identity;
+  }
+
   SmallAirspace getAirspace() {
     return airspace;
   }

@@ -31,6 +31,10 @@ final class SimulatedNode {
     this.index = index;
     threadCount = generation.getAirspace().getShardMap().listShardPartitions(0).length;
     disk = createEmptyDisk();
+    // A disk fault replaces a log and its stores, but not the machine's file disk-history.
+    if (!machine.getNodes().isEmpty()) {
+      disk.markFirstLog();
+    }
   }
 
   int getIndex() {

@@ -7,6 +7,7 @@ import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.WorkerLayout;
 import com.nightjar.skyway.replica.coordinator.WorkerSelector;
+import com.nightjar.skyway.replica.message.RemotePredecessor;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.partition.EngineFactory;
@@ -180,6 +181,11 @@ final class SimulatedProcess implements SequencerEnvironment {
   @Override
   public @Nullable ReplicaService findPredecessor() {
     return node.getMachine().findPredecessor(node);
+  }
+
+  @Override
+  public RemotePredecessor getRemotePredecessor() {
+    return new SimulatedPredecessor(cluster, node);
   }
 
   private void flushSequencer() {

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.api;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param gatewayNodes the indexes of the nodes that the predecessor has too
  * @param airspace the airspace to which the replicated rule changes apply
  * @param archivedThrough the end of the archive from which every node's copy starts
+ * @param preparationPositions for each earlier generation, a position that all its shards had
+ *     decided before its successor existed. Null if none is known
  */
 public record Layout(
     int generation,
@@ -34,7 +38,15 @@ public record Layout(
     Topology topology,
     ShardMap shardMap,
     Airspace airspace,
-    long archivedThrough) {
+    long archivedThrough,
+    @Nullable List<Long> preparationPositions) {
+
+  /** Returns an element of {@code preparationPositions}, or the origin if it is unknown. */
+  public long getPreparationPosition(int earlierGeneration) {
+    return preparationPositions != null && earlierGeneration < preparationPositions.size()
+        ? preparationPositions.get(earlierGeneration)
+        : Positions.ORIGIN;
+  }
 
   public Optional<Topology.Node> findNode(String name) {
     return findNode(topology, name);
@@ -68,7 +80,8 @@ public record Layout(
         new Topology(topology.regions(), nodes),
         shardMap,
         airspace,
-        archivedThrough);
+        archivedThrough,
+        preparationPositions);
   }
 
   /** Returns the next generation, or raises {@link RequestException} for an invalid change. */
@@ -99,7 +112,11 @@ public record Layout(
         newTopology,
         change.shardMap(),
         newAirspace,
-        change.archivedThrough());
+        change.archivedThrough(),
+        Stream.concat(
+                IntStream.range(0, generation).mapToObj(this::getPreparationPosition),
+                Stream.of(change.preparationPosition()))
+            .toList());
   }
 
   private List<Integer> listGatewayNodes(Topology newTopology) {

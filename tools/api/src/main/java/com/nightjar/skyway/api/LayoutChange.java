@@ -11,6 +11,7 @@ import java.util.UUID;
  *
  * @param addedCorridors the new corridors, under the name of an existing or a new network
  * @param archivedThrough see {@link Layout#archivedThrough}
+ * @param preparationPosition the successor's last of {@link Layout#preparationPositions}
  */
 public record LayoutChange(
     UUID id,
@@ -18,7 +19,8 @@ public record LayoutChange(
     Topology topology,
     ShardMap shardMap,
     List<AirspaceConfig.CorridorNetwork> addedCorridors,
-    Long archivedThrough) {
+    Long archivedThrough,
+    Long preparationPosition) {
 
   /** Returns the change that leads from {@code predecessor} to {@code successor}. */
   public static LayoutChange compareLayouts(Layout predecessor, Layout successor) {
@@ -29,6 +31,7 @@ public record LayoutChange(
         successor.shardMap(),
         CorridorAdditions.listNewCorridors(
             predecessor.airspace(), successor.airspace().getConfig().corridorNetworks()),
-        successor.archivedThrough());
+        successor.archivedThrough(),
+        successor.getPreparationPosition(predecessor.generation()));
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param needsLayoutFile its cluster directory is read-only, and must get {@code layout.json}
  *     before the switch
  * @param handoverAdmitted the switch to the successor is decided, so it cannot be aborted
+ * @param decidedPosition the position through which its shard has decided
  * @param successor null unless the node runs a replica of the successor
  */
 public record LayoutProgress(
@@ -17,6 +18,7 @@ public record LayoutProgress(
     ClusterLayouts.Summary layouts,
     boolean needsLayoutFile,
     boolean handoverAdmitted,
+    long decidedPosition,
     Usage usage,
     @Nullable Replica successor) {
 

@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
  * be repeated.
  *
  * @param prepare stores this successor on the node, and starts its replica
+ * @param unused states that the node has never voted in the group of its successor replica
  * @param start states that the group of the node's successor replica has never run
  * @param drain closes the API of a node that this successor lacks
  */
 public record LayoutStep(
-    @Nullable LayoutChange prepare, @Nullable Start start, @Nullable UUID drain) {
+    @Nullable LayoutChange prepare,
+    @Nullable Start unused,
+    @Nullable Start start,
+    @Nullable UUID drain) {
 
   public static final String PATH = "/v1/cluster/layout";
 
@@ -25,22 +29,29 @@ public record LayoutStep(
 
   public static LayoutStep readStep(JsonInput input) throws IOException {
     LayoutStep step = JsonRecords.readRecord(input, LayoutStep.class);
-    if (Stream.of(step.prepare, step.start, step.drain).filter(Objects::nonNull).count() != 1) {
+    if (Stream.of(step.prepare, step.unused, step.start, step.drain)
+            .filter(Objects::nonNull)
+            .count()
+        != 1) {
       throw RequestException.createInvalid(
-          "the request needs exactly one of prepare, start and drain");
+          "the request needs exactly one of prepare, unused, start and drain");
     }
     return step;
   }
 
   public static LayoutStep createPreparation(LayoutChange change) {
-    return new LayoutStep(change, null, null);
+    return new LayoutStep(change, null, null, null);
+  }
+
+  public static LayoutStep createUnused(UUID id, String incarnation) {
+    return new LayoutStep(null, new Start(id, incarnation), null, null);
   }
 
   public static LayoutStep createStart(UUID id, String incarnation) {
-    return new LayoutStep(null, new Start(id, incarnation), null);
+    return new LayoutStep(null, null, new Start(id, incarnation), null);
   }
 
   public static LayoutStep createDrain(UUID id) {
-    return new LayoutStep(null, null, id);
+    return new LayoutStep(null, null, null, id);
   }
 }

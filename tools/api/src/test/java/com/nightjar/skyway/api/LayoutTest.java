@@ -36,7 +36,8 @@ class LayoutTest {
           createTopology(1, "a", "b", "c"),
           ShardMap.createHashed(1, AIRSPACE),
           AIRSPACE,
-          Positions.ORIGIN);
+          Positions.ORIGIN,
+          null);
   private final ClusterLayouts initial = new ClusterLayouts(first.id(), first, null, Set.of());
 
   @Test
@@ -97,7 +98,13 @@ class LayoutTest {
     ShardMap map = ShardMap.createHashed(topology.getShardCount(), AIRSPACE);
     return first.createSuccessor(
         new LayoutChange(
-            UUID.randomUUID(), first.id(), topology, map, List.of(), Positions.ORIGIN));
+            UUID.randomUUID(),
+            first.id(),
+            topology,
+            map,
+            List.of(),
+            Positions.ORIGIN,
+            Positions.ORIGIN));
   }
 
   private static Topology createTopology(int shardCount, String... regionNames) {

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.ReplicaConfig;
+import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the predecessor's whole history from the gateways of this region, and gives each of the
  * node's partitions the plans that touch it. Without a gateway, the partitions copy from their
- * replicas in other regions instead. See journal/layout-changes.md.
+ * replicas in other regions instead, and as a last resort a {@link RemotePageReader} reads. See
+ * journal/layout-changes.md.
  */
 public final class PredecessorFollower {
   private static final long RESPONSE_TIMEOUT_MICROS = 1_000_000;
@@ -45,6 +47,7 @@ public final class PredecessorFollower {
   private final StatusRegistry registry;
   private final Outbox outbox;
   private final PredecessorGateway ownGateway;
+  private final RemotePageReader remoteReader;
   private final Map<Integer, PlanStore> storesByPartition = new TreeMap<>();
   private final List<Integer> gatewayNodes;
 
@@ -64,6 +67,7 @@ public final class PredecessorFollower {
   public PredecessorFollower(
       ReplicaConfig config,
       StatusRegistry registry,
+      NodeEnvironment environment,
       Outbox outbox,
       PredecessorGateway ownGateway,
       IntFunction<PlanStore> getStore) {
@@ -72,6 +76,12 @@ public final class PredecessorFollower {
     this.registry = registry;
     this.outbox = outbox;
     this.ownGateway = ownGateway;
+    remoteReader =
+        new RemotePageReader(
+            environment,
+            registry.getLayout().getReadWorker(),
+            config.nodeIndex(),
+            this::receiveResponse);
     for (int partition : registry.getLayout().listPartitions()) {
       storesByPartition.put(partition, getStore.apply(partition));
     }
@@ -99,7 +109,7 @@ public final class PredecessorFollower {
   public void runTimers(long nowMicros) {
     GenerationRange range = registry.getGenerationRange();
     long storedPosition = registry.getMinimum(PartitionProgress::appendPosition);
-    if (gatewayNodes.isEmpty() || range.isAbandoned() || storedPosition >= range.startPosition()) {
+    if (range.isAbandoned() || storedPosition >= range.startPosition()) {
       nextPage = null;
       return;
     }
@@ -110,6 +120,7 @@ public final class PredecessorFollower {
         gatewayIndex += nextRequestMicros == Long.MIN_VALUE ? 0 : 1;
         requestPage(nowMicros);
       }
+      remoteReader.runTimers(nowMicros, postedPosition);
     } else if (storedPosition == postedPosition
         && !registry.isCopyPaused()
         && (range.startPosition() != GenerationStatus.UNKNOWN_POSITION
@@ -129,6 +140,9 @@ public final class PredecessorFollower {
   }
 
   private void requestPage(long nowMicros) {
+    if (gatewayNodes.isEmpty()) {
+      return;
+    }
     nextRequestMicros = nowMicros + RESPONSE_TIMEOUT_MICROS;
     requestedPosition = postedPosition;
     gatewayIndex %= gatewayNodes.size();

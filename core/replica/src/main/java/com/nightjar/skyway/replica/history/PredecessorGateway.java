@@ -57,8 +57,32 @@ public final class PredecessorGateway {
       handler.onError(NodeStatus.createEndedError());
       return;
     }
+    readPage(
+        predecessor,
+        Objects.requireNonNull(generation.predecessorId()),
+        generation.archivedThrough(),
+        after,
+        ResponseHandlers.createHandler(
+            response ->
+                environment.postToWorker(
+                    readWorker, new WorkerMessage.CallSucceeded<>(handler, response)),
+            error ->
+                environment.postToWorker(
+                    readWorker, new WorkerMessage.CallFailed(handler, error))));
+  }
+
+  /**
+   * Reads a page for a successor with {@link Generation#archivedThrough}. {@code handler} runs on a
+   * thread of {@code predecessor}.
+   */
+  public static void readPage(
+      ReplicaService predecessor,
+      String predecessorId,
+      long archivedThrough,
+      long after,
+      ResponseHandler<PeerMessage.HistoryResponse> handler) {
     StoreBase base = StoreBase.of(predecessor.getConfiguration().getArchive());
-    if (base.range().through() != generation.archivedThrough()) {
+    if (base.range().through() != archivedThrough) {
       // A partition's digest depends on the base from which its copy starts.
       handler.onError(NodeStatus.createNotServingError("its predecessor has another archive"));
       return;
@@ -66,11 +90,7 @@ public final class PredecessorGateway {
     boolean isArchived = after < base.range().through();
     // A stub is final at the removal position. A predecessor that has handed over never gets there.
     long session =
-        isArchived
-                && LayoutEdit.findHandover(
-                        predecessor.getConfiguration(),
-                        Objects.requireNonNull(generation.predecessorId()))
-                    == null
+        isArchived && LayoutEdit.findHandover(predecessor.getConfiguration(), predecessorId) == null
             ? base.range().getRemovalPosition(base.removalPosition())
             : after + 1;
     predecessor.runQuery(
@@ -82,14 +102,7 @@ public final class PredecessorGateway {
             isArchived),
         session,
         ResponseHandlers.createHandler(
-            result ->
-                environment.postToWorker(
-                    readWorker,
-                    new WorkerMessage.CallSucceeded<>(
-                        handler, createResponse(after, result, base))),
-            error ->
-                environment.postToWorker(
-                    readWorker, new WorkerMessage.CallFailed(handler, error))));
+            result -> handler.onResult(createResponse(after, result, base)), handler::onError));
     predecessor.flushRequests();
   }
 

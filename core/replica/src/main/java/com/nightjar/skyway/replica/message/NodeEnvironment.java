@@ -33,4 +33,8 @@ public interface NodeEnvironment {
   default @Nullable ReplicaService findPredecessor() {
     return null;
   }
+
+  default RemotePredecessor getRemotePredecessor() {
+    return RemotePredecessor.NONE;
+  }
 }

@@ -16,6 +16,9 @@ public sealed interface SequencerMessage {
   /** The other shards have answered whether this node's group has run before. */
   record UnblockFirstStart(boolean hasGroupRun) implements SequencerMessage {}
 
+  /** The node has voted in this group with no other log. */
+  record MarkUnused() implements SequencerMessage {}
+
   record SubmitStatement(OperatorStatement statement) implements SequencerMessage {}
 
   /** No process listens at the address of {@code node}. */

@@ -66,6 +66,7 @@ public final class Sequencer {
   private ByteBuffer frameBuffer = ByteBuffer.allocate(0);
   private long unprocessedEventCount;
   private long releasedPosition;
+  private volatile long recoveredPosition;
 
   public Sequencer(
       ReplicaConfig config, SequencerEnvironment environment, StatusRegistry registry) {
@@ -131,6 +132,18 @@ public final class Sequencer {
     replicator.startRecovery(releasedPosition);
   }
 
+  /** Returns the first result of {@link Replicator#findRecoveredPosition}, to any thread. */
+  public long getRecoveredPosition() {
+    return recoveredPosition;
+  }
+
+  /** Updates {@link #getRecoveredPosition}. It may precede {@link #startRecovery}. */
+  public void publishRecoveredPosition() {
+    if (recoveredPosition == Positions.ORIGIN) {
+      recoveredPosition = replicator.findRecoveredPosition();
+    }
+  }
+
   private void reportHighestStore() {
     replicator.setHighestStoredPosition(registry.getMaximum(PartitionProgress::appendPosition));
   }
@@ -161,6 +174,7 @@ public final class Sequencer {
       }
       case SequencerMessage.RelayBatch(int node, byte[] batch) ->
           batcher.addMessage(node, new ProposalMessage.Relay(batch));
+      case SequencerMessage.MarkUnused _ -> replicator.markUnused();
       case SequencerMessage.StartHandover _ -> replicator.startHandover();
     }
   }
@@ -305,6 +319,7 @@ public final class Sequencer {
   }
 
   private void exchangeReports() {
+    publishRecoveredPosition();
     raiseOrigin();
     registry.publishServiceTimeConfirmation(replicator.isServiceTimeConfirmed());
     registry.publishServiceTimeDispute(replicator.isServiceTimeDisputed());

@@ -116,7 +116,7 @@ public final class Worker {
             config.generation(), environment, registry.getLayout().getReadWorker(), outbox);
     follower =
         index == registry.getLayout().getReadWorker() && config.generation().hasPredecessor()
-            ? new PredecessorFollower(config, registry, outbox, gateway, getStore)
+            ? new PredecessorFollower(config, registry, environment, outbox, gateway, getStore)
             : null;
     for (int id : registry.getLayout().listPartitions()) {
       if (index == registry.getLayout().getReadWorker()) {

@@ -261,7 +261,8 @@ public final class ClusterDirectory {
       UUID id, Topology topology, Airspace airspace, ShardMap shardMap) {
     return new ClusterLayouts(
         id,
-        new Layout(0, id, null, null, List.of(), topology, shardMap, airspace, Positions.ORIGIN),
+        new Layout(
+            0, id, null, null, List.of(), topology, shardMap, airspace, Positions.ORIGIN, null),
         null,
         Set.of());
   }

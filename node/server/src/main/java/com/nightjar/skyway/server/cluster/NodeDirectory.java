@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -123,6 +125,15 @@ public record NodeDirectory(Path root) {
         }
       }
     }
+  }
+
+  /** Returns the layouts after the first that have a directory here. */
+  Set<UUID> listLayoutIds() throws IOException {
+    return listGenerationPaths().stream()
+        .map(path -> GENERATION_NAME.matcher(root.relativize(path).toString()))
+        .filter(Matcher::matches)
+        .map(name -> UUID.fromString(name.group(2)))
+        .collect(Collectors.toSet());
   }
 
   private List<Path> listGenerationPaths() throws IOException {

@@ -2,16 +2,19 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.message.RemotePredecessor;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replication.RecoveryStatus;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
+import com.nightjar.skyway.server.cluster.DiskHistory;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.server.transport.PeerTransport;
 import com.nightjar.skyway.server.transport.TrafficClass;
@@ -53,6 +56,7 @@ final class GenerationRuntime {
   private final QueuedReplicaService service;
   private final List<StallDetector> stallDetectors = new ArrayList<>();
   private int supersededCheckCount;
+  private boolean isRecoveryRecorded;
 
   /** Loads the replica from {@code dataDirectory}. */
   GenerationRuntime(
@@ -71,6 +75,7 @@ final class GenerationRuntime {
     transportId = transportConfig.transportId();
     transport = new PeerTransport(transportConfig, listener);
     replica = LoadedReplica.load(config, dataDirectory, transport, failure);
+    replica.sequencer().publishRecoveredPosition();
     transport.setLatePeerPredicate(this::isPeerLate);
     ClusterOrigin origin = configs.getOrigin(layout);
     for (Map.Entry<Integer, DiskPlanStore> entry : replica.storesByPartition().entrySet()) {
@@ -174,6 +179,32 @@ final class GenerationRuntime {
     return LoadedReplica.requiresLog(replica.storesByPartition().values(), config, dataDirectory);
   }
 
+  /** Records that this node has voted in the group with no other disk. */
+  void markFirstLog() throws IOException {
+    dataDirectory.markFirstLog();
+    reportFirstLog();
+  }
+
+  /** Records once that the log has finished a recovery, if it has. */
+  void recordRecovery(DiskHistory diskHistory) throws IOException {
+    long position = replica.sequencer().getRecoveredPosition();
+    if (!isRecoveryRecorded && position != Positions.ORIGIN) {
+      dataDirectory.unmarkFirstLog();
+      diskHistory.recordRecovery(layout.generation(), position);
+      isRecoveryRecorded = true;
+    }
+  }
+
+  private void reportFirstLog() {
+    if (dataDirectory.hasFirstLog()) {
+      replica.environment().postToSequencer(new SequencerMessage.MarkUnused());
+    }
+  }
+
+  void setRemotePredecessor(RemotePredecessor predecessor) {
+    replica.environment().setRemotePredecessor(predecessor);
+  }
+
   /** Rules out a first start of the group. It must precede {@link #startReplica}. */
   void markGroupUsed() {
     replica.sequencer().markDataLost();
@@ -192,6 +223,7 @@ final class GenerationRuntime {
 
   /** Starts the threads and the recovery. {@code apiWakeup} runs after each batch of verdicts. */
   void startReplica(Runnable apiWakeup) {
+    reportFirstLog();
     workers.setApiWakeup(apiWakeup);
     transport.openEndpoint(
         TrafficClass.LIVE, protocolLoop.getThread().getEventLoop(), protocolLoop::handleMessage);

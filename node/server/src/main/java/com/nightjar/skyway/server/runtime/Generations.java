@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.runtime;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.replica.GenerationRouter;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.server.cluster.DiskHistory;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.transport.PeerListener;
 import com.nightjar.skyway.storage.DataDirectory;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -30,6 +32,8 @@ final class Generations {
   private final FailureLatch failure;
   private final Runnable apiWakeup;
   private final GenerationRouter router;
+  private final HistoryExchange historyExchange;
+  private final DiskHistory diskHistory;
 
   /** Oldest first. */
   private volatile List<GenerationRuntime> replicas;
@@ -42,6 +46,7 @@ final class Generations {
       NodeSettings settings,
       NodeConfigs configs,
       PeerListener listener,
+      HistoryExchange historyExchange,
       FailureLatch failure,
       Runnable apiWakeup,
       Runnable lockListener)
@@ -51,6 +56,8 @@ final class Generations {
     this.listener = listener;
     this.failure = failure;
     this.apiWakeup = apiWakeup;
+    this.historyExchange = historyExchange;
+    diskHistory = new DiskHistory(new NodeDirectory(settings.dataDirectory()));
     List<GenerationRuntime> loaded = new ArrayList<>();
     for (Layout layout : layouts) {
       loaded.add(loadReplica(layout, settings.isRecoveryForced(), lockListener));
@@ -83,6 +90,18 @@ final class Generations {
     return replicas.stream()
         .filter(replica -> replica.getLayout().id().equals(layoutId))
         .findFirst();
+  }
+
+  void recordRecoveries() throws IOException {
+    for (GenerationRuntime replica : replicas) {
+      replica.recordRecovery(diskHistory);
+    }
+  }
+
+  Map<UUID, ReplicaService> getReplicasByLayout() {
+    return replicas.stream()
+        .collect(
+            Collectors.toMap(replica -> replica.getLayout().id(), GenerationRuntime::getService));
   }
 
   DiskSpace measureDiskSpace() throws IOException {
@@ -122,13 +141,21 @@ final class Generations {
             new NodeDirectory(settings.dataDirectory()).getGenerationPath(layout),
             configs.createIdentity(layout));
     lockListener.run();
-    return new GenerationRuntime(
-        layout,
-        configs.createReplicaConfig(layout, isRecoveryForced),
-        directory,
-        configs,
-        listener,
-        failure);
+    if (diskHistory.isUnusedIn(layout)) {
+      directory.markFirstLog();
+    }
+    diskHistory.recordLayout(layout);
+    GenerationRuntime replica =
+        new GenerationRuntime(
+            layout,
+            configs.createReplicaConfig(layout, isRecoveryForced),
+            directory,
+            configs,
+            listener,
+            failure);
+    replica.setRemotePredecessor(historyExchange.createPredecessor(layout.id()));
+    replica.recordRecovery(diskHistory);
+    return replica;
   }
 
   private void connectSuccessor(GenerationRuntime successor) {

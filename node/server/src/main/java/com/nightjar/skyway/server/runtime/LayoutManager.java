@@ -122,9 +122,19 @@ final class LayoutManager {
     if (layouts.hasChanged()) {
       storeLayouts(layouts);
     }
+    HistoryExchange historyExchange =
+        new HistoryExchange(listener, settings.nodeName(), this::getLayouts);
     generations =
         new Generations(
-            ownLayouts, settings, configs, listener, failure, api::flushAnswers, lockListener);
+            ownLayouts,
+            settings,
+            configs,
+            listener,
+            historyExchange,
+            failure,
+            api::flushAnswers,
+            lockListener);
+    historyExchange.startServing(generations);
     directory.deleteAbandonedSuccessors(layouts);
     if (findFirstShard().isPresent() && generations.listReplicas().getFirst().hasAdvancedStores()) {
       startedShards.addAllUnlessRecorded(layouts.current().topology().getShardCount());
@@ -374,6 +384,7 @@ final class LayoutManager {
           .listAbsentMembers()
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
+    generations.recordRecoveries();
     deletePredecessors();
     recordOwnLaunch();
     boolean isStartUnconfirmed =
@@ -391,7 +402,7 @@ final class LayoutManager {
         || !generations.getService().getStatus().replication().hasMajority()) {
       var _ = gossip.pollPeers(POLLED_PEER_COUNT, this::receiveLayouts);
     }
-    api.setOpen(!isLeaving());
+    api.setOpen(!isLeaving() || isApiRequired());
   }
 
   /** Returns this node's shard, if generation 0 is current and has other shards. */
@@ -497,6 +508,20 @@ final class LayoutManager {
     return !successor.hasNode(settings.nodeName())
         && (successor.id().equals(drainingSuccessorId)
             || generations.getService().getGenerationStatus().hasKnownEnd());
+  }
+
+  /** A waiting predecessor may need a statement, and one without a gateway has no other API. */
+  private boolean isApiRequired() {
+    Layout successor = layouts.successor();
+    if (successor == null) {
+      return false;
+    }
+    ReplicationStatus status = generations.getService().getStatus().replication();
+    return !status.isVoting()
+        || !status.hasMajority()
+        || (!generations.getService().getGenerationStatus().hasKnownEnd()
+            && gossip.listNodes(successor.id(), Stage.COPYING).stream()
+                .noneMatch(layouts.current()::hasNode));
   }
 
   private void runGuarded(Task task) {

@@ -14,6 +14,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.service.LayoutService;
@@ -22,7 +23,9 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Checks and runs what {@code skyway layout} asks of one node. */
@@ -57,6 +60,11 @@ final class LayoutSteps implements LayoutService {
   }
 
   @Override
+  public Map<UUID, ReplicaService> getReplicasByLayout() {
+    return generations.getReplicasByLayout();
+  }
+
+  @Override
   public LayoutProgress readProgress() {
     ClusterLayouts layouts = getLayouts();
     return new LayoutProgress(
@@ -64,6 +72,7 @@ final class LayoutSteps implements LayoutService {
         layouts.createSummary(),
         layouts.successor() != null && needsLayoutFile(layouts.successor()),
         layouts.successor() != null && isHandoverKnown(layouts.successor()),
+        generations.getService().getStatus().through(),
         measureUsage(),
         generations
             .findReplica(layouts.findSuccessorId())
@@ -76,8 +85,14 @@ final class LayoutSteps implements LayoutService {
     return manager.submitTask(() -> {
       if (step.prepare() != null) {
         prepareSuccessor(step.prepare());
+      } else if (step.unused() != null) {
+        GenerationRuntime replica = requireUnstartedSuccessor(step.unused());
+        new RecoveryService(replica.getService())
+            .checkStatement(new RecoveryStatement.NewCluster(step.unused().incarnation()));
+        replica.markFirstLog();
       } else if (step.start() != null) {
-        startGroup(step.start());
+        new RecoveryService(requireUnstartedSuccessor(step.start()).getService())
+            .submitStatement(new RecoveryStatement.NewCluster(step.start().incarnation()));
       } else {
         manager.requestDrain(Objects.requireNonNull(step.drain()));
       }
@@ -129,7 +144,7 @@ final class LayoutSteps implements LayoutService {
     manager.adoptLayouts(layouts.withSuccessor(layouts.current().createSuccessor(change)));
   }
 
-  private void startGroup(LayoutStep.Start start) {
+  private GenerationRuntime requireUnstartedSuccessor(LayoutStep.Start start) {
     ClusterLayouts layouts = getLayouts();
     GenerationRuntime replica = generations.findReplica(start.id()).orElse(null);
     // After the handover, an empty majority may be one that has lost acknowledged plans.
@@ -139,8 +154,7 @@ final class LayoutSteps implements LayoutService {
       throw RequestException.createInvalid(
           "layout %s is not a successor that awaits its first start", start.id());
     }
-    new RecoveryService(replica.getService())
-        .submitStatement(new RecoveryStatement.NewCluster(start.incarnation()));
+    return replica;
   }
 
   private boolean needsLayoutFile(Layout successor) {

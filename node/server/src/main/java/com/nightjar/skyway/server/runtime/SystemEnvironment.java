@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.message.RemotePredecessor;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.sequencer.SequencerEnvironment;
@@ -33,6 +34,7 @@ final class SystemEnvironment implements SequencerEnvironment {
   private final long startNanos = System.nanoTime();
   private @Nullable WriteAheadLog log;
   private volatile @Nullable ReplicaService predecessor;
+  private volatile RemotePredecessor remotePredecessor = RemotePredecessor.NONE;
   private volatile Runnable sequencerWakeup = () -> {};
 
   SystemEnvironment(PeerTransport transport, int workerCount) {
@@ -62,6 +64,15 @@ final class SystemEnvironment implements SequencerEnvironment {
   @Override
   public @Nullable ReplicaService findPredecessor() {
     return predecessor;
+  }
+
+  void setRemotePredecessor(RemotePredecessor newPredecessor) {
+    remotePredecessor = newPredecessor;
+  }
+
+  @Override
+  public RemotePredecessor getRemotePredecessor() {
+    return remotePredecessor;
   }
 
   Queue<SequencerMessage> getSequencerQueue() {

@@ -7,6 +7,9 @@ import com.nightjar.skyway.api.LayoutStep;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.replica.ReplicaService;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's layouts, and its part in changing them. The runtime implements it, thread-safely. */
@@ -18,6 +21,9 @@ public interface LayoutService {
   Airspace getAirspace();
 
   ClusterLayouts getLayouts();
+
+  /** Returns the node's replicas by the id of their layout. */
+  Map<UUID, ReplicaService> getReplicasByLayout();
 
   /** Returns the node's progress. It reads the disk. */
   LayoutProgress readProgress();

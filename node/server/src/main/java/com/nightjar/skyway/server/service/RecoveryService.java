@@ -2,20 +2,18 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
-import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.replication.RecoveryStatus;
 import com.nightjar.skyway.replication.ReplicationStatus;
-import com.nightjar.skyway.server.security.Caller;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.concurrent.TimeUnit;
 
-/** Reports on this node's recovery and takes an operator's statements, also while it waits. */
+/** Reports on one replica's recovery and takes an operator's statements, also while it waits. */
 public final class RecoveryService {
   private final ReplicaService replica;
 
@@ -29,29 +27,23 @@ public final class RecoveryService {
     return new RecoveryAnswer(
         HexFormat.of().toHexDigits(recovery.incarnation()),
         status.isVoting(),
-        recovery.isWitness(),
+        recovery.hasAllVotes(),
         recovery.hasRun(),
         recovery.suspendedMembers(),
         Instant.EPOCH.plus(status.serviceMicros(), ChronoUnit.MICROS),
         replica.getTimeAgreement() == TimeAgreement.DISPUTED ? true : null,
         TimeUnit.MICROSECONDS.toSeconds(status.clockLagMicros()),
-        status.recoveryDetail());
-  }
-
-  /** Passes the statement on, and returns the state before its effect. */
-  public RecoveryAnswer submitStatement(Caller caller, RecoveryStatement request) {
-    caller.authorizeAdministration();
-    if (request instanceof RecoveryStatement.NewCluster
-        && replica.getGenerationStatus().startPosition() != Positions.ORIGIN) {
-      throw RequestException.createInvalid(
-          "the node refuses the statement: its layout has changed, so the cluster has run before");
-    }
-    submitStatement(request);
-    return getRecovery();
+        status.recoveryDetail(),
+        null);
   }
 
   /** Passes on the statement of an authorized caller. */
   public void submitStatement(RecoveryStatement request) {
+    replica.submitStatement(checkStatement(request));
+  }
+
+  /** Raises {@link RequestException} if the replica's state contradicts {@code request}. */
+  public OperatorStatement checkStatement(RecoveryStatement request) {
     OperatorStatement statement =
         switch (request) {
           case RecoveryStatement.CurrentDisk(String incarnation) ->
@@ -67,7 +59,7 @@ public final class RecoveryService {
     if (!contradiction.isEmpty()) {
       throw RequestException.createInvalid("the node refuses the statement: %s", contradiction);
     }
-    replica.submitStatement(statement);
+    return statement;
   }
 
   private static long parseIncarnation(String text) {

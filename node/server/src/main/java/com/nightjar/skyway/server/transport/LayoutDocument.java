@@ -5,7 +5,9 @@ public enum LayoutDocument {
   SUMMARY(-1),
   FULL(-2),
   /** The connecting node sends its full layouts, because the peer's summary is behind them. */
-  OFFER(-3);
+  OFFER(-3),
+  /** A node of a successor sends a request for a page of the predecessor's plans. */
+  HISTORY(-4);
 
   private final long transportId;
 

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection on which the accepting node sends one document, with its length first, and closes.
- * For an offer that document is empty, and the connecting node then sends its own. In a secure
- * cluster both sides present their node certificates.
+ * For an offer that document is empty, and the connecting node then sends its own. A history
+ * request likewise follows an empty document, and gets a further one. In a secure cluster both
+ * sides present their node certificates.
  */
 final class LayoutQuery {
 
@@ -62,17 +63,56 @@ final class LayoutQuery {
 
   /** Passes the document on {@code channel}, whose preamble has been read, to {@code receiver}. */
   void receiveOffer(Channel channel, Consumer<byte[]> receiver) {
+    receiveDocument(
+        channel,
+        document -> {
+          var _ = channel.close();
+          receiver.accept(document);
+        });
+  }
+
+  private void receiveDocument(Channel channel, Consumer<byte[]> receiver) {
     prepareChannel(
         channel,
         createDecoder(),
         new SimpleChannelInboundHandler<ByteBuf>() {
           @Override
           protected void channelRead0(ChannelHandlerContext context, ByteBuf document) {
-            var _ = channel.close();
             receiver.accept(ByteBufUtil.getBytes(document));
           }
         });
     var _ = channel.writeAndFlush(encodeDocument(new byte[0]));
+  }
+
+  /** Answers the request on {@code channel}, whose preamble has been read. */
+  void answerRequest(Channel channel, PeerListener.RequestHandler handler) {
+    receiveDocument(
+        channel,
+        request -> {
+          var _ =
+              handler
+                  .handleRequest(request, name -> hasPeerName(channel, name))
+                  .thenAccept(document ->
+                      channel
+                          .writeAndFlush(encodeDocument(document))
+                          .addListener(ChannelFutureListener.CLOSE))
+                  .exceptionally(_ -> {
+                    var _ = channel.close();
+                    return null;
+                  });
+        });
+  }
+
+  private boolean hasPeerName(Channel channel, String name) {
+    try {
+      if (tls != null) {
+        PeerTls.verifyPeerName(channel.pipeline().get(SslHandler.class), name);
+      }
+      return true;
+    } catch (IOException error) {
+      monitor.reportConnectionError(channel, error);
+      return false;
+    }
   }
 
   private static ByteBuf encodeDocument(byte[] document) {
@@ -163,8 +203,10 @@ final class LayoutQuery {
         PeerTls.verifyPeerName(context.pipeline().get(SslHandler.class), peerName);
       }
       byte[] content = ByteBufUtil.getBytes(document);
-      if (offer == null) {
+      if (offer == null || content.length > 0) {
         answer.complete(content);
+      } else if (kind == LayoutDocument.HISTORY) {
+        var _ = context.writeAndFlush(encodeDocument(offer));
       } else {
         context.writeAndFlush(encodeDocument(offer)).addListener(_ -> answer.complete(content));
       }

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -29,6 +30,12 @@ import org.slf4j.Logger;
  * so the transports of several generations share one port and one certificate. Thread-safe.
  */
 public final class PeerListener implements AutoCloseable {
+  /** Answers a peer's request without blocking. */
+  public interface RequestHandler {
+    /** {@code isSender} tests whether the peer's certificate has a name, during the call only. */
+    CompletableFuture<byte[]> handleRequest(byte[] request, Predicate<String> isSender);
+  }
+
   private final EventLoop eventLoop =
       new MultiThreadIoEventLoopGroup(
               1, new DefaultThreadFactory("peer-accept", true), EpollIoHandler.newFactory())
@@ -39,6 +46,8 @@ public final class PeerListener implements AutoCloseable {
   private final LayoutQuery layoutQuery;
   private volatile Function<LayoutDocument, byte[]> layoutSource = _ -> new byte[0];
   private volatile Consumer<byte[]> offerReceiver = _ -> {};
+  private volatile RequestHandler historySource =
+      (_, _) -> CompletableFuture.failedFuture(new IOException("the node has no history"));
   private volatile LongConsumer unknownTransportListener = _ -> {};
 
   /** {@code tls} is null in an insecure cluster. */
@@ -56,6 +65,16 @@ public final class PeerListener implements AutoCloseable {
   /** Sets what receives the document of a peer's {@link #offerLayout}. */
   public void setOfferReceiver(Consumer<byte[]> receiver) {
     offerReceiver = receiver;
+  }
+
+  /** Sets what answers a peer's {@link #queryHistory}. */
+  public void setHistorySource(RequestHandler source) {
+    historySource = source;
+  }
+
+  /** Sends {@code request} to the history source of {@code peer}, across generations. */
+  public CompletableFuture<byte[]> queryHistory(PeerAddress peer, byte[] request) {
+    return layoutQuery.sendQuery(peer, LayoutDocument.HISTORY, request);
   }
 
   /** Sets what receives the id in a connection, not yet authenticated, to no running transport. */
@@ -139,6 +158,8 @@ public final class PeerListener implements AutoCloseable {
   void answerLayoutQuery(Channel channel, LayoutDocument kind) {
     if (kind == LayoutDocument.OFFER) {
       layoutQuery.receiveOffer(channel, offerReceiver);
+    } else if (kind == LayoutDocument.HISTORY) {
+      layoutQuery.answerRequest(channel, historySource);
     } else {
       layoutQuery.answerQuery(channel, layoutSource.apply(kind));
     }

@@ -63,6 +63,7 @@ final class NodeDirectoryTest {
                 current.topology(),
                 current.shardMap(),
                 List.of(),
+                Positions.ORIGIN,
                 Positions.ORIGIN)));
   }
 }

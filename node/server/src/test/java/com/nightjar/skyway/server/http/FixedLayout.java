@@ -10,8 +10,10 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.service.LayoutService;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +31,8 @@ record FixedLayout(Layout layout) implements LayoutService {
             topology,
             ShardMap.createHashed(1, airspace),
             airspace,
-            Positions.ORIGIN));
+            Positions.ORIGIN,
+            null));
   }
 
   @Override
@@ -45,6 +48,11 @@ record FixedLayout(Layout layout) implements LayoutService {
   @Override
   public ClusterLayouts getLayouts() {
     return new ClusterLayouts(layout.id(), layout, null, Set.of());
+  }
+
+  @Override
+  public Map<UUID, ReplicaService> getReplicasByLayout() {
+    return Map.of();
   }
 
   @Override

@@ -180,6 +180,19 @@ final class ChangeDriver {
     } catch (RequestException error) {
       return waitAfterError("reading the configuration", error);
     }
+    // A new node has no earlier data that could prove this, if it stopped before its first vote.
+    Set<String> markedNames =
+        calls.sendStatements(
+            recipients,
+            node -> LayoutStep.createUnused(successor.id(), getRecovery(node).incarnation()));
+    List<String> unmarkedNames =
+        recipients.stream()
+            .map(Topology.Node::name)
+            .filter(name -> !markedNames.contains(name) && !layouts.current().hasNode(name))
+            .toList();
+    if (!unmarkedNames.isEmpty()) {
+      return waitForNodes("preparing", unmarkedNames);
+    }
     calls.sendStatements(
         recipients,
         node -> LayoutStep.createStart(successor.id(), getRecovery(node).incarnation()));
@@ -222,6 +235,12 @@ final class ChangeDriver {
   }
 
   private Optional<Wait> drainLeavingNodes() {
+    // Without a gateway, only the leaving nodes can take requests, the handover among them.
+    if (!hasAnswer(
+        progress ->
+            successor.hasNode(progress.node()) && layouts.current().hasNode(progress.node()))) {
+      return Optional.empty();
+    }
     List<String> names =
         progressByNode.keySet().stream().filter(name -> !successor.hasNode(name)).toList();
     calls.sendSteps(findNodes(names), _ -> LayoutStep.createDrain(successor.id()));
@@ -248,10 +267,24 @@ final class ChangeDriver {
 
   private Optional<Wait> waitForDeletion() {
     List<String> names = listAnswering(progress -> !isComplete(progress));
-    if (names.isEmpty() && !calls.decideChange(layouts, /* isAbandonment= */ false)) {
-      throw createAbortedError();
+    return waitForNodes("syncing the new stores, and deleting the old ones", names)
+        .or(this::confirmHandover);
+  }
+
+  /** The nodes that the client knows may all have left or failed, so it asks those that answer. */
+  private Optional<Wait> confirmHandover() {
+    Optional<Wait> wait = Optional.empty();
+    for (Topology.Node node : findNodes(listAnswering(this::isComplete))) {
+      try {
+        if (calls.isSuccessorAbandoned(layouts, node)) {
+          throw createAbortedError();
+        }
+        return Optional.empty();
+      } catch (RequestException error) {
+        wait = waitAfterError("reading the configuration", error);
+      }
     }
-    return waitForNodes("syncing the new stores, and deleting the old ones", names);
+    return wait;
   }
 
   private List<String> listMemberNames(int shard) {

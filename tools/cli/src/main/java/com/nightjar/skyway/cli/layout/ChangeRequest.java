@@ -61,7 +61,7 @@ final class ChangeRequest {
   /** Returns the successor that the options describe, or null if they change nothing. */
   @Nullable Layout planSuccessor(
       Layout current, SkywayClient client, ConnectionOptions connection, PrintWriter output)
-      throws IOException {
+      throws IOException, InterruptedException {
     if (topologyFile == null && corridorsFile == null && !requestsNewMap()) {
       throw new UsageException("expected --topology, --add-corridors, --rebalance or --partitions");
     }
@@ -84,7 +84,13 @@ final class ChangeRequest {
     }
     LayoutChange change =
         new LayoutChange(
-            UUID.randomUUID(), current.id(), topology, shardMap, additions, archivedThrough);
+            UUID.randomUUID(),
+            current.id(),
+            topology,
+            shardMap,
+            additions,
+            archivedThrough,
+            new LayoutCalls(client, null).readPreparationPosition(current.topology()));
     int byteCount = AnswerJson.formatAnswer(LayoutStep.createPreparation(change)).length;
     if (byteCount > PlanValidator.MAX_REQUEST_BYTES) {
       throw RequestException.createLimitExceeded(

@@ -3,27 +3,36 @@ package com.nightjar.skyway.cli.layout;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.api.LayoutStep;
+import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of a layout change. Those for single nodes run in parallel, with one attempt. */
 final class LayoutCalls {
+  /** Exceeds the lead of the positions in a log over the decided position. */
+  private static final Duration LOG_LEAD = Duration.ofMillis(1200);
+
   private final SkywayClient client;
   private final String operator;
 
@@ -73,22 +82,48 @@ final class LayoutCalls {
     return progressByNode;
   }
 
+  /** Returns a position that all shards have decided, beyond the logs of the stopped nodes. */
+  long readPreparationPosition(Topology topology) throws InterruptedException {
+    Thread.sleep(LOG_LEAD);
+    long[] positionsByShard = new long[topology.getShardCount()];
+    readProgress(topology.nodes())
+        .forEach((name, progress) -> {
+          int shard = topology.getShard(topology.findNodeIndex(name));
+          positionsByShard[shard] = Math.max(positionsByShard[shard], progress.decidedPosition());
+        });
+    return LongStream.of(positionsByShard).min().orElseThrow();
+  }
+
   /** Returns whether a latest read shows a handover of the current generation. */
   boolean isHandoverDecided(ClusterLayouts layouts) {
     Configuration configuration = client.readConfiguration().toConfiguration();
     return LayoutEdit.findHandover(configuration, layouts.current().id().toString()) != null;
   }
 
+  /** Returns whether {@code node}, which has completed a change, completed a rival of this one. */
+  boolean isSuccessorAbandoned(ClusterLayouts layouts, Topology.Node node) {
+    return LayoutEdit.isAbandoned(
+        client
+            .callNode(node, "/v1/configuration?consistency=latest", null, ConfigurationAnswer.class)
+            .toConfiguration(),
+        layouts.current().id().toString(),
+        String.valueOf(layouts.findSuccessorId()));
+  }
+
   void sendSteps(List<Topology.Node> nodes, Function<Topology.Node, LayoutStep> createStep) {
     callNodes(nodes, node -> sendStep(node, createStep.apply(node)), LayoutCalls::isTransient);
   }
 
-  /** Ignores refusals, because a node may have restarted or its group started meanwhile. */
-  void sendStatements(List<Topology.Node> nodes, Function<Topology.Node, LayoutStep> createStep) {
-    callNodes(
-        nodes,
-        node -> sendStep(node, createStep.apply(node)),
-        error -> isTransient(error) || error.getCode() == ErrorCode.INVALID_REQUEST);
+  /**
+   * Returns the names of the nodes that accept. Others may have restarted, or their group started.
+   */
+  Set<String> sendStatements(
+      List<Topology.Node> nodes, Function<Topology.Node, LayoutStep> createStep) {
+    return callNodes(
+            nodes,
+            node -> sendStep(node, createStep.apply(node)),
+            error -> isTransient(error) || error.getCode() == ErrorCode.INVALID_REQUEST)
+        .keySet();
   }
 
   /**
@@ -107,8 +142,11 @@ final class LayoutCalls {
         return !isAbandonment;
       }
       LayoutEdit edit = new LayoutEdit(predecessorId, successorId, isAbandonment);
-      client.submitPlan(
-          new ConfigurationChange(configuration.getVersion(), edit).toPlan(operator, "layout"));
+      Plan plan =
+          new ConfigurationChange(configuration.getVersion(), edit).toPlan(operator, "layout");
+      if (client.submitPlan(plan).status() == PlanStatus.ADMITTED) {
+        return true;
+      }
     }
   }
 

@@ -16,6 +16,11 @@ import picocli.CommandLine.Command;
     })
 public final class AttestCommand extends ResumeCommand {
   @Override
+  List<GroupRecovery> readGroups(RecoveryCalls calls) {
+    return calls.readGroupsOfAllLayouts();
+  }
+
+  @Override
   Optional<String> findRefusal(GroupRecovery group) {
     return group.meetsEveryMajority(RecoveryAnswer::witness)
         ? Optional.empty()

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** The nodes of one shard group that have answered, and the names of those that have not. */
-record GroupRecovery(int shard, List<NodeRecovery> answers, List<String> missingNames) {
+record GroupRecovery(String name, List<NodeRecovery> answers, List<String> missingNames) {
   List<NodeRecovery> listNodes(Predicate<RecoveryAnswer> filter) {
     return answers.stream().filter(answer -> filter.test(answer.state())).toList();
   }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli.recovery;
 
 import com.nightjar.skyway.api.RecoveryAnswer;
+import com.nightjar.skyway.api.RecoveryAnswer.LayoutRecovery;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
@@ -9,12 +10,15 @@ import com.nightjar.skyway.model.Topology;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /** Calls {@code /v1/recovery} on many nodes at once. */
 final class RecoveryCalls {
@@ -31,19 +35,70 @@ final class RecoveryCalls {
 
   List<GroupRecovery> readGroups() {
     Topology topology = client.getCluster().topology();
-    List<NodeRecovery> answers = readNodes(topology.nodes());
-    List<Topology.Node> missing = new ArrayList<>(topology.nodes());
-    answers.forEach(answer -> missing.remove(answer.node()));
-    return IntStream.range(0, topology.getShardCount())
-        .mapToObj(shard ->
-            new GroupRecovery(
-                shard,
-                answers.stream().filter(answer -> answer.node().shard() == shard).toList(),
-                missing.stream()
-                    .filter(node -> node.shard() == shard)
-                    .map(Topology.Node::name)
-                    .toList()))
-        .toList();
+    return createGroups(topology, readNodes(topology.nodes()), "");
+  }
+
+  /** Returns the groups of both layouts of a change, except those of a successor that never ran. */
+  List<GroupRecovery> readGroupsOfAllLayouts() {
+    Topology topology = client.getCluster().topology();
+    List<NodeRecovery> answers = new ArrayList<>(readNodes(topology.nodes()));
+    Set<String> calledNames =
+        topology.nodes().stream()
+            .map(Topology.Node::name)
+            .collect(Collectors.toCollection(HashSet::new));
+    answers.addAll(
+        readNodes(
+            findLatestLayouts(answers).stream()
+                .flatMap(layout -> layout.topology().nodes().stream())
+                .filter(node -> calledNames.add(node.name()))
+                .toList()));
+    List<LayoutRecovery> layouts = findLatestLayouts(answers);
+    if (layouts.isEmpty()) {
+      return createGroups(topology, answers, "");
+    }
+    List<GroupRecovery> groups = new ArrayList<>();
+    for (LayoutRecovery layout : layouts) {
+      boolean isSuccessor = !groups.isEmpty();
+      createGroups(
+              layout.topology(),
+              answers.stream()
+                  .flatMap(answer -> answer.selectLayout(layout.id()).stream())
+                  .toList(),
+              layouts.size() == 1 ? "" : " of generation " + layout.generation())
+          .stream()
+          .filter(group -> !isSuccessor || !group.listNodes(RecoveryAnswer::hasRun).isEmpty())
+          .forEach(groups::add);
+    }
+    return groups;
+  }
+
+  private static List<LayoutRecovery> findLatestLayouts(List<NodeRecovery> answers) {
+    return answers.stream()
+        .map(NodeRecovery::listLayouts)
+        .filter(layouts -> !layouts.isEmpty())
+        .max(
+            Comparator.<List<LayoutRecovery>>comparingInt(
+                    layouts -> layouts.getFirst().generation())
+                .thenComparingInt(List::size))
+        .orElse(List.of());
+  }
+
+  private static List<GroupRecovery> createGroups(
+      Topology topology, List<NodeRecovery> answers, String nameSuffix) {
+    List<GroupRecovery> groups = new ArrayList<>();
+    for (int shard = 0; shard < topology.getShardCount(); shard++) {
+      groups.add(
+          new GroupRecovery("shard " + shard + nameSuffix, new ArrayList<>(), new ArrayList<>()));
+    }
+    // A node's shard can differ between layouts.
+    for (Topology.Node node : topology.nodes()) {
+      GroupRecovery group = groups.get(node.shard());
+      answers.stream()
+          .filter(answer -> answer.node().name().equals(node.name()))
+          .findFirst()
+          .ifPresentOrElse(group.answers()::add, () -> group.missingNames().add(node.name()));
+    }
+    return groups;
   }
 
   /** Returns the nodes that took their statement, and prints why the others did not. */
@@ -66,19 +121,28 @@ final class RecoveryCalls {
   boolean waitUntil(List<NodeRecovery> nodes, Predicate<RecoveryAnswer> condition)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + EFFECT_TIMEOUT.toNanos();
-    List<Topology.Node> pending = new ArrayList<>(nodes.stream().map(NodeRecovery::node).toList());
+    List<NodeRecovery> pending = new ArrayList<>(nodes);
     while (!pending.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(POLL_INTERVAL);
-      readNodes(pending).stream()
-          .filter(answer -> condition.test(answer.state()))
-          .forEach(answer -> pending.remove(answer.node()));
+      for (NodeRecovery answer : readNodes(listDistinctNodes(pending))) {
+        // A predecessor that has resumed is soon deleted.
+        pending.removeIf(recipient ->
+            recipient.node().equals(answer.node())
+                && answer.selectLayout(recipient.layoutId()).stream()
+                    .map(NodeRecovery::state)
+                    .allMatch(condition));
+      }
     }
-    for (Topology.Node node : pending) {
+    for (Topology.Node node : listDistinctNodes(pending)) {
       errors.printf(
           "%s: no effect after %s s; 'skyway cluster status' shows what it waits for%n",
           node.name(), EFFECT_TIMEOUT.toSeconds());
     }
     return pending.isEmpty();
+  }
+
+  private static List<Topology.Node> listDistinctNodes(List<NodeRecovery> answers) {
+    return answers.stream().map(NodeRecovery::node).distinct().toList();
   }
 
   /** Leaves out the nodes that cannot be reached. */
@@ -87,7 +151,7 @@ final class RecoveryCalls {
         nodes,
         node -> {
           try {
-            return Optional.of(new NodeRecovery(node, client.readRecovery(node)));
+            return Optional.of(new NodeRecovery(node, null, client.readRecovery(node)));
           } catch (RequestException error) {
             if (error.getCode() != ErrorCode.UNAVAILABLE) {
               throw error;

@@ -33,6 +33,10 @@ abstract class ResumeCommand implements Callable<Integer> {
 
   abstract RecoveryStatement createStatement(RecoveryAnswer state);
 
+  List<GroupRecovery> readGroups(RecoveryCalls calls) {
+    return calls.readGroups();
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
     PrintWriter output = spec.commandLine().getOut();
@@ -41,12 +45,12 @@ abstract class ResumeCommand implements Callable<Integer> {
       RecoveryCalls calls = new RecoveryCalls(client, errors);
       boolean isSuccess = true;
       List<NodeRecovery> recipients = new ArrayList<>();
-      for (GroupRecovery group : calls.readGroups()) {
+      for (GroupRecovery group : readGroups(calls)) {
         Optional<String> refusal =
             group.hasMajority()
                 ? findRefusal(group)
                 : Optional.of("no majority answers; start more of " + group.missingNames());
-        String prefix = "shard " + group.shard() + ": ";
+        String prefix = group.name() + ": ";
         if (group.hasMajority() && !group.isWaiting()) {
           output.println(prefix + "needs no statement");
         } else if (refusal.isPresent()) {

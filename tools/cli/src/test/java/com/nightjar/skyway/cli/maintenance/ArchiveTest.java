@@ -348,6 +348,7 @@ class ArchiveTest extends ArchiveFixture {
               layout.topology(),
               layout.shardMap(),
               List.of(),
+              Positions.ORIGIN,
               Positions.ORIGIN);
       runArchive(0, 50);
       client.callNode(

@@ -161,6 +161,12 @@ class Cluster:
         for process in [self.processes.pop(name) for name in names]:
             await asyncio.to_thread(process.wait)
 
+    def erase_restart_records(self):
+        """Makes the next start of each node one after a reboot."""
+        cluster_id = json.loads((self.directory / "cluster/cluster.json").read_text())["cluster_id"]
+        for path in Path(f"/dev/shm/skyway-{os.geteuid()}").glob(f"{cluster_id}-*"):
+            path.unlink()
+
     async def wait_for_first_health_answer(self, name, timeout_seconds=90):
         """Returns (status, body), or None if the process exits first."""
         async with asyncio.timeout(timeout_seconds):

@@ -246,6 +246,7 @@ class EdgeCheck:
         session = (await expect("before the loss", 200, "admitted", "/v1/plans", plan))["session"]
         digest = (await expect("state", 200, "digest", "/v1/state", session=session))["digest"]
         await cluster.stop_nodes(self.nodes)
+        cluster.erase_restart_records()
         cluster.start_nodes(survivors)
         await asyncio.sleep(15)
         await expect("health with too few disks", 503, "cluster attest", "/v1/health")

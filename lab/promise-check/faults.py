@@ -103,6 +103,7 @@ class Faults:
         cluster, missing_nodes = self.cluster, self.choose_regions(self.fault_limit)
         nodes = [name for name in self.all_nodes if name not in missing_nodes]
         await cluster.stop_nodes(self.all_nodes)
+        cluster.erase_restart_records()
         cluster.start_nodes(nodes)
         with self.record_interval(isolated=nodes):
             await asyncio.gather(*map(cluster.wait_for_first_health_answer, nodes))

@@ -65,6 +65,7 @@ final class FrameFactory {
         new PeerReport(
             member.isVoting,
             member.isLeaving,
+            member.isResumed,
             member.durableIncarnations[link.peer],
             member.originPosition,
             member.releasedPosition,

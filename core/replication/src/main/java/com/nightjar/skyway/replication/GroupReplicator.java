@@ -21,6 +21,7 @@ final class GroupReplicator implements Replicator {
   private final LogWriter writer;
   private final LogRetention retention;
   private final Recovery recovery;
+  private final Resumption resumption;
   private final EpochGuard epochGuard;
   private final Suspensions suspensions;
   private final Proxies proxies;
@@ -60,6 +61,7 @@ final class GroupReplicator implements Replicator {
     writer = new LogWriter(environment, member, clock, pacer, streams);
     retention = new LogRetention(member, clock, peers, streams, writer);
     recovery = new Recovery(member, clock, peers, streams, events, config);
+    resumption = new Resumption(environment, member, clock);
     epochGuard = new EpochGuard(member, streams);
     suspensions = new Suspensions(member, clock, peers, health);
     proxies = new Proxies(member, clock, peers, health, streams);
@@ -82,6 +84,12 @@ final class GroupReplicator implements Replicator {
   public void replayRecord(long sequence, ByteBuffer record) {
     requireStarted(false, "replayRecord");
     replay.replayRecord(sequence, record);
+  }
+
+  @Override
+  public void setRestartRecord(RestartRecord record) {
+    requireStarted(false, "setRestartRecord");
+    resumption.setStoredRecord(record);
   }
 
   @Override
@@ -156,7 +164,12 @@ final class GroupReplicator implements Replicator {
     member.releasedPosition = Math.max(0, storedPosition);
     member.loadedStoredPosition = member.highestStoredPosition;
     replay.finishReplay();
-    recovery.startIncarnation();
+    if (resumption.resumeIncarnation()) {
+      recovery.startRecovery();
+    } else {
+      recovery.startIncarnation();
+    }
+    resumption.updateRecord();
     synchronizer.steerClocks();
     publishChanges();
   }
@@ -171,6 +184,7 @@ final class GroupReplicator implements Replicator {
     Frame frame = decoder.decodeFrame(buffer);
     clock.updateNow();
     if (!epochGuard.acceptFrame(peer, frame)) {
+      resumption.updateRecord();
       return;
     }
     // Votes of older incarnations must be gone before this frame's votes join them.
@@ -178,6 +192,9 @@ final class GroupReplicator implements Replicator {
     if (member.incarnations[member.memberIndex] != member.ownIncarnation) {
       duplicates.recordConflict();
       recovery.startIncarnation();
+    } else if (resumption.isIncarnationReused(frame)) {
+      recovery.startIncarnation();
+      resumption.updateRecord();
     }
     if (frame.incarnations()[peer] == member.incarnations[peer]) {
       applyFrame(peers.getLink(peer), frame);
@@ -189,6 +206,7 @@ final class GroupReplicator implements Replicator {
   public void handleLogSynced(long sequence) {
     clock.updateNow();
     writer.handleSynced(sequence, sender::queueVote);
+    resumption.updateRecord();
     streams.forEach(votes::countVotes);
     sender.sendDueVotes();
     events.deliverEvents();
@@ -213,6 +231,7 @@ final class GroupReplicator implements Replicator {
     writer.refreshSyncLatency();
     health.refreshHealth();
     recovery.advanceRecovery();
+    resumption.updateRecord();
     proxies.acquireProxies();
     fences.advanceFences();
     detector.refreshSuspicion();
@@ -292,12 +311,6 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
-  public void handleRefusedConnection(int peer) {
-    clock.updateNow();
-    suspensions.recordRefusedConnection(peer);
-  }
-
-  @Override
   public boolean canAppend() {
     clock.updateNow();
     return appends.canAppend();
@@ -365,6 +378,11 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public boolean isPeerReachable(int peer) {
+    return peers.getLink(peer).isReachable(clock.getNowMicros());
+  }
+
+  @Override
   public long getRoundTripMicros(int peer) {
     return peers.getLink(peer).delay.getSmoothedRoundTripMicros();
   }
@@ -392,7 +410,7 @@ final class GroupReplicator implements Replicator {
         member.getIncarnationCounter(),
         recovery.describeProgress(health),
         List.copyOf(statuses),
-        recovery.createStatus(proxies.isAwaitingProxies()),
+        recovery.createStatus(suspensions.areProxiesNeeded() && proxies.isAwaitingProxies()),
         clock.getServiceMicros(),
         synchronizer.getLagMicros(),
         member.watermarkLeadMicros,

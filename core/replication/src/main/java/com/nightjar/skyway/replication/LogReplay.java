@@ -29,6 +29,7 @@ final class LogReplay {
 
   void replayRecord(long sequence, ByteBuffer record) {
     ByteBuffer input = record.slice();
+    member.durableSequence = sequence;
     try {
       isFirstVersion = RecordFormat.readVersion(input) == RecordFormat.FIRST_VERSION;
       while (input.hasRemaining()) {
@@ -63,6 +64,8 @@ final class LogReplay {
         member.forcedRecovery = ForcedRecovery.readFrom(input);
         member.reportedForcedRecovery = member.forcedRecovery;
       }
+      case RecordFormat.RESUMPTION_COUNT ->
+          member.resumptionCount = FieldCodec.readUnsigned(input, "resumptionCount");
       case RecordFormat.PROMISE -> readStream(input).raisePromise(fields.readBallot(input));
       case RecordFormat.FENCE -> readStream(input).setFences(fields.readFences(input));
       case RecordFormat.SEGMENT -> replaySegment(sequence, fields.readSegment(input));

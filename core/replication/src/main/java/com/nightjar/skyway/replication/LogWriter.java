@@ -153,6 +153,7 @@ final class LogWriter {
     while (!pendingRecords.isEmpty() && pendingRecords.element().sequence <= sequence) {
       PendingRecord record = pendingRecords.remove();
       unsyncedBytes -= record.byteCount;
+      member.durableSequence = record.sequence;
       if (record.incarnations != null) {
         member.durableIncarnations = record.incarnations;
         member.isWitnessDurable = record.isWitness;
@@ -190,6 +191,9 @@ final class LogWriter {
     openRecord.forcedRecovery = loggedForcedRecovery;
     if (loggedForcedRecovery.isAfter(ForcedRecovery.NONE)) {
       loggedForcedRecovery.writeTo(startOperation(RecordFormat.FORCED_RECOVERY, 0));
+    }
+    if (member.resumptionCount > 0) {
+      startOperation(RecordFormat.RESUMPTION_COUNT, 0).putLong(member.resumptionCount);
     }
   }
 

@@ -26,6 +26,15 @@ final class MemberState {
   /** The incarnations that the local log holds durably. */
   long[] durableIncarnations;
 
+  /** The last record that the local log holds durably. */
+  long durableSequence;
+
+  /** See {@link Resumption}. It ends with the incarnation. */
+  boolean isResumed;
+
+  /** How many processes have resumed with this log. */
+  long resumptionCount;
+
   /** The incarnation of this process. It is current while it equals its entry in the vector. */
   long ownIncarnation;
 
@@ -128,12 +137,25 @@ final class MemberState {
     ownIncarnation = (((incarnations[memberIndex] >>> NONCE_BITS) + 1) << NONCE_BITS) | nonce;
     incarnations[memberIndex] = ownIncarnation;
     hasRecoveryQuorum = false;
+    isResumed = false;
     isVoting = false;
     isAttested = false;
     silentMask = 0;
     proxyMask = 0;
     forcedMask = 0;
     changeCount++;
+  }
+
+  /** Takes the incarnation right after {@code previous}, unless that one is a suspension. */
+  boolean resumeIncarnation(long previous) {
+    isResumed = getNonce(previous + 1) != SUSPENSION_NONCE;
+    if (isResumed) {
+      ownIncarnation = previous + 1;
+      incarnations[memberIndex] = ownIncarnation;
+      resumptionCount++;
+      changeCount++;
+    }
+    return isResumed;
   }
 
   void adoptForcedRecovery(ForcedRecovery recovery) {
@@ -144,8 +166,9 @@ final class MemberState {
     }
   }
 
+  /** Returns a number that rises with each incarnation. */
   long getIncarnationCounter() {
-    return ownIncarnation >>> NONCE_BITS;
+    return (ownIncarnation >>> NONCE_BITS) + resumptionCount;
   }
 
   /** Returns how many members may fail or lose their disks at one time. */

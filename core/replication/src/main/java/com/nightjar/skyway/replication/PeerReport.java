@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * What a member tells one peer about itself in every frame.
  *
+ * @param isResumed the sender's incarnation is a {@link Resumption}
  * @param storedIncarnation the recipient's incarnation in the sender's durable log
  * @param lowLagMask the members whose frames arrive on schedule, so that the sender can relay them
  * @param livePeerMask the members that the sender finds fit to lead
@@ -15,6 +16,7 @@ import java.util.List;
 record PeerReport(
     boolean isVoting,
     boolean isLeaving,
+    boolean isResumed,
     long storedIncarnation,
     long originPosition,
     long releasedPosition,
@@ -30,6 +32,6 @@ record PeerReport(
   static PeerReport createEmptyReport(int memberCount) {
     List<StreamReport> streams = Collections.nCopies(memberCount, StreamReport.EMPTY);
     return new PeerReport(
-        false, false, 0, 0, 0, 0, 0, 0, 0, LinkReport.EMPTY, RecoveryReport.EMPTY, streams);
+        false, false, false, 0, 0, 0, 0, 0, 0, 0, LinkReport.EMPTY, RecoveryReport.EMPTY, streams);
   }
 }

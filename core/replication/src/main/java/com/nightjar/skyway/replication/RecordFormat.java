@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
  *   <li>WITNESS: whether a recovery has ended with this log. Version 1 lacks this operation.
  *   <li>FENCE: a stream, its fence and its commit limit.
  *   <li>FORCED_RECOVERY: the {@link ForcedRecovery}, if there was one.
+ *   <li>RESUMPTION_COUNT: how often a {@link Resumption} has happened, if at all.
  * </ul>
  */
 final class RecordFormat {
@@ -27,6 +28,7 @@ final class RecordFormat {
   static final byte WITNESS = 6;
   static final byte FENCE = 7;
   static final byte FORCED_RECOVERY = 8;
+  static final byte RESUMPTION_COUNT = 9;
 
   private RecordFormat() {}
 

@@ -21,6 +21,9 @@ final class Recovery {
   /** Gives every running peer time to answer before a forced recovery goes on without it. */
   private static final long FORCED_DELAY_MICROS = 2_000_000;
 
+  /** Gives the other quorums, which do not rely on the {@link RestartRecord}, time to form. */
+  private static final long RESUMPTION_DELAY_MICROS = 2_000_000;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -60,6 +63,11 @@ final class Recovery {
   /** Starts again with an incarnation above every known one. */
   void startIncarnation() {
     member.startIncarnation();
+    startRecovery();
+  }
+
+  /** Starts to collect answers for the member's new incarnation. */
+  void startRecovery() {
     streams.forEach(stream -> stream.setFences(FenceState.NONE.inheritState(stream.getFences())));
     Arrays.fill(answers, null);
     startedAtMicros = clock.getNowMicros();
@@ -167,6 +175,9 @@ final class Recovery {
       if (quorum.hasMajority() && !member.hasClockQuorum) {
         return message.describeAnswers(quorum) + RecoveryMessage.DIFFERENT_CLOCKS;
       }
+      if (quorum.hasResumedQuorum()) {
+        return message.describeAnswers(quorum) + RecoveryMessage.CATCHING_UP;
+      }
       return message.describeAnswers(quorum)
           + (member.isForced && quorum.hasMajority() && !quorum.isComplete(hasPromise())
               ? findForcedObstacle(quorum)
@@ -238,11 +249,18 @@ final class Recovery {
     if (quorum.hasVoterQuorum()) {
       return true;
     }
-    if (quorum.isComplete(hasPromise()) && isQuorumConfirmed(satisfied)) {
+    if (quorum.isComplete(hasPromise())
+        && isQuorumConfirmed(satisfied, confirmed -> confirmed.isComplete(hasPromise()))) {
       if (!hasPromise()) {
         isFounder = true;
         adoptHighestStore(satisfied);
       }
+      return true;
+    }
+    if (quorum.hasResumedQuorum()
+        && now - startedAtMicros >= RESUMPTION_DELAY_MICROS
+        && satisfied.containsAll(listReachableAnswers())
+        && isQuorumConfirmed(satisfied, RecoveryQuorum::hasResumedQuorum)) {
       return true;
     }
     hasForcedQuorum =
@@ -283,12 +301,12 @@ final class Recovery {
    * Returns whether the senders of a quorum all ran at one instant at which their answers were
    * satisfied. All then held this incarnation, so every later recovery learns of it.
    */
-  private boolean isQuorumConfirmed(List<Answer> satisfied) {
+  private boolean isQuorumConfirmed(List<Answer> satisfied, Predicate<RecoveryQuorum> isQuorum) {
     return satisfied.isEmpty()
         || satisfied.stream()
             .mapToLong(Answer::getSatisfiedAtMicros)
             .mapToObj(micros -> listAnswers(answer -> answer.isConfirmedAt(micros)))
-            .anyMatch(confirmed -> new RecoveryQuorum(member, confirmed).isComplete(hasPromise()));
+            .anyMatch(confirmed -> isQuorum.test(new RecoveryQuorum(member, confirmed)));
   }
 
   /** Makes the highest plan store the start of the group's history, as the logs may lack it. */

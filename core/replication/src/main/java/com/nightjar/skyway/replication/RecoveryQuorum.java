@@ -15,6 +15,7 @@ final class RecoveryQuorum {
   private int unusedMask;
   private int lostDataMask;
   private int proxyMask;
+  private int resumedMask;
   private boolean hasForcedVoter;
   private boolean isFirstStartBlocked;
 
@@ -24,6 +25,9 @@ final class RecoveryQuorum {
     for (Answer answer : answers) {
       addMember(answer.link.peer, answer.report.isVoting(), answer.report.recovery());
       proxyMask |= answer.getProxyMask(member);
+      if (answer.report.isResumed()) {
+        resumedMask = MemberMasks.addMember(resumedMask, answer.link.peer);
+      }
       hasForcedVoter |=
           answer.report.isVoting()
               && MemberMasks.containsMember(answer.getForcedMask(member), member.memberIndex);
@@ -48,6 +52,11 @@ final class RecoveryQuorum {
             && !isFirstStartBlocked
             && lostDataMask == 0
             && getMissingMask() == 0);
+  }
+
+  /** Returns whether this member has resumed, and forms a majority with voting or resumed peers. */
+  boolean hasResumedQuorum() {
+    return member.isResumed && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
   }
 
   boolean hasMajority() {

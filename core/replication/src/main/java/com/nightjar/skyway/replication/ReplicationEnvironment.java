@@ -28,4 +28,7 @@ public interface ReplicationEnvironment {
 
   /** Allows the log to drop any prefix of the records below {@code sequence}. */
   void truncateLogBefore(long sequence);
+
+  /** Replaces the record atomically, in memory that outlives the process but not the boot. */
+  void storeRestartRecord(RestartRecord record);
 }

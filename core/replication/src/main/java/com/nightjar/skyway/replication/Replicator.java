@@ -13,6 +13,9 @@ public interface Replicator {
   /** Replays one log record. All records are replayed in order before {@link #startRecovery}. */
   void replayRecord(long sequence, ByteBuffer record);
 
+  /** Sets the record that the last process of this member stored since the machine booted. */
+  void setRestartRecord(RestartRecord record);
+
   /**
    * Reports that the node has evidence outside its log that the group has run, so that an empty log
    * is no sign of a new group.
@@ -123,9 +126,6 @@ public interface Replicator {
   /** Takes an operator's statement, and returns false if this member's state contradicts it. */
   boolean submitStatement(OperatorStatement statement);
 
-  /** Reports that no process listens at the address of {@code peer}. */
-  void handleRefusedConnection(int peer);
-
   /** Returns whether this member leads its own stream and hears from a majority. */
   boolean canAppend();
 
@@ -170,6 +170,9 @@ public interface Replicator {
 
   /** Returns whether {@code peer} votes and was heard from recently, directly. */
   boolean isPeerLive(int peer);
+
+  /** Returns whether frames have recently passed to and from {@code peer}, voting or not. */
+  boolean isPeerReachable(int peer);
 
   /** Returns the smoothed round-trip time to {@code peer}, or 0 before the first sample. */
   long getRoundTripMicros(int peer);

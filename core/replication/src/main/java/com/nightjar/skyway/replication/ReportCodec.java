@@ -8,6 +8,7 @@ import java.util.List;
 final class ReportCodec {
   private static final int VOTING_FLAG = 1;
   private static final int LEAVING_FLAG = 2;
+  private static final int RESUMED_FLAG = 4;
 
   // The flags of a recovery report. Its masks are usually empty, and then omitted.
   private static final int WITNESS_FLAG = 1;
@@ -33,7 +34,10 @@ final class ReportCodec {
 
   static void writeReport(ByteBuffer output, PeerReport report) {
     output.put(
-        (byte) ((report.isVoting() ? VOTING_FLAG : 0) | (report.isLeaving() ? LEAVING_FLAG : 0)));
+        (byte)
+            ((report.isVoting() ? VOTING_FLAG : 0)
+                | (report.isLeaving() ? LEAVING_FLAG : 0)
+                | (report.isResumed() ? RESUMED_FLAG : 0)));
     output.putLong(report.storedIncarnation());
     output.putLong(report.originPosition()).putLong(report.releasedPosition());
     output.putInt(report.lowLagMask()).putInt(report.livePeerMask());
@@ -102,6 +106,7 @@ final class ReportCodec {
     return new PeerReport(
         (flags & VOTING_FLAG) != 0,
         (flags & LEAVING_FLAG) != 0,
+        (flags & RESUMED_FLAG) != 0,
         FieldCodec.readUnsigned(input, "storedIncarnation"),
         FieldCodec.readUnsigned(input, "originPosition"),
         FieldCodec.readUnsigned(input, "releasedPosition"),

@@ -1,15 +1,13 @@
 package com.nightjar.skyway.replication;
 
 /**
- * Suspends the peers that a majority has not heard for long. All members then forget such a peer's
- * votes, and it recovers before it votes again. A wrong suspension costs time, never safety.
+ * Suspends the silent peers when a leaving member needs their {@link Proxies}. All members then
+ * forget such a peer's votes, and it needs f + 1 voters to return. Silence alone suspends nobody,
+ * because a peer that is cut off or was killed can otherwise complete any majority. A wrong
+ * suspension costs time, never safety.
  */
 final class Suspensions {
-  /** A peer that is only cut off could otherwise join any majority at once, so this is long. */
-  private static final long SILENCE_TIMEOUT_MICROS = 30_000_000;
-
-  /** Applies if the peer must recover anyway, or if another member is about to restart. */
-  private static final long SHORT_SILENCE_TIMEOUT_MICROS = 1_000_000;
+  private static final long SILENCE_TIMEOUT_MICROS = 1_000_000;
 
   private final MemberState member;
   private final MemberClock clock;
@@ -17,7 +15,6 @@ final class Suspensions {
   private final PeerHealth health;
   private final long[] observedIncarnations;
   private final long[] observedSinceMicros;
-  private final long[] refusedAtMicros;
 
   Suspensions(MemberState member, MemberClock clock, PeerGroup peers, PeerHealth health) {
     this.member = member;
@@ -26,11 +23,19 @@ final class Suspensions {
     this.health = health;
     this.observedIncarnations = new long[member.memberCount];
     this.observedSinceMicros = new long[member.memberCount];
-    this.refusedAtMicros = new long[member.memberCount];
   }
 
-  void recordRefusedConnection(int peer) {
-    refusedAtMicros[peer] = clock.getNowMicros();
+  /** Returns whether members are leaving, and some voters stay, but too few for a recovery. */
+  boolean areProxiesNeeded() {
+    boolean isAnyLeaving = member.isLeaving;
+    int stayingCount = member.isLeaving ? 0 : 1;
+    for (PeerLink link : peers.getLinks()) {
+      if (link.isReachableVoter(clock.getNowMicros())) {
+        isAnyLeaving |= link.getReport().isLeaving();
+        stayingCount += link.getReport().isLeaving() || !health.isLive(link.peer) ? 0 : 1;
+      }
+    }
+    return isAnyLeaving && stayingCount > 0 && stayingCount <= member.getFaultLimit();
   }
 
   void suspendSilentPeers() {
@@ -57,28 +62,14 @@ final class Suspensions {
         observedSinceMicros[peer] = now;
       }
       long silenceMicros = now - Math.max(observedSinceMicros[peer], link.getReceivedAtMicros());
-      if (silenceMicros >= SHORT_SILENCE_TIMEOUT_MICROS
+      if (silenceMicros >= SILENCE_TIMEOUT_MICROS
           && peer != member.memberIndex
           && !member.isSuspended(peer)
-          && (silenceMicros >= SILENCE_TIMEOUT_MICROS
-              || hasStopped(link)
-              || isAnyMemberLeaving())) {
+          && areProxiesNeeded()) {
         silentMask = MemberMasks.addMember(silentMask, peer);
       }
     }
     return silentMask;
-  }
-
-  private boolean hasStopped(PeerLink link) {
-    return link.getReport().isLeaving()
-        || refusedAtMicros[link.peer] > Math.max(0, link.getReceivedAtMicros());
-  }
-
-  private boolean isAnyMemberLeaving() {
-    return member.isLeaving
-        || peers.getLinks().stream()
-            .anyMatch(
-                link -> link.getReport().isLeaving() && link.isReachable(clock.getNowMicros()));
   }
 
   private boolean isSilentForMajority(int peer) {

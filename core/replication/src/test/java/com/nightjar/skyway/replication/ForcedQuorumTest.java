@@ -113,6 +113,8 @@ class ForcedQuorumTest {
 
     group.getMember(2).startProcess();
     group.runFor(35 * SECOND_MICROS);
+    group.getMember(1).replicator.startHandover();
+    group.runFor(2 * SECOND_MICROS);
 
     assertThat(group.members).map(SimulatedMember::isVoting).containsExactly(true, true, false);
     assertThat(group.getMember(0).replicator.getStatus().recovery().suspendedMembers())

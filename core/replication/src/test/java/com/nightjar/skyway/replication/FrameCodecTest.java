@@ -102,6 +102,7 @@ class FrameCodecTest {
         new PeerReport(
             true,
             false,
+            true,
             6,
             7,
             8,

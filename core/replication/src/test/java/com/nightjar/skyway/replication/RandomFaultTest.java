@@ -2,6 +2,7 @@ package com.nightjar.skyway.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,13 +16,29 @@ class RandomFaultTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 12})
   void keepsInvariantsUnderFaultsAndThenMakesProgress(int memberCount) {
+    runSeeds(memberCount, _ -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 12})
+  void keepsInvariantsWhenMostRestartsAreWithinOneBoot(int memberCount) {
+    runSeeds(
+        memberCount,
+        group ->
+            group.members.forEach(
+                member -> member.hasRebooted = () -> group.random.nextInt(4) == 0));
+  }
+
+  private static void runSeeds(int memberCount, Consumer<SimulatedGroup> configureGroup) {
     int seedCount = SEED_FACTOR * (memberCount == 12 ? 6 : 30);
     long limitedSeedCount =
         LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
             .parallel()
             .filter(seed -> {
               try {
-                return runSchedule(memberCount, seed).countLimits() > 0;
+                SimulatedGroup group = new SimulatedGroup(memberCount, seed);
+                configureGroup.accept(group);
+                return runSchedule(group).countLimits() > 0;
               } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError(memberCount + " members, seed " + seed + ": " + e, e);
               }
@@ -40,7 +57,11 @@ class RandomFaultTest {
   }
 
   static SimulatedGroup runSchedule(int memberCount, long seed) {
-    SimulatedGroup group = new SimulatedGroup(memberCount, seed);
+    return runSchedule(new SimulatedGroup(memberCount, seed));
+  }
+
+  private static SimulatedGroup runSchedule(SimulatedGroup group) {
+    int memberCount = group.members.size();
     group.flushIntervalMicros = memberCount == 12 ? 10_000 : 2_000 + group.random.nextLong(8_000);
     group.network.scaleDelays(group.random.nextDouble(0.01, 3));
     group.readsFramesAtPolls = group.random.nextBoolean();

@@ -159,6 +159,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
         new PeerReport(
             isVoting,
             false,
+            false,
             incarnations[0],
             peerOriginPosition,
             0,
@@ -214,6 +215,10 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   public void truncateLogBefore(long sequence) {
     firstSequence = (int) Math.max(firstSequence, sequence);
   }
+
+  /** Every restart of this member is a reboot. */
+  @Override
+  public void storeRestartRecord(RestartRecord record) {}
 
   @Override
   public Long onEntrySeen(int entryStream, long position, byte[] payload) {

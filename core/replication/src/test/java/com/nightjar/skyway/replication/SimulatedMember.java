@@ -2,6 +2,7 @@ package com.nightjar.skyway.replication;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 
 /** One member's machine: its disk, its clocks and the process that currently runs on it. */
@@ -23,6 +24,11 @@ final class SimulatedMember implements ReplicationEnvironment {
   long syncCount;
   long syncWakeupCount;
   Runnable pollListener = () -> {};
+
+  /** Tells at each start whether the machine has rebooted, which erases the restart record. */
+  BooleanSupplier hasRebooted = () -> true;
+
+  RestartRecord restartRecord = RestartRecord.NONE;
 
   /** The disk is new or has lost synced data, and recovery has not finished since. */
   boolean isDamaged = true;
@@ -73,6 +79,10 @@ final class SimulatedMember implements ReplicationEnvironment {
     if (disk.hasLostData) {
       replicator.markDataLost();
     }
+    if (hasRebooted.getAsBoolean()) {
+      restartRecord = RestartRecord.NONE;
+    }
+    replicator.setRestartRecord(restartRecord);
     replicator.startRecovery(disk.storedPosition);
     repeatTask(group.flushIntervalMicros / 2, this::runPoll);
     repeatTask(STORE_INTERVAL_MICROS, listener::storeDecidedEntries);
@@ -194,6 +204,11 @@ final class SimulatedMember implements ReplicationEnvironment {
   @Override
   public void truncateLogBefore(long sequence) {
     disk.truncateBefore(sequence - group.random.nextInt(3) * group.random.nextInt(20));
+  }
+
+  @Override
+  public void storeRestartRecord(RestartRecord record) {
+    restartRecord = record;
   }
 
   /** Does what the server's protocol thread does in each half of a flush interval. */

@@ -1,10 +1,12 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.checker.Violation;
+import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replication.OperatorStatement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
@@ -59,6 +61,20 @@ final class RecoveryScenarios {
     }
   }
 
+  /** Kills some or all nodes of a group in turn, and starts only a majority. None may reboot. */
+  void restartMajorityWithinOneBoot() {
+    List<SimulatedNode> group = new ArrayList<>(cluster.listGroup(cluster.pickNode()));
+    Collections.shuffle(group, random);
+    for (SimulatedNode node : group.subList(0, 1 + random.nextInt(regionCount))) {
+      node.crashNode();
+      loop.runFor(random.nextLong(2 * SECOND_MICROS >> random.nextInt(8)));
+    }
+    Collections.shuffle(group, random);
+    group.subList(majority, regionCount).forEach(SimulatedNode::crashNode);
+    group.subList(0, majority).forEach(SimulatedNode::startNode);
+    requireVerdicts.run();
+  }
+
   /** Returns the disks at the end, so that every acknowledged plan must still be there. */
   private void loseDisks(List<SimulatedNode> nodes) {
     nodes.forEach(SimulatedNode::crashNode);
@@ -85,13 +101,18 @@ final class RecoveryScenarios {
 
   private void restartWithMinorityDown(List<SimulatedNode> running, List<SimulatedNode> stopped) {
     stopped.forEach(SimulatedNode::crashNode);
+    List<SimulatedNode> restarted = running.subList(0, random.nextInt(regionCount - majority + 1));
+    for (SimulatedNode node : restarted) {
+      Objects.requireNonNull(node.getProcess())
+          .postToSequencer(new SequencerMessage.StartHandover());
+    }
     loop.runFor(SECOND_MICROS);
     cluster.requireProgress(
         "the proxies of the stopped nodes",
         3 * SECOND_MICROS,
         () -> running.stream().noneMatch(node -> node.getRecoveryStatus().isAwaitingProxies()));
     loop.runFor(SECOND_MICROS);
-    for (SimulatedNode node : running.subList(0, random.nextInt(regionCount - majority + 1))) {
+    for (SimulatedNode node : restarted) {
       switch (random.nextInt(3)) {
         case 0 -> node.replaceDisk(node.createEmptyDisk());
         case 1 -> node.replaceDisk(oldDisks.get(node.getIndex()));

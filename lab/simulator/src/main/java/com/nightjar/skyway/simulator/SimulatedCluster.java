@@ -21,6 +21,7 @@ final class SimulatedCluster {
   private final SimulationConfig config;
   private final EventLoop loop = new EventLoop();
   private final SplittableRandom random;
+  private final SplittableRandom rebootRandom;
   private final SimulatedNetwork network;
   private final List<SimulatedMachine> machines = new ArrayList<>();
 
@@ -31,6 +32,7 @@ final class SimulatedCluster {
   private final Set<Long> sentHashes = new HashSet<>();
 
   private SimulatedGeneration generation;
+  private int rebootPercent = 100;
   private long handoverCount;
   private long skippedMicros;
   private long skippedWallMicros;
@@ -39,6 +41,7 @@ final class SimulatedCluster {
   SimulatedCluster(SimulationConfig config) {
     this.config = config;
     random = new SplittableRandom(~config.seed());
+    rebootRandom = new SplittableRandom(config.seed()).split();
     network = new SimulatedNetwork(loop, random);
     for (int index = 0; index < config.shardCount() * config.regionCount(); index++) {
       addMachine(index % config.regionCount());
@@ -52,8 +55,15 @@ final class SimulatedCluster {
 
   SimulatedMachine addMachine(int region) {
     network.addRegion(region);
-    machines.add(new SimulatedMachine(machines.size(), region));
+    machines.add(
+        new SimulatedMachine(
+            machines.size(), region, () -> rebootRandom.nextInt(100) < rebootPercent));
     return machines.getLast();
+  }
+
+  /** Sets how many of the later starts follow a reboot. The others find their restart record. */
+  void setRebootPercent(int percent) {
+    rebootPercent = percent;
   }
 
   SimulatedGeneration addGeneration(

@@ -2,14 +2,17 @@ package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.replica.GenerationRouter;
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replication.RestartRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A clock, and one node of each generation that the machine belongs to. They crash together. */
 final class SimulatedMachine {
   private final int index;
   private final int region;
+  private final BooleanSupplier hasRebooted;
 
   /** The oldest generation's node is first. */
   private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -18,7 +21,8 @@ final class SimulatedMachine {
   private long clockErrorMicros;
   private long largeClockErrorMicros;
 
-  SimulatedMachine(int index, int region) {
+  SimulatedMachine(int index, int region, BooleanSupplier hasRebooted) {
+    this.hasRebooted = hasRebooted;
     this.index = index;
     this.region = region;
   }
@@ -81,6 +85,9 @@ final class SimulatedMachine {
 
   void startMachine(boolean isRecoveryForced) {
     if (router == null && !nodes.isEmpty()) {
+      if (hasRebooted.getAsBoolean()) {
+        nodes.forEach(node -> node.setRestartRecord(RestartRecord.NONE));
+      }
       router = new GenerationRouter(nodes.getFirst().startReplica(isRecoveryForced));
       if (nodes.size() > 1) {
         router.addSuccessor(nodes.getLast().startReplica(isRecoveryForced));

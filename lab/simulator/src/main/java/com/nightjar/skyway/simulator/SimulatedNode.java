@@ -1,9 +1,9 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.replica.ReplicaService;
-import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.replication.RecoveryStatus;
+import com.nightjar.skyway.replication.RestartRecord;
 import org.jspecify.annotations.Nullable;
 
 /** One member of a generation: its disk, and its process while one runs. */
@@ -14,6 +14,7 @@ final class SimulatedNode {
   private final int index;
   private SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
+  private RestartRecord restartRecord = RestartRecord.NONE;
   private int threadCount;
 
   private boolean hasDamagedDisk;
@@ -107,10 +108,12 @@ final class SimulatedNode {
     }
   }
 
-  void reportRefusedConnection(int peerNode) {
-    if (process != null) {
-      process.postToSequencer(new SequencerMessage.ConnectionRefused(peerNode));
-    }
+  RestartRecord getRestartRecord() {
+    return restartRecord;
+  }
+
+  void setRestartRecord(RestartRecord record) {
+    restartRecord = record;
   }
 
   boolean hasLostData() {

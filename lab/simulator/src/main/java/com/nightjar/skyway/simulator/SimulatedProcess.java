@@ -15,6 +15,7 @@ import com.nightjar.skyway.replica.sequencer.Sequencer;
 import com.nightjar.skyway.replica.sequencer.SequencerEnvironment;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import com.nightjar.skyway.replica.worker.Worker;
+import com.nightjar.skyway.replication.RestartRecord;
 import com.nightjar.skyway.replication.SyncRequest;
 import com.nightjar.skyway.storage.MemoryPlanStore;
 import java.nio.ByteBuffer;
@@ -78,6 +79,7 @@ final class SimulatedProcess implements SequencerEnvironment {
     requestedSequence = disk.getLastSequence();
     recordSync(requestedSequence);
     disk.replayRecords(sequencer);
+    sequencer.setRestartRecord(node.getRestartRecord());
     if (node.hasLostData()) {
       sequencer.markDataLost();
     }
@@ -166,6 +168,11 @@ final class SimulatedProcess implements SequencerEnvironment {
   @Override
   public void truncateLogBefore(long sequence) {
     disk.truncateBefore(sequence, random);
+  }
+
+  @Override
+  public void storeRestartRecord(RestartRecord record) {
+    node.setRestartRecord(record);
   }
 
   @Override

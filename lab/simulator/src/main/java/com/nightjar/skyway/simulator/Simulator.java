@@ -35,6 +35,11 @@ public final class Simulator {
   /** One seed in this many changes the layout among its faults. */
   private static final int LAYOUT_SEED_DIVISOR = 4;
 
+  /**
+   * The seeds use these shares of reboots in turn. Their count is coprime with the other divisors.
+   */
+  private static final List<Integer> REBOOT_PERCENTS = List.of(100, 0, 100, 50, 100, 20, 0);
+
   /** What a passing seed did. Equal configurations give equal results. */
   public record Result(StateSummary summary, long eventCount, Map<String, Long> counters) {}
 
@@ -51,6 +56,8 @@ public final class Simulator {
   /** Raises {@link PromiseViolation}, or a replica's own exception, if the seed fails. */
   public static Result runSimulation(SimulationConfig config) {
     Simulator simulator = new Simulator(config);
+    int rebootPercent = REBOOT_PERCENTS.get(Math.floorMod(config.seed(), REBOOT_PERCENTS.size()));
+    simulator.cluster.setRebootPercent(rebootPercent);
     for (SimulatedNode node : simulator.cluster.getNodes()) {
       node.setThreadCount(1 + simulator.cluster.getRandom().nextInt(config.partitionsPerShard()));
     }
@@ -71,11 +78,16 @@ public final class Simulator {
     if (simulator.cluster.getGenerations().size() > 1) {
       scenarios = new RecoveryScenarios(simulator.cluster, simulator::requireVerdicts);
     }
-    if (simulator.cluster.getRandom().nextBoolean()) {
+    boolean hasRandomScenario = simulator.cluster.getRandom().nextBoolean();
+    if (hasRandomScenario || rebootPercent == 0) {
       faults.waitForEndOfStalls();
       simulator.startCluster();
       simulator.requireVerdicts();
-      scenarios.runRandomScenario();
+      if (hasRandomScenario) {
+        scenarios.runRandomScenario();
+      } else {
+        scenarios.restartMajorityWithinOneBoot();
+      }
     }
     clients.stopClients();
     return simulator.finishSimulation();

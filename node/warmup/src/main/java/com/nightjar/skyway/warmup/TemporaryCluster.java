@@ -92,6 +92,7 @@ final class TemporaryCluster {
             _ -> config.flushIntervalMicros(),
             resourceConfig.maxDecidingThreadCount(),
             false,
+            /* isTemporary= */ true,
             createLinkDelays(),
             NOPLogger.NOP_LOGGER);
     runningNodes.put(

@@ -160,6 +160,7 @@ final class NodeCommand implements Callable<Integer> {
             this::selectFlushIntervalMicros,
             selectDecidingThreadCount(),
             isRecoveryForced,
+            /* isTemporary= */ false,
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));
     LinuxScheduler.markLatencySensitive();

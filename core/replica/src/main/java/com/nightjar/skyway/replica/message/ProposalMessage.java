@@ -30,7 +30,15 @@ public sealed interface ProposalMessage extends WireMessage {
               new MessageCodec.Type<>(
                   PartRejected.class,
                   reader ->
-                      new PartRejected(reader.readLong(), reader.readLong(), reader.readInt()))));
+                      new PartRejected(reader.readLong(), reader.readLong(), reader.readInt())),
+              new MessageCodec.Type<>(
+                  ForwardedFrame.class,
+                  reader ->
+                      new ForwardedFrame(
+                          reader.readInt(),
+                          reader.readInt(),
+                          reader.readBoolean(),
+                          reader.readBytes()))));
 
   /** Asks another region's node of the same shard to stamp a plan. */
   record Forward(Proposal proposal) implements ProposalMessage {
@@ -99,6 +107,17 @@ public sealed interface ProposalMessage extends WireMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
       writer.writeVarint(micros);
+    }
+  }
+
+  /** Carries a replication frame past a broken link. The target of a request replies in kind. */
+  @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
+  record ForwardedFrame(int sourceRegion, int targetRegion, boolean isRequest, byte[] frame)
+      implements ProposalMessage {
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      writer.writeVarint(sourceRegion).writeVarint(targetRegion);
+      writer.writeBoolean(isRequest).writeBytes(frame);
     }
   }
 

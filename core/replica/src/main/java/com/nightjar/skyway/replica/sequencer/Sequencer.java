@@ -23,6 +23,7 @@ import com.nightjar.skyway.replication.ReplicationConfig;
 import com.nightjar.skyway.replication.ReplicationEnvironment;
 import com.nightjar.skyway.replication.Replicator;
 import com.nightjar.skyway.replication.Replicators;
+import com.nightjar.skyway.replication.RestartRecord;
 import com.nightjar.skyway.replication.SyncRequest;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -60,6 +61,7 @@ public final class Sequencer {
   private final PacketPacer pacer;
   private final Stamper stamper;
   private final Forwarder forwarder;
+  private final FrameForwarder frameForwarder;
   private final PartDistributor parts;
   private final ShardClocks shardClocks;
   private final LossBoundFinder lossBounds;
@@ -92,6 +94,7 @@ public final class Sequencer {
     batcher = new MessageBatcher<>(ProposalMessage.CODEC, this::sendBatch);
     stamper = new Stamper(config.nodeIndex(), replicator, registry);
     forwarder = new Forwarder(config, replicator, stamper, batcher, counters);
+    frameForwarder = new FrameForwarder(config, replicator, batcher);
     shardClocks = new ShardClocks(config, replicator, batcher);
     lossBounds = new LossBoundFinder(config, replicator, registry, batcher);
     parts =
@@ -107,6 +110,11 @@ public final class Sequencer {
   /** See {@link Replicator#replayRecord}. */
   public void replayRecord(long sequence, ByteBuffer record) {
     replicator.replayRecord(sequence, record);
+  }
+
+  /** See {@link Replicator#setRestartRecord}. */
+  public void setRestartRecord(RestartRecord record) {
+    replicator.setRestartRecord(record);
   }
 
   /** See {@link Replicator#markDataLost}. */
@@ -167,11 +175,6 @@ public final class Sequencer {
         }
         replicator.setFirstStartBlocked(false);
       }
-      case SequencerMessage.ConnectionRefused(int node) -> {
-        if (config.topology().getShard(node) == config.getShard()) {
-          replicator.handleRefusedConnection(config.topology().getRegion(node));
-        }
-      }
       case SequencerMessage.RelayBatch(int node, byte[] batch) ->
           batcher.addMessage(node, new ProposalMessage.Relay(batch));
       case SequencerMessage.MarkUnused _ -> replicator.markUnused();
@@ -207,6 +210,7 @@ public final class Sequencer {
     long nowMicros = environment.getMonotonicMicros();
     shardClocks.sendDueRequest(nowMicros);
     lossBounds.sendDueRequests(nowMicros);
+    frameForwarder.scheduleRequests(nowMicros);
     flushBatches(nowMicros);
     pacer.adjustInterval();
     long durablePosition = registry.getMinimum(PartitionProgress::durablePosition);
@@ -292,6 +296,7 @@ public final class Sequencer {
                 WorkerLayout.NETWORK_WORKER, new WorkerMessage.RelayedBatch(senderNode, batch));
         case ProposalMessage.PacketInterval(long micros) ->
             pacer.recordRequestedInterval(senderNode, micros);
+        case ProposalMessage.ForwardedFrame frame -> frameForwarder.receiveFrame(senderNode, frame);
         case ProposalMessage.Part part -> parts.receivePart(senderNode, part);
         case ProposalMessage.ClockRequest request ->
             shardClocks.receiveRequest(senderNode, request);
@@ -359,6 +364,7 @@ public final class Sequencer {
 
     @Override
     public void sendFrame(int peer, ByteBuffer frame) {
+      frameForwarder.forwardDueFrame(peer, frame);
       environment.sendMessage(config.getPeerNode(peer), MessageCategory.LIVE, frame);
     }
 
@@ -375,6 +381,11 @@ public final class Sequencer {
     @Override
     public void truncateLogBefore(long sequence) {
       environment.truncateLogBefore(sequence);
+    }
+
+    @Override
+    public void storeRestartRecord(RestartRecord record) {
+      environment.storeRestartRecord(record);
     }
   }
 }

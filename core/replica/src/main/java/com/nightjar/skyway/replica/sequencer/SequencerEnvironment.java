@@ -2,6 +2,7 @@ package com.nightjar.skyway.replica.sequencer;
 
 import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replication.ReplicationEnvironment;
+import com.nightjar.skyway.replication.RestartRecord;
 import java.nio.ByteBuffer;
 
 /** What the sequencer needs besides clocks, network and queues. */
@@ -11,4 +12,7 @@ public interface SequencerEnvironment extends NodeEnvironment {
 
   /** See {@link ReplicationEnvironment#truncateLogBefore}. */
   void truncateLogBefore(long sequence);
+
+  /** See {@link ReplicationEnvironment#storeRestartRecord}. */
+  void storeRestartRecord(RestartRecord record);
 }

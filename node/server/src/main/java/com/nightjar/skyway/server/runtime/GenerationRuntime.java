@@ -74,7 +74,9 @@ final class GenerationRuntime {
     TransportConfig transportConfig = configs.createTransportConfig(layout, config);
     transportId = transportConfig.transportId();
     transport = new PeerTransport(transportConfig, listener);
-    replica = LoadedReplica.load(config, dataDirectory, transport, failure);
+    replica =
+        LoadedReplica.load(
+            config, dataDirectory, configs.openRestartFile(layout), transport, failure);
     replica.sequencer().publishRecoveredPosition();
     transport.setLatePeerPredicate(this::isPeerLate);
     ClusterOrigin origin = configs.getOrigin(layout);

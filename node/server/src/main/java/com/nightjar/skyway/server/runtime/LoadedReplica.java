@@ -42,11 +42,15 @@ record LoadedReplica(
 
   /** Loads the state. Corrupt data is moved aside, and the node then recovers from its peers. */
   static LoadedReplica load(
-      ReplicaConfig config, DataDirectory directory, PeerTransport transport, FailureLatch failure)
+      ReplicaConfig config,
+      DataDirectory directory,
+      RestartRecordFile restartFile,
+      PeerTransport transport,
+      FailureLatch failure)
       throws IOException {
     directory.moveSupersededDataAside();
     try {
-      return readCheckedState(config, directory, transport, failure);
+      return readCheckedState(config, directory, restartFile, transport, failure);
     } catch (CorruptDataException corruption) {
       if (config.getRegionCount() == 1 && !config.recovery().isForced()) {
         throw new IOException(
@@ -61,13 +65,14 @@ record LoadedReplica(
           .addKeyValue("reason", corruption.getMessage())
           .addKeyValue("moved_to", movedData)
           .log("the data is corrupt; starting as with an empty disk");
-      return readState(config, directory, transport, failure);
+      return readState(config, directory, restartFile, transport, failure);
     }
   }
 
   /** Makes the log and the stores durable, once no thread uses them. */
   void closeFiles() throws IOException {
     try (Resources files = new Resources()) {
+      files.addResource(environment.getRestartFile());
       storesByPartition.values().forEach(files::addResource);
       files.addResource(environment.getLog());
     }
@@ -75,10 +80,14 @@ record LoadedReplica(
 
   /** Reports a failure as corruption if a file is unreadable. */
   private static LoadedReplica readCheckedState(
-      ReplicaConfig config, DataDirectory directory, PeerTransport transport, FailureLatch failure)
+      ReplicaConfig config,
+      DataDirectory directory,
+      RestartRecordFile restartFile,
+      PeerTransport transport,
+      FailureLatch failure)
       throws IOException {
     try {
-      return readState(config, directory, transport, failure);
+      return readState(config, directory, restartFile, transport, failure);
     } catch (IOException | UncheckedIOException error) {
       try {
         directory.requireReadableState();
@@ -90,7 +99,11 @@ record LoadedReplica(
   }
 
   private static LoadedReplica readState(
-      ReplicaConfig config, DataDirectory directory, PeerTransport transport, FailureLatch failure)
+      ReplicaConfig config,
+      DataDirectory directory,
+      RestartRecordFile restartFile,
+      PeerTransport transport,
+      FailureLatch failure)
       throws IOException {
     int[] partitions = config.shardMap().listShardPartitions(config.getShard());
     long requiredPosition = OutdatedStores.setStoresAside(directory, partitions);
@@ -110,7 +123,7 @@ record LoadedReplica(
                         "cannot write " + directory.getStoreDirectory(partition), error)));
       }
       int workerCount = new WorkerLayout(config).getWorkerCount();
-      SystemEnvironment environment = new SystemEnvironment(transport, workerCount);
+      SystemEnvironment environment = new SystemEnvironment(transport, restartFile, workerCount);
       StatusRegistry registry =
           new StatusRegistry(
               config, environment::getMonotonicMicros, environment.getWallClockMicros());
@@ -127,6 +140,7 @@ record LoadedReplica(
               .toList();
       Sequencer sequencer = new Sequencer(config, environment, registry);
       sequencer.requireStoredPosition(requiredPosition);
+      sequencer.setRestartRecord(restartFile.readRecord());
       AtomicBoolean isLogEmpty = new AtomicBoolean(true);
       LogObserver observer =
           new LogObserver(directory, new AtomicBoolean(), failure, new SyncProgress());

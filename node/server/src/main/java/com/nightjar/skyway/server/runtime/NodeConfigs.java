@@ -62,6 +62,12 @@ final class NodeConfigs {
     return ClusterDirectory.createIdentity(layout, getNode(layout));
   }
 
+  RestartRecordFile openRestartFile(Layout layout) throws IOException {
+    return settings.isTemporary()
+        ? RestartRecordFile.createDisabled()
+        : RestartRecordFile.openFile(cluster.getClusterId(), settings.nodeName(), layout.id());
+  }
+
   ReplicaConfig createReplicaConfig(Layout layout, boolean isRecoveryForced) {
     return new ReplicaConfig(
         layout.topology(),

@@ -11,6 +11,7 @@ import org.slf4j.Logger;
  *
  * @param listenAddress the local address of all ports, or null for the node's host in the topology
  * @param maxDecidingThreadCount the most threads that run partitions
+ * @param isTemporary the node's cluster ends with this process, so it needs no restart record
  * @param linkDelays artificial delays between regions, or null
  * @param logger receives the node's start, stop and changes of condition
  */
@@ -22,5 +23,6 @@ public record NodeSettings(
     IntToLongFunction flushMicrosByShardCount,
     int maxDecidingThreadCount,
     boolean isRecoveryForced,
+    boolean isTemporary,
     @Nullable RoundTripMatrix linkDelays,
     Logger logger) {}

@@ -6,6 +6,7 @@ import com.nightjar.skyway.replica.message.RemotePredecessor;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.sequencer.SequencerEnvironment;
+import com.nightjar.skyway.replication.RestartRecord;
 import com.nightjar.skyway.server.transport.PeerTransport;
 import com.nightjar.skyway.storage.WriteAheadLog;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ final class SystemEnvironment implements SequencerEnvironment {
   private static final int MAX_QUEUED_MESSAGE_COUNT = 20_000;
 
   private final PeerTransport transport;
+  private final RestartRecordFile restartFile;
   private final Queue<SequencerMessage> sequencerQueue = new MpscUnboundedArrayQueue<>(1024);
   private final List<Queue<WorkerMessage>> workerQueues;
   private final long startNanos = System.nanoTime();
@@ -37,14 +39,13 @@ final class SystemEnvironment implements SequencerEnvironment {
   private volatile RemotePredecessor remotePredecessor = RemotePredecessor.NONE;
   private volatile Runnable sequencerWakeup = () -> {};
 
-  SystemEnvironment(PeerTransport transport, int workerCount) {
+  SystemEnvironment(PeerTransport transport, RestartRecordFile restartFile, int workerCount) {
     workerQueues =
         Stream.<Queue<WorkerMessage>>generate(() -> new MpscUnboundedArrayQueue<>(1024))
             .limit(workerCount)
             .toList();
     this.transport = transport;
-    transport.setRefusalListener(
-        node -> postToSequencer(new SequencerMessage.ConnectionRefused(node)));
+    this.restartFile = restartFile;
   }
 
   /** Sets the log, which opens only after it was replayed into the sequencer. */
@@ -83,6 +84,10 @@ final class SystemEnvironment implements SequencerEnvironment {
     return workerQueues.get(worker);
   }
 
+  RestartRecordFile getRestartFile() {
+    return restartFile;
+  }
+
   WriteAheadLog getLog() {
     return Objects.requireNonNull(log, "the log is still being replayed");
   }
@@ -116,6 +121,11 @@ final class SystemEnvironment implements SequencerEnvironment {
   @Override
   public void truncateLogBefore(long sequence) {
     getLog().truncateBefore(sequence);
+  }
+
+  @Override
+  public void storeRestartRecord(RestartRecord record) {
+    restartFile.writeRecord(record);
   }
 
   @Override

@@ -178,6 +178,7 @@ class EveryCommandTest {
     for (NodeProcess process : processes) {
       process.waitForExit();
     }
+    TestCluster.eraseRestartRecords(cluster.cluster);
     resumeMajority(cluster.nodes, "cluster attest");
     runOnCluster(0, "status --reference=airborne", "admitted");
   }

@@ -67,6 +67,7 @@ final class RecoveryCommandsTest {
     assertThat(submitFlight(1, 0)).isEqualTo(PlanStatus.ADMITTED);
     nodes.getProcess("r1-0").requestStop();
     nodes.getProcess("r1-0").waitForExit();
+    TestCluster.eraseRestartRecords(cluster);
     nodes.startNode("r1-0");
     waitUntil(1, RecoveryAnswer::voting);
     assertThat(submitFlight(1, 0)).isEqualTo(PlanStatus.EXCLUDED);
@@ -74,6 +75,7 @@ final class RecoveryCommandsTest {
 
     nodes.getProcess("r0-0").killProcess();
     nodes.getProcess("r1-0").killProcess();
+    TestCluster.eraseRestartRecords(cluster);
     startNodes("skyway cluster attest", 0, 1);
     assertThat(runClusterCommand(1, "bootstrap")).contains("has run before");
     assertThat(runClusterCommand(0, "attest", "--dry-run")).contains("are stopped: r2-0");
@@ -88,6 +90,38 @@ final class RecoveryCommandsTest {
     assertThat(runClusterCommand(1, "confirm-time", "2020-01-01T00:00:00Z"))
         .contains("differ from the stated time");
     assertThat(runClusterCommand(0, "confirm-time", Instant.now())).contains("no lag on 2 nodes");
+  }
+
+  @Test
+  void resumesKilledMajorityUnlessDiskIsOld() throws Exception {
+    nodes.startAllNodes();
+    nodes.waitUntilHealthy();
+    killNodes("r2-0");
+    assertThat(submitFlight(0, 0)).isEqualTo(PlanStatus.ADMITTED);
+    killNodes("r0-0", "r1-0");
+    Path data = nodes.getDataDirectory("r1-0");
+    Path copy = directory.resolve("copy");
+    assertThat(new ProcessBuilder("cp", "-a", data.toString(), copy.toString()).start().waitFor())
+        .isZero();
+
+    nodes.startNode("r1-0");
+    nodes.startNode("r2-0");
+    waitUntil(1, RecoveryAnswer::voting);
+    waitUntil(2, RecoveryAnswer::voting);
+    assertThat(submitFlight(2, 0)).isEqualTo(PlanStatus.EXCLUDED);
+    assertThat(submitFlight(2, 1)).isEqualTo(PlanStatus.ADMITTED);
+
+    killNodes("r1-0", "r2-0");
+    Files.move(data, directory.resolve("lost"));
+    Files.move(copy, data);
+    startNodes("skyway cluster attest", 0, 1);
+  }
+
+  private void killNodes(String... names) throws InterruptedException {
+    for (String name : names) {
+      nodes.getProcess(name).killProcess();
+      nodes.getProcess(name).waitForExit();
+    }
   }
 
   @Test

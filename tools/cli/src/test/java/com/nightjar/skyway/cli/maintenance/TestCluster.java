@@ -25,6 +25,8 @@ import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
@@ -102,6 +104,18 @@ final class TestCluster implements AutoCloseable {
     String text = result.output() + result.errors();
     assertThat(result.exitCode()).as(text).isEqualTo(expectedExitCode);
     return text;
+  }
+
+  /** Makes the next start of each node one after a reboot. */
+  static void eraseRestartRecords(ClusterDirectory cluster) throws IOException {
+    Path directory =
+        Path.of("/dev/shm/skyway-" + Files.getAttribute(Path.of("/proc/self"), "unix:uid"));
+    try (DirectoryStream<Path> records =
+        Files.newDirectoryStream(directory, cluster.getClusterId() + "-*")) {
+      for (Path record : records) {
+        Files.delete(record);
+      }
+    }
   }
 
   static void waitForRecoveryState(

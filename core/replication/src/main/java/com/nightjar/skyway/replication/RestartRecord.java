@@ -1,0 +1,12 @@
+package com.nightjar.skyway.replication;
+
+/**
+ * What a process leaves to the next one in memory that a reboot erases. See {@link Resumption}.
+ *
+ * @param incarnation the incarnation that the next process may continue, or 0
+ * @param syncedIncarnation the incarnation of the process that wrote record {@code syncedSequence}
+ * @param syncedSequence the last log record that any report of the member has covered
+ */
+public record RestartRecord(long incarnation, long syncedIncarnation, long syncedSequence) {
+  public static final RestartRecord NONE = new RestartRecord(0, 0, 0);
+}

@@ -1,0 +1,71 @@
+package com.nightjar.skyway.replication;
+
+/**
+ * Lets a voter that restarts within one boot continue like one that was paused. Its {@link
+ * RestartRecord} proves that its log lacks nothing that it has reported. It takes the very next
+ * incarnation, so whatever has superseded the previous process supersedes this one too.
+ */
+final class Resumption {
+  private final ReplicationEnvironment environment;
+  private final MemberState member;
+  private final MemberClock clock;
+  private RestartRecord storedRecord = RestartRecord.NONE;
+  private long startedAtMicros;
+
+  Resumption(ReplicationEnvironment environment, MemberState member, MemberClock clock) {
+    this.environment = environment;
+    this.member = member;
+    this.clock = clock;
+  }
+
+  void setStoredRecord(RestartRecord record) {
+    storedRecord = record;
+  }
+
+  /** Takes the next incarnation if the replayed log is current, and returns whether it did. */
+  boolean resumeIncarnation() {
+    long loggedIncarnation = member.incarnations[member.memberIndex];
+    // Copies of a log reuse its sequence numbers, but no two processes share an incarnation.
+    boolean isLogCurrent =
+        member.isWitness
+            && storedRecord.syncedIncarnation() <= loggedIncarnation
+            && loggedIncarnation <= storedRecord.incarnation()
+            && storedRecord.syncedSequence() <= member.durableSequence;
+    startedAtMicros = clock.getNowMicros();
+    return isLogCurrent
+        && storedRecord.incarnation() != 0
+        && !member.isForced
+        && member.resumeIncarnation(storedRecord.incarnation());
+  }
+
+  /**
+   * Returns whether {@code frame} echoes another process with this incarnation, as after the
+   * machine was reverted to a snapshot of its memory.
+   */
+  boolean isIncarnationReused(Frame frame) {
+    long echoedMicros = frame.clocks().echoedMicros();
+    return member.isResumed
+        && frame.incarnations()[member.memberIndex] == member.ownIncarnation
+        && echoedMicros > 0
+        && (echoedMicros < startedAtMicros || echoedMicros > clock.getNowMicros());
+  }
+
+  /** Must run before any frame reports a new incarnation or a newly synced record. */
+  void updateRecord() {
+    RestartRecord record = createRecord();
+    if (!record.equals(storedRecord)) {
+      environment.storeRestartRecord(record);
+      storedRecord = record;
+    }
+  }
+
+  private RestartRecord createRecord() {
+    if (member.isSuperseded || !(member.isVoting || member.isResumed)) {
+      return RestartRecord.NONE;
+    }
+    return member.durableIncarnations[member.memberIndex] == member.ownIncarnation
+        ? new RestartRecord(member.ownIncarnation, member.ownIncarnation, member.durableSequence)
+        : new RestartRecord(
+            member.ownIncarnation, storedRecord.syncedIncarnation(), storedRecord.syncedSequence());
+  }
+}

@@ -1,0 +1,151 @@
+package com.nightjar.skyway.replication;
+
+import static com.nightjar.skyway.replication.RecoverySteps.attestMembers;
+import static com.nightjar.skyway.replication.RecoverySteps.commitEntry;
+import static com.nightjar.skyway.replication.RecoverySteps.copyDisk;
+import static com.nightjar.skyway.replication.RecoverySteps.crashAndSuspend;
+import static com.nightjar.skyway.replication.RecoverySteps.requireWaiting;
+import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Partitions, and restarts within one boot. All times are simulated. */
+class ResumptionTest {
+  private final SimulatedGroup group = startGroup(3);
+  private final SimulatedMember first = group.getMember(0);
+  private final SimulatedMember second = group.getMember(1);
+  private final SimulatedMember third = group.getMember(2);
+
+  @Test
+  void completesMajorityAfterLongPartition() {
+    group.network.isolateMember(0, true, true);
+    group.runFor(60 * SECOND_MICROS);
+    second.crashProcess();
+    group.network.healLinks();
+    group.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 12})
+  void resumesMajorityOfWhichMostMissedLastEntries(int memberCount) {
+    SimulatedGroup sized = startGroup(memberCount);
+    sized.members.subList(0, (memberCount - 1) / 2).forEach(SimulatedMember::crashProcess);
+    commitEntry(sized, sized.members.getLast());
+    sized.members.forEach(SimulatedMember::crashProcess);
+    sized.members.subList(0, memberCount / 2 + 1).forEach(SimulatedMember::startProcess);
+    sized.verifyConvergence();
+  }
+
+  @Test
+  void resumesAfterCrashesAtEachStepOfResumption() {
+    third.crashProcess();
+    for (long delayMicros = 100; delayMicros < 4 * SECOND_MICROS; delayMicros += delayMicros / 4) {
+      first.restartProcess();
+      group.runFor(delayMicros);
+    }
+    group.verifyConvergence();
+  }
+
+  @Test
+  void resumesAllMembersWithOneBrokenLink() {
+    group.network.isBlocked[0][2] = true;
+    group.network.isBlocked[2][0] = true;
+    group.members.forEach(SimulatedMember::restartProcess);
+    commitEntry(group, second);
+  }
+
+  @Test
+  void raisesReportedIncarnationAtEachKindOfStart() {
+    for (boolean hasRebooted : List.of(false, true, false, false, true)) {
+      long previous = first.replicator.getStatus().incarnation();
+      first.hasRebooted = () -> hasRebooted;
+      first.restartProcess();
+      group.waitUntilAllCanAppend();
+      assertThat(first.replicator.getStatus().incarnation()).isEqualTo(previous + 1);
+    }
+  }
+
+  @Test
+  void waitsAfterRebootUntilAttested() {
+    third.crashProcess();
+    first.hasRebooted = () -> true;
+    List<SimulatedMember> restarted = List.of(first, second);
+    restarted.forEach(SimulatedMember::restartProcess);
+    requireWaiting(group, restarted, "skyway cluster attest");
+    attestMembers(restarted, OperatorStatement.CurrentDisk::new);
+    group.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsWithOldOrEmptyDiskHoweverOftenItRestarts(boolean isEmpty) {
+    SimulatedDisk disk = isEmpty ? new SimulatedDisk() : copyDisk(first);
+    commitEntryThatOnlyFirstCanReport();
+    for (int count = 0; count < 3; count++) {
+      first.restartProcess(disk);
+      requireWaiting(group, List.of(first), "missing: m1");
+    }
+    group.startAllMembers();
+    group.verifyConvergence();
+  }
+
+  @Test
+  void waitsWithLongerLogOfEarlierProcess() {
+    SimulatedDisk oldDisk = copyDisk(first);
+    group.runFor(20 * SECOND_MICROS);
+    SimulatedDisk longerDisk = first.disk;
+    first.restartProcess(oldDisk);
+    group.waitUntilAllCanAppend();
+    commitEntryThatOnlyFirstCanReport();
+    assertThat(longerDisk.getLastSequence()).isGreaterThan(first.disk.getLastSequence());
+    first.restartProcess(longerDisk);
+    requireWaiting(group, List.of(first), "missing: m1");
+  }
+
+  /** The next process ran on another machine, or this one was reverted with its memory. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsWithOldDiskAndItsOwnRecord(boolean hasMovedToOtherMachine) {
+    first.crashProcess();
+    SimulatedDisk oldDisk = copyDisk(first);
+    RestartRecord oldRecord = first.restartRecord;
+    first.restartRecord = hasMovedToOtherMachine ? RestartRecord.NONE : oldRecord;
+    first.startProcess();
+    group.verifyConvergence();
+    commitEntryThatOnlyFirstCanReport();
+    first.restartRecord = oldRecord;
+    first.restartProcess(oldDisk);
+    requireWaiting(group, List.of(first), "missing: m1");
+    group.startAllMembers();
+    group.verifyConvergence();
+  }
+
+  /** The holder of its proxy could otherwise let an empty disk recover without its later votes. */
+  @Test
+  void waitsIfSuspended() {
+    crashAndSuspend(group, List.of(first));
+    second.crashProcess();
+    first.startProcess();
+    requireWaiting(group, List.of(first), "skyway cluster attest");
+  }
+
+  /** Leaves only the third member running, which lacks a committed entry. */
+  private void commitEntryThatOnlyFirstCanReport() {
+    group.network.isolateMember(2, true, true);
+    commitEntry(group, first);
+    first.crashProcess();
+    second.crashProcess();
+    group.runFor(SECOND_MICROS);
+    group.network.healLinks();
+  }
+
+  private static SimulatedGroup startGroup(int memberCount) {
+    SimulatedGroup started = SimulatedGroup.startGroup(memberCount);
+    started.members.forEach(member -> member.hasRebooted = () -> false);
+    return started;
+  }
+}

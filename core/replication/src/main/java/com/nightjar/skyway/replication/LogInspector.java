@@ -51,6 +51,10 @@ public final class LogInspector {
         yield 0;
       }
       case RecordFormat.FORCED_RECOVERY -> ForcedRecovery.readFrom(input).lossBound();
+      case RecordFormat.RESUMPTION_COUNT -> {
+        input.getLong();
+        yield 0;
+      }
       case RecordFormat.PROMISE -> {
         fields.readStream(input);
         hasPromise |= fields.readBallot(input) != 0;

@@ -110,7 +110,7 @@ final class ChangeLog {
     }
     configuration = new Configuration(List.copyOf(versionByNumber.headMap(nextNumber).values()));
     if (versions.stream().anyMatch(version -> version.edit() instanceof RuleEdit)) {
-      rules = new AirspaceRules(airspace, versionByNumber.values());
+      rules = rules.withVersions(versionByNumber.values());
       tileTable.setCapacities(rules.createConfig(AirspaceRules.LATEST, AirspaceRules.LATEST));
       updateBounds();
     }

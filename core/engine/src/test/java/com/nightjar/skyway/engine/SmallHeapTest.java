@@ -6,19 +6,25 @@ import static com.nightjar.skyway.engine.ScriptedShard.createConstraints;
 import static com.nightjar.skyway.engine.ScriptedShard.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Rule;
+import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.RuleVersion;
+import com.nightjar.skyway.model.Status;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +35,15 @@ class SmallHeapTest {
   @ParameterizedTest
   @ValueSource(strings = {"bands", "exit"})
   void decidesFlightUnderFreezesThatFillIndex(String scenario) throws Exception {
+    runScenario(scenario);
+  }
+
+  @Test
+  void admitsManyLargeCapacityChanges() throws Exception {
+    runScenario("changes");
+  }
+
+  private void runScenario(String scenario) throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
@@ -46,8 +61,24 @@ class SmallHeapTest {
     assertThat(process.waitFor()).as(output).isZero();
   }
 
+  private static void submitChanges(ScriptedShard shard) {
+    CellSet cells =
+        CellSet.of(Cells.H3.gridDisk(CELL, 126).stream().mapToLong(Long::longValue).toArray());
+    for (int version = 0; version < 100; version++) {
+      var capacities = List.of(new AirspaceConfig.Capacity(cells, 5 + version));
+      RuleEdit edit = new RuleEdit(null, capacities, CellSet.of(), List.of(), List.of(), null);
+      Attempt change =
+          shard.submitPlan(version, new ConfigurationChange(version, edit).toPlan("faa", "hub"));
+      assertThat(shard.findStatus(change)).isEqualTo(Status.ADMITTED);
+    }
+  }
+
   public static void main(String[] arguments) {
     ScriptedShard shard = ScriptedShard.createWithLayerCount(64);
+    if (arguments[0].equals("changes")) {
+      submitChanges(shard);
+      return;
+    }
     CellSet cells = CellSet.of(ScriptedShard.createScatteredCells(600, 1));
     Attempt target = shard.submitPlan(0, createFlight("target", 1, CELL));
     IntStream.rangeClosed(1, 1200)

@@ -3,11 +3,13 @@ package com.nightjar.skyway.model;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -22,22 +24,57 @@ public final class AirspaceRules {
   /** The {@code endPosition} that counts every change, and the slot by which all have started. */
   public static final long LATEST = Long.MAX_VALUE;
 
+  /** The changes of a cell, from the highest down. Cells with the same changes share one list. */
+  private static final class CellHistory {
+    final RuleChange change;
+    final long capacity;
+    final @Nullable CellHistory previous;
+
+    CellHistory(RuleChange change, long capacity, @Nullable CellHistory previous) {
+      this.change = change;
+      this.capacity = capacity;
+      this.previous = previous;
+    }
+  }
+
   private final Airspace airspace;
   private final List<RuleChange> changes = new ArrayList<>();
   private final List<RuleChange> defaultChanges = new ArrayList<>();
-  private final Long2ObjectHashMap<List<RuleChange>> changesByCell = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<CellHistory> historyByCell;
   private final Map<String, List<RuleChange>> changesByCorridor = new TreeMap<>();
   private final long[] startSlots;
 
   /** Applies the rule changes among {@code versions}, which rise, to version 0's airspace. */
   public AirspaceRules(Airspace airspace, Collection<Configuration.Version> versions) {
+    this(airspace, null, versions);
+  }
+
+  private AirspaceRules(
+      Airspace airspace, @Nullable AirspaceRules base, Collection<Configuration.Version> versions) {
     this.airspace = airspace;
+    historyByCell =
+        base == null ? new Long2ObjectHashMap<>() : new Long2ObjectHashMap<>(base.historyByCell);
+    if (base != null) {
+      base.changes.forEach(this::indexChange);
+    }
     for (Configuration.Version version : versions) {
       if (version.edit() instanceof RuleEdit edit) {
-        indexChange(new RuleChange(edit, version.position(), airspace));
+        RuleChange change = new RuleChange(edit, version.position(), airspace);
+        indexChange(change);
+        change.visitCapacities((cells, capacity) -> indexCells(change, cells, capacity));
       }
     }
     startSlots = changes.stream().mapToLong(RuleChange::getStartSlot).sorted().distinct().toArray();
+  }
+
+  /** Returns the rules of {@code versions}, which rise and include those of these rules. */
+  public AirspaceRules withVersions(Collection<Configuration.Version> versions) {
+    List<Configuration.Version> ruleVersions =
+        versions.stream().filter(version -> version.edit() instanceof RuleEdit).toList();
+    return changes.isEmpty() || ruleVersions.get(changes.size() - 1).position() == getLastPosition()
+        ? new AirspaceRules(
+            airspace, this, ruleVersions.subList(changes.size(), ruleVersions.size()))
+        : new AirspaceRules(airspace, ruleVersions);
   }
 
   /** Returns the airspace of version 0. */
@@ -153,14 +190,13 @@ public final class AirspaceRules {
       return initial;
     }
     Map<Long, LongArrayList> cellsByCapacity = new TreeMap<>();
-    Stream.concat(
-            initial.capacities().stream().map(AirspaceConfig.Capacity::cells),
-            changes.stream().map(RuleChange::getCells))
-        .flatMapToLong(CellSet::stream)
-        .forEach(cell ->
+    LongConsumer addCell =
+        cell ->
             cellsByCapacity
                 .computeIfAbsent(getOwnCapacity(cell, slot, endPosition), _ -> new LongArrayList())
-                .addLong(cell));
+                .addLong(cell);
+    initial.capacities().forEach(entry -> entry.cells().stream().forEach(addCell));
+    historyByCell.forEachLong((cell, _) -> addCell.accept(cell));
     cellsByCapacity.remove(RuleChange.NO_CAPACITY);
     return initial.withCapacities(
         getDefaultCapacity(slot, endPosition), createCapacities(cellsByCapacity));
@@ -174,8 +210,11 @@ public final class AirspaceRules {
   }
 
   long getOwnCapacity(long cell, long slot, long endPosition) {
-    RuleChange change = findChange(changesByCell.get(cell), slot, endPosition);
-    return change == null ? airspace.getOwnCapacity(cell) : change.getOwnCapacity(cell);
+    CellHistory history = historyByCell.get(cell);
+    while (history != null && !history.change.appliesTo(slot, endPosition)) {
+      history = history.previous;
+    }
+    return history == null ? airspace.getOwnCapacity(cell) : history.capacity;
   }
 
   long getDefaultCapacity(long slot, long endPosition) {
@@ -199,15 +238,23 @@ public final class AirspaceRules {
     return null;
   }
 
+  private void indexCells(RuleChange change, CellSet cells, long capacity) {
+    Map<@Nullable CellHistory, CellHistory> historyByPrevious = new HashMap<>();
+    cells.stream()
+        .forEach(cell ->
+            historyByCell.put(
+                cell,
+                historyByPrevious.computeIfAbsent(
+                    historyByCell.get(cell),
+                    previous -> new CellHistory(change, capacity, previous))));
+  }
+
   private void indexChange(RuleChange change) {
     RuleEdit edit = change.getEdit();
     changes.add(change);
     if (edit.defaultCapacity() != null) {
       defaultChanges.add(change);
     }
-    change.getCells().stream()
-        .forEach(cell ->
-            changesByCell.computeIfAbsent(cell, (long _) -> new ArrayList<>(1)).add(change));
     Stream.concat(edit.retiredCorridors().stream(), edit.reinstatedCorridors().stream())
         .forEach(
             name -> changesByCorridor.computeIfAbsent(name, _ -> new ArrayList<>()).add(change));

@@ -53,6 +53,8 @@ public final class Configuration {
   /** Computed at its first use. Threads that race compute equal values. */
   private volatile @Nullable Archive archive;
 
+  private volatile @Nullable AirspaceRules rules;
+
   /** Creates the configuration after {@code versions}, whose numbers count up from 1. */
   public Configuration(List<Version> versions) {
     this.versions = List.copyOf(versions);
@@ -92,6 +94,16 @@ public final class Configuration {
     if (result == null) {
       result = Archive.of(versions);
       archive = result;
+    }
+    return result;
+  }
+
+  /** Returns the rules of these versions, which are computed once for one {@code airspace}. */
+  public AirspaceRules getRules(Airspace airspace) {
+    AirspaceRules result = rules;
+    if (result == null || !result.getAirspace().equals(airspace)) {
+      result = new AirspaceRules(airspace, versions);
+      rules = result;
     }
     return result;
   }

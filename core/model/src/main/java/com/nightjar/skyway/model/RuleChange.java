@@ -2,6 +2,7 @@ package com.nightjar.skyway.model;
 
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,14 @@ public final class RuleChange {
 
   private static final long UNCHANGED = -2;
 
+  private record CellIndex(Long2LongHashMap capacityByCell, CellSet cells) {}
+
   private final RuleEdit edit;
   private final long position;
   private final long startSlot;
-  private final Long2LongHashMap capacityByCell = new Long2LongHashMap(UNCHANGED);
-  private final CellSet cells;
+
+  /** Computed at its first use, since {@link AirspaceRules} keeps every change and needs none. */
+  private volatile @Nullable CellIndex cellIndex;
 
   public RuleChange(RuleEdit edit, long position, Airspace airspace) {
     this.edit = edit;
@@ -26,11 +30,6 @@ public final class RuleChange {
         Math.max(
             airspace.getEndSlot(start.getEpochSecond() + Integer.signum(start.getNano())),
             airspace.getStartSlot(TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position))));
-    edit.defaultCells().stream().forEach(cell -> capacityByCell.put(cell, NO_CAPACITY));
-    for (AirspaceConfig.Capacity entry : edit.capacities()) {
-      entry.cells().stream().forEach(cell -> capacityByCell.put(cell, entry.capacity()));
-    }
-    cells = CellSet.of(capacityByCell.keySet().stream().mapToLong(Long::longValue).toArray());
   }
 
   /** Returns the rule change of a plan with {@code options}, or null if it has none. */
@@ -56,7 +55,7 @@ public final class RuleChange {
 
   /** Returns the cells that the change names. */
   public CellSet getCells() {
-    return cells;
+    return getCellIndex().cells();
   }
 
   /**
@@ -97,6 +96,27 @@ public final class RuleChange {
 
   /** Returns a negative value unless the change gives the cell a capacity of its own. */
   long getOwnCapacity(long cell) {
-    return capacityByCell.get(cell);
+    return getCellIndex().capacityByCell().get(cell);
+  }
+
+  /** Visits the cells that the change names, with their own capacity or {@link #NO_CAPACITY}. */
+  void visitCapacities(ObjLongConsumer<CellSet> visitor) {
+    visitor.accept(edit.defaultCells(), NO_CAPACITY);
+    edit.capacities().forEach(entry -> visitor.accept(entry.cells(), entry.capacity()));
+  }
+
+  private CellIndex getCellIndex() {
+    CellIndex index = cellIndex;
+    if (index == null) {
+      Long2LongHashMap capacityByCell = new Long2LongHashMap(UNCHANGED);
+      visitCapacities(
+          (cells, capacity) -> cells.stream().forEach(cell -> capacityByCell.put(cell, capacity)));
+      index =
+          new CellIndex(
+              capacityByCell,
+              CellSet.of(capacityByCell.keySet().stream().mapToLong(Long::longValue).toArray()));
+      cellIndex = index;
+    }
+    return index;
   }
 }

@@ -214,7 +214,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
       throw new RequestException(
           ErrorCode.UNAVAILABLE, "the node does not know the capacities at the read's position");
     }
-    return new AirspaceRules(airspace, registry.getConfiguration().listVersions());
+    return registry.getConfiguration().getRules(airspace);
   }
 
   private static boolean touchesCells(Plan plan, PlanFilter.InArea area, Airspace airspace) {

@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.ViolationsAnswer;
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
@@ -164,6 +165,13 @@ public final class ConfigurationService {
 
   private void authorizeChange(Caller caller, ConfigurationChange change) {
     ConfigurationEdit edit = change.edit();
+    if (edit instanceof RuleEdit ruleEdit) {
+      ChangeBudget.requireMemory(
+          replica.getConfiguration(),
+          change.baseVersion(),
+          ruleEdit,
+          Runtime.getRuntime().maxMemory());
+    }
     if (edit instanceof LayoutEdit layoutEdit) {
       layouts.checkEdit(change.baseVersion(), layoutEdit);
     }
@@ -200,12 +208,15 @@ public final class ConfigurationService {
   AirspaceRules getRules() {
     Configuration configuration = replica.getConfiguration();
     IndexedRules indexed = indexedRules;
+    Airspace airspace = layouts.getAirspace();
     if (indexed.version() < configuration.getVersion()
-        || !indexed.rules().getAirspace().equals(layouts.getAirspace())) {
+        || !indexed.rules().getAirspace().equals(airspace)) {
       indexed =
           new IndexedRules(
               configuration.getVersion(),
-              new AirspaceRules(layouts.getAirspace(), configuration.listVersions()));
+              indexed.rules().getAirspace().equals(airspace)
+                  ? indexed.rules().withVersions(configuration.listVersions())
+                  : new AirspaceRules(airspace, configuration.listVersions()));
       indexedRules = indexed;
     }
     return indexed.rules();

@@ -14,7 +14,7 @@ def reproduce():
         omitted = () if IS_CONTROL else ("flight_start", "flight_parts")
         ids = [cluster.submit_plan({key: value for key, value in part.items() if key not in omitted}) for part in parts]
         require(cluster.run_command("acme", "amend", ids[0], "--release-after=now").exit_code == 0, "amend failed")
-        released_count = sum("current" in cluster.read_plan(part_id) for part_id in ids)
+        released_count = sum("replaced_by" in cluster.read_plan(part_id) for part_id in ids)
         return f"{len(ids)} parts are released", f"{released_count} are released", released_count != len(ids)
 
 

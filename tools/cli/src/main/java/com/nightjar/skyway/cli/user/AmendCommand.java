@@ -267,17 +267,18 @@ public final class AmendCommand implements Callable<Integer> {
   private boolean isRequestedChange(
       SkywayClient client, PlanAnswer flight, Plan saved, Instant time) {
     Plan plan = Objects.requireNonNull(flight.plan());
+    if (change.shiftSeconds != null
+        && (!saved.replaces().equals(List.of(flight.id()))
+            || saved.reservations().isEmpty()
+            || !saved.operator().equals(plan.operator())
+            || !saved
+                .reference()
+                .equals(Objects.requireNonNullElse(newReference, plan.reference())))) {
+      return false;
+    }
     if (change.shiftSeconds instanceof Integer shiftSeconds
-        && shiftSeconds != 0
+        && (shiftSeconds != 0 || Amendments.isPlaceholder(saved))
         && saved.options().annotations().totalShiftNanos() instanceof Long totalNanos) {
-      if (!saved.replaces().equals(List.of(flight.id()))
-          || saved.reservations().isEmpty()
-          || !saved.operator().equals(plan.operator())
-          || !saved
-              .reference()
-              .equals(Objects.requireNonNullElse(newReference, plan.reference()))) {
-        return false;
-      }
       return totalNanos - Duration.ofSeconds(shiftSeconds).toNanos()
           == prepareChange(client, flight.id(), plan, time, time)
               .readFlightShiftNanos(flight.replacedBy());
@@ -294,7 +295,9 @@ public final class AmendCommand implements Callable<Integer> {
     FreezeExit exit = plan.options().exit();
     return PlanCodec.encodePlan(
             plan.withEffects(
-                    Amendments.clipReservations(plan.reservations(), remainder),
+                    Amendments.isPlaceholder(plan)
+                        ? List.of()
+                        : Amendments.clipReservations(plan.reservations(), remainder),
                     Amendments.clipConstraints(plan.constraints(), remainder.startNanos()),
                     plan.replaces())
                 .withOptions(
@@ -313,7 +316,7 @@ public final class AmendCommand implements Callable<Integer> {
     String reference = Objects.requireNonNullElse(newReference, flight.reference());
     Amendments amendments = client.prepareAmendments(answer, now);
     if (change.shiftSeconds != null) {
-      return amendments.shiftFlight(reference, Duration.ofSeconds(change.shiftSeconds));
+      return amendments.shiftPart(reference, Duration.ofSeconds(change.shiftSeconds).toNanos(), 0);
     }
     if (change.releaseTime != null) {
       return amendments.releaseRemainder(reference, change.releaseTime.resolveTime(now));

@@ -112,13 +112,19 @@ final class FlightChange {
               // In a repeated run, a newer plan is the result of this change or of a later one.
               && (releasePosition == null
                   || readPosition(part.id()).compareTo(releasePosition) < 0))) {
-        Plan release = prepareAmendments(part).releaseRemainder(getReference(part), end);
-        steps.add(
-            createStep(
-                part, Amendments.annotateTotalShift(release, part.getTotalShiftNanos(part.id()))));
+        steps.add(createStep(part, createRelease(part, end)));
       }
     }
     return steps;
+  }
+
+  /** A part that has ended is not cancelled, because a delay may bring it back. */
+  private Plan createRelease(Part part, Instant end) {
+    long totalNanos = part.getTotalShiftNanos(part.id());
+    return parts.size() > 1 && !holdsAirspace(part, now) && readEndNanos(part) <= getUnixNanos(end)
+        ? prepareAmendments(part).shiftPart(getReference(part), 0, totalNanos)
+        : Amendments.annotateTotalShift(
+            prepareAmendments(part).releaseRemainder(getReference(part), end), totalNanos);
   }
 
   /** Returns the named part's shift, or the last one that it missed because it had ended. */

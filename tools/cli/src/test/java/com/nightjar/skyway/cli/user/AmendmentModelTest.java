@@ -41,7 +41,11 @@ class AmendmentModelTest extends AbstractSplitFlightTest {
   private static final int COMMAND_COUNT = 12;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("skyway.amendment.seeds", 12));
+    // The added seeds name a placeholder in a release, and in a shift by 0.
+    return IntStream.concat(
+            IntStream.range(0, Integer.getInteger("skyway.amendment.seeds", 8)),
+            IntStream.of(14, 46, 49, 57))
+        .distinct();
   }
 
   @ParameterizedTest

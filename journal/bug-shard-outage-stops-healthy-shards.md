@@ -16,6 +16,10 @@ While one shard has no majority, a plan that crosses into it can block cells of 
 - No archive removes a plan before its end, so an undecided change no longer blocks the cancellation of a plan until 2 hours after that end.
 - A decided plan whose home does not answer is read from another partition that it touches (`PlanCopyFinder`).
 - Once 32 MiB of plans across partitions wait, their home refuses further such flights. Its dry run cannot see that they wait elsewhere, and they stopped that shard.
+- Eviction used to stop at the first window of a deferred attempt, so the index grew with all traffic. An expired period now keeps only the lower entries in the tiles of attempts that
+  have not voted (`DeferredDependencies`), and their rows. A cancelled plan is freed after 5 minutes, unless such an attempt lies between it and its cancellation. A restart loads no more than that.
+  `DeferralTest.evictsAllButDependenciesInLongOutage` and `freesPlansThatAreCancelledAboveDeferredAttempt` fail without this. `SerialEquivalenceTest` now also withholds all votes for hours,
+  and fails if the entries or the constraints are not kept. A read at the failed shard's position moves to the stores after those 5 minutes.
 - Commands withdraw flights in groups by shard, list those that remain as active, and then fail. That includes a flight whose start cannot be read,
   which a tester of the area shards saw listed as started, with exit code 0.
 - That tester also saw `--preempt` fail on a flight that crosses into the failed shard. After that timeout, it now probes the other shards that it used, and searches again without those that fail.
@@ -26,7 +30,7 @@ While one shard has no majority, a plan that crosses into it can block cells of 
 - A suspension is a change, which is void unless every shard has its part. An undecided one cannot be enforced instead: its attempt becomes void when the
   shard returns, so the suspension would end unnoticed. It needs a configuration with a log of its own, which is not built.
 - A handover is a change too, and every later plan depends on it. An outage that starts while it is undecided stops all verdicts.
-- Eviction stops at the first window of a deferred attempt, and digests are compared only below it. See [deferred attempts](deferred-attempts.md#limits).
+- Digests are compared only below the first deferred attempt. See [deferred attempts](deferred-attempts.md#limits).
 - Plans that wait in one partition can still fill its 128 MiB, if they have their homes in four or more.
 
 **Test.** `HealthyShardTest`, `LimitScheduleTest.refusesCrossingPlansThatWaitOutsideTheirHomeBeforeTheyStopShard` and `WithdrawalOutageTest` failed before.

@@ -71,8 +71,5 @@ These are first attempts of the operations that touch only the other shards, wit
 
 ## Limits
 
-- The entries of plans that are replaced above the first deferred attempt stay in the index until it is decided.
-- Eviction stops at the earliest deferred window, so after about 70 minutes of outage the index grows with the traffic. That is about 400 bytes a plan, or 0.2 GB a day for a quarter of 2 million plans, until the memory limit refuses reservations.
-  Keeping only the deferred windows' periods is not built: index entries name rows, and a row does not know its first period.
 - Only the home partition makes the dry run. Plans that wait in another partition can still fill the 128 MiB, and then that shard refuses all plans.
 - Digests are compared only up to `through`, so a divergence during an outage shows after it.

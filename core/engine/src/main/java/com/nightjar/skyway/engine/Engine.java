@@ -56,6 +56,13 @@ public interface Engine extends EngineReader, EngineLoader {
   void allowDeferralThrough(long position);
 
   /**
+   * Lets the plans that were replaced at or below {@code position} leave memory, even above a
+   * deferred attempt, unless it may read them. Reads below it may then fail, and a load omits what
+   * had expired there. It is at most the append position, or that of the store.
+   */
+  void allowReleaseThrough(long position);
+
+  /**
    * Indexes, decides and applies some of what the calls so far allow, and returns whether more
    * remains. The work is bounded by a constant and the attempts added since the last call.
    */

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class PlanLoader {
   private static final int PART_COUNT = 2;
 
+  /** A plan that has expired since the first deferred attempt, and that none needs. */
+  record EvictedPlan() implements PreparedPlan {}
+
   /** Collects plans in batches. A new engine gives out consecutive handles. */
   private abstract class BatchLoader implements Consumer<PreparedPlan> {
     private List<StoredPlan> plans = new ArrayList<>();
@@ -33,7 +36,9 @@ final class PlanLoader {
 
     @Override
     public void accept(PreparedPlan plan) {
-      plans.add((StoredPlan) plan);
+      if (plan instanceof StoredPlan stored) {
+        plans.add(stored);
+      }
       if (plans.size() == StoredPlan.BATCH_SIZE) {
         flushBatch();
       }
@@ -71,6 +76,9 @@ final class PlanLoader {
         directory.plans.setReplacementPosition(handle, plan.replacementPosition());
         if (plan.footprint() == null) {
           directory.plans.setFlag(handle, PlanTable.Flag.REMOVED);
+          if (plan.replacementPosition() != PlanTable.NOT_REPLACED) {
+            retention.raiseMinReadPosition(plan.replacementPosition());
+          }
         } else {
           addFootprint(handle, plan.footprint());
           if (plan.replacementPosition() != PlanTable.NOT_REPLACED) {
@@ -173,8 +181,8 @@ final class PlanLoader {
     while (!queues.unindexed.isEmpty()) {
       TrackedAttempt attempt = queues.unindexed.removeFirst();
       queues.addDeferred(attempt);
-      retention.retainForAttempt(attempt);
       attempt.footprint = footprints.buildFootprint(attempt.plan, attempt.handle);
+      retention.retainForAttempt(attempt);
       if (!attempt.isInadmissible) {
         deferredAttempts.add(attempt);
         addFootprint(attempt.handle, attempt.getFootprint());
@@ -193,8 +201,14 @@ final class PlanLoader {
 
   BiFunction<DecidedPlan, @Nullable Replacement, PreparedPlan> createPlanPreparer() {
     FootprintBuilder builder = footprints.copyBuilder();
-    return (plan, replacement) ->
-        StoredPlan.preparePlan(plan, replacement, firstDeferredPosition, builder);
+    return (plan, replacement) -> {
+      boolean isReleased =
+          replacement != null
+              && (replacement.position() < firstDeferredPosition
+                  || retention.isReleasable(plan.position(), replacement.position()));
+      StoredPlan stored = StoredPlan.preparePlan(plan, replacement, isReleased, builder);
+      return retention.isEvictable(stored) ? new EvictedPlan() : stored;
+    };
   }
 
   void finishLoad(long appendPosition) {

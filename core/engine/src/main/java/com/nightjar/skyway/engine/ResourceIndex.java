@@ -20,9 +20,11 @@ final class ResourceIndex {
   final TileTable tileTable;
   final AreaBuilder areaBuilder = new AreaBuilder();
   final ReservationIndex reservations;
+  private final PlanTable plans;
 
   ResourceIndex(Airspace airspace, WordArena arena, PlanTable plans) {
     this.airspace = airspace;
+    this.plans = plans;
     tiles = new Tiles(airspace.getCellResolution());
     tileTable = new TileTable(airspace.getConfig(), tiles, arena);
     reservations =
@@ -53,5 +55,6 @@ final class ResourceIndex {
     boolean isMarked =
         constraintCount <= MAX_MARKED_CONSTRAINT_COUNT && reservations.markConstraint(constraint);
     tileTable.addConstraint(constraint, isMarked);
+    plans.setFlag(constraint.handle(), PlanTable.Flag.HAS_CONSTRAINT);
   }
 }

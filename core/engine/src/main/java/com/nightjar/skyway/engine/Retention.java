@@ -9,7 +9,9 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Window;
+import java.util.function.IntPredicate;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes released and expired plans out of memory. Only positions drive it, never a clock, and a
@@ -40,6 +42,14 @@ final class Retention {
   /** Pairs of the position of a replacement and the handle of its target. */
   private final LongArrayQueue releases = new LongArrayQueue();
 
+  /** The pairs that are due, but whose targets are active for a deferred attempt. */
+  private final LongArrayQueue blockedReleases = new LongArrayQueue();
+
+  private final DeferredDependencies dependencies = new DeferredDependencies();
+
+  /** See {@link Engine#allowReleaseThrough}. */
+  private long releasablePosition = Positions.ORIGIN;
+
   /** Plans at or below it were loaded or skipped, so their rows and releases may be missing. */
   private long loadedPosition = Positions.ORIGIN;
 
@@ -60,11 +70,43 @@ final class Retention {
   /** Ends a load, which has omitted the plans replaced at or below {@code appliedPosition}. */
   void markLoaded(long appendPosition, long appliedPosition) {
     loadedPosition = appendPosition;
-    minReadPosition = appliedPosition;
+    raiseMinReadPosition(appliedPosition);
   }
 
-  /** Keeps the row of a deferred attempt, and the slots that its evaluation reads. */
+  /** Records that the index lacks a plan that was replaced at {@code position}. */
+  void raiseMinReadPosition(long position) {
+    minReadPosition = Math.max(minReadPosition, position);
+  }
+
+  void allowReleaseThrough(long position) {
+    releasablePosition = Math.max(releasablePosition, position);
+  }
+
+  /**
+   * Returns whether a load can omit the footprint of a plan that was replaced above a deferred
+   * attempt.
+   */
+  boolean isReleasable(long planPosition, long replacementPosition) {
+    return replacementPosition <= releasablePosition
+        && !dependencies.hasAttemptBetween(planPosition, replacementPosition);
+  }
+
+  /** Returns whether a load can omit {@code plan}. Its threads call this in parallel. */
+  boolean isEvictable(StoredPlan plan) {
+    return plan.latestEndSeconds()
+            < getSeconds(releasablePosition)
+                - RETENTION_SECONDS
+                - resources.airspace.getConfig().slotSeconds()
+        && !(plan.footprint() instanceof TileFootprint footprint
+            && dependencies.containsPlan(plan.position(), footprint));
+  }
+
+  /** Keeps the row of a deferred attempt, and the plans that its evaluation may still read. */
   void retainForAttempt(TrackedAttempt attempt) {
+    plans.setFlag(attempt.handle, PlanTable.Flag.RETAINED);
+    if (attempt.footprint != null) {
+      dependencies.addAttempt(attempt.position, attempt.footprint);
+    }
     Window window = attempt.plan.decodePlan().findEnclosingWindow();
     long startSeconds = window == null ? Long.MAX_VALUE : window.getStartSeconds();
     minDeferredSeconds =
@@ -130,21 +172,9 @@ final class Retention {
 
   void reclaimMemory(int appliedCount) {
     int batchSize = MIN_BATCH_SIZE + appliedCount;
-    for (int count = 0;
-        count < batchSize
-            && !releases.isEmpty()
-            && releases.peekLong() <= positions.appliedPosition - READ_RETENTION;
-        count++) {
-      long position = releases.pollLong();
-      int handle = (int) releases.pollLong();
-      minReadPosition = Math.max(minReadPosition, position);
-      // The row may have been evicted and reused.
-      if (plans.getReplacementPosition(handle) == position) {
-
-        releasedEntryCount += plans.getEntryCount(handle);
-        removePlan(handle);
-      }
-    }
+    dependencies.removeAttemptsThrough(positions.appliedPosition);
+    releasePlans(blockedReleases, Math.min(batchSize, blockedReleases.size() / 2));
+    releasePlans(releases, batchSize);
     if (!resources.reservations.continueCompaction()
         && releasedEntryCount > plans.getTotalEntryCount() / COMPACTION_DIVISOR) {
       releasedEntryCount = 0;
@@ -153,20 +183,72 @@ final class Retention {
     evictExpiredPlans(batchSize);
   }
 
+  private void releasePlans(LongArrayQueue queue, int maxCount) {
+    long duePosition = Math.max(positions.appliedPosition - READ_RETENTION, releasablePosition);
+    for (int count = 0;
+        count < maxCount && !queue.isEmpty() && queue.peekLong() <= duePosition;
+        count++) {
+      long position = queue.pollLong();
+      int handle = (int) queue.pollLong();
+      if (plans.getReplacementPosition(handle) != position) {
+        // The row has been evicted.
+        raiseMinReadPosition(position);
+      } else if (dependencies.hasAttemptBetween(plans.getPosition(handle), position)) {
+        blockedReleases.addLong(position);
+        blockedReleases.addLong(handle);
+      } else {
+        raiseMinReadPosition(position);
+        releasedEntryCount += plans.getEntryCount(handle);
+        removePlan(handle);
+      }
+    }
+  }
+
+  /**
+   * Of what ends between {@code retainedSeconds} and {@code evictedSeconds}, only the dependencies
+   * stay.
+   */
   private void evictExpiredPlans(int batchSize) {
-    long neededSeconds =
-        Math.max(minDeferredSeconds - 1, getSeconds(positions.appliedPosition) - RETENTION_SECONDS);
-    long evictedSeconds =
-        Math.min(getSeconds(positions.appendPosition) - RETENTION_SECONDS, neededSeconds);
-    resources.reservations.evictBefore(
-        Math.floorDiv(evictedSeconds, resources.airspace.getConfig().slotSeconds()));
+    long evictedSeconds = getSeconds(positions.appendPosition) - RETENTION_SECONDS;
+    long retainedSeconds =
+        Math.min(
+            evictedSeconds,
+            Math.max(
+                minDeferredSeconds - 1, getSeconds(positions.appliedPosition) - RETENTION_SECONDS));
+    int slotSeconds = resources.airspace.getConfig().slotSeconds();
+    resources.reservations.evictBefore(Math.floorDiv(retainedSeconds, slotSeconds));
+    resources.reservations.prunePeriodsBefore(
+        Math.floorDiv(evictedSeconds, slotSeconds), this::findEntryFilter);
     plans.evictRows(
         evictedSeconds,
+        retainedSeconds,
         batchSize,
+        this::isRowNeeded,
         handle -> {
           resources.tileTable.removeConstraints(handle);
           quotas.removeRow(handle);
         });
+  }
+
+  private @Nullable IntPredicate findEntryFilter(long tile) {
+    long endPosition = dependencies.getEndPosition(tile);
+    return endPosition == Long.MIN_VALUE ? null : handle -> retainRowThrough(handle, endPosition);
+  }
+
+  private boolean retainRowThrough(int handle, long endPosition) {
+    boolean isNeeded =
+        plans.getPosition(handle) <= endPosition && !plans.hasFlag(handle, PlanTable.Flag.REMOVED);
+    if (isNeeded) {
+      plans.setFlag(handle, PlanTable.Flag.RETAINED);
+    }
+    return isNeeded;
+  }
+
+  private boolean isRowNeeded(int handle) {
+    return plans.hasFlag(handle, PlanTable.Flag.RETAINED)
+        || (plans.hasFlag(handle, PlanTable.Flag.HAS_CONSTRAINT)
+            && dependencies.hasAttemptBetween(
+                plans.getPosition(handle), plans.getReplacementPosition(handle)));
   }
 
   private static long getSeconds(long position) {

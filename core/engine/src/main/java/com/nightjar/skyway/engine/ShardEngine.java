@@ -195,6 +195,11 @@ final class ShardEngine implements Engine {
   }
 
   @Override
+  public void allowReleaseThrough(long position) {
+    retention.allowReleaseThrough(position);
+  }
+
+  @Override
   public boolean evaluateNextAttempts() {
     int maxCount = MIN_STEP_ATTEMPT_COUNT + addedCount;
     long maxCost = AttemptIndexer.BATCH_COST + (long) STEP_COST_PER_ATTEMPT * addedCount;

@@ -31,7 +31,7 @@ record StoredPlan(
   static StoredPlan preparePlan(
       DecidedPlan plan,
       @Nullable Replacement replacement,
-      long firstDeferredPosition,
+      boolean isReleased,
       FootprintBuilder builder) {
     boolean isAdmitted = plan.verdict().status() == Status.ADMITTED;
     byte[] content = plan.plan().content();
@@ -42,7 +42,7 @@ record StoredPlan(
         PlanCodec.decodeLatestEndSeconds(content),
         isAdmitted,
         replacement == null ? PlanTable.NOT_REPLACED : replacement.position(),
-        isAdmitted && (replacement == null || replacement.position() >= firstDeferredPosition)
+        isAdmitted && !isReleased
             ? builder.buildFootprint(plan.plan(), PlanTable.NO_HANDLE)
             : null);
   }

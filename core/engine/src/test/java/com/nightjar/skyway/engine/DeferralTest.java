@@ -15,8 +15,12 @@ import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard defers a shared attempt whose other shard does not vote. */
 class DeferralTest {
@@ -136,6 +140,52 @@ class DeferralTest {
     admitAttempt(laterShared);
     assertThat(shard.getConflict(waiter).core()).isEqualTo(listIds(laterHolder, laterShared));
     assertThat(shard.engine.getStatistics().livePlanCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void evictsAllButDependenciesInLongOutage(boolean restarts) {
+    Attempt waiter = shard.submitPlan(3, createFlight("waiter", 1, OWN_CELL));
+    for (int minute = 1; minute <= 2000; minute++) {
+      Window window = WINDOW.shiftWindow(TimeUnit.MINUTES.toNanos(minute));
+      shard.submitPlan(
+          minute * ScriptedShard.MINUTE_MICROS, createFlight("later", window, 1, OWN_CELL));
+    }
+    if (restarts) {
+      shard.releasesEarly = true;
+      shard.restartEngine(attempt ->
+          shard.engine.addAttempt(
+              attempt.getPosition(), attempt.getPlan(), new int[0], attempt.equals(shared)));
+    }
+    assertThat(shard.engine.getStatistics().livePlanCount()).isLessThan(100);
+
+    admitAttempt(shard.engine.findUnappliedAttempt(shared.getPosition(), shared.getPlan().id()));
+
+    assertThat(shard.appliedPlans.get(waiter.getPosition()).verdict().conflict().core())
+        .isEqualTo(listIds(holder, shared));
+  }
+
+  @Test
+  void freesPlansThatAreCancelledAboveDeferredAttempt() {
+    Attempt waiter = shard.submitPlan(3, createFlight("waiter", 1, OWN_CELL));
+    Window window =
+        Window.ofSeconds(ScriptedShard.BASE_SECONDS, ScriptedShard.BASE_SECONDS + 10_000 * 60);
+    long initialBytes = getUsedBytes();
+    Attempt booking = shard.submitPlan(4, createFlight("booking", window, 1, OTHER_OWN_CELL));
+    long bookingBytes = getUsedBytes() - initialBytes;
+    shard.submitPlan(5, createCancellation("cancellation", booking));
+    shard.submitPlan(6, createCancellation("cancellation", holder));
+
+    shard.engine.allowReleaseThrough(getPosition(6));
+    LongStream.range(7, 100).forEach(shard::closeThrough);
+
+    assertThat(getUsedBytes() - initialBytes).isLessThan(bookingBytes);
+    admitAttempt(shared);
+    assertThat(shard.getConflict(waiter).core()).isEqualTo(listIds(holder, shared));
+  }
+
+  private long getUsedBytes() {
+    return shard.engine.getStatistics().indexBytes() - shard.engine.getStatistics().freeBytes();
   }
 
   private void admitAttempt(Attempt attempt) {

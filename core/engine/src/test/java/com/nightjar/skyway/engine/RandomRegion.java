@@ -77,6 +77,9 @@ final class RandomRegion {
   final ShardMap shardMap;
   final List<Shard> shards = new ArrayList<>();
 
+  /** Whether a shard gets no vote before it has applied or deferred all its entries. */
+  private boolean withholdsVotes;
+
   private final Random random;
   private final long endPosition;
   private final int reorderCount;
@@ -104,6 +107,12 @@ final class RandomRegion {
         .mapToLong(shard -> shard.engine.getAppliedPosition())
         .min()
         .orElseThrow();
+  }
+
+  /** Makes the schedule that of an outage which lasts for the whole history. */
+  void separateShards() {
+    withholdsVotes = true;
+    shards.forEach(shard -> shard.releasesEarly = true);
   }
 
   /** Delivers everything, and calls {@code afterStep} after each step. */
@@ -135,6 +144,9 @@ final class RandomRegion {
   }
 
   private void evaluateShard(Shard shard) {
+    if (shard.releasesEarly) {
+      shard.engine.allowReleaseThrough(shard.engine.getAppendPosition());
+    }
     if (random.nextInt(4) == 0) {
       shard.engine.evaluateAttempts();
     } else {
@@ -196,7 +208,7 @@ final class RandomRegion {
   }
 
   private void allowDeferral(Shard shard) {
-    if (hasDeferrals) {
+    if (hasDeferrals || withholdsVotes) {
       shard.engine.allowDeferralThrough(shard.engine.getIndexedPosition());
     }
   }
@@ -216,7 +228,8 @@ final class RandomRegion {
   }
 
   private void deliverOutcome(Shard shard) {
-    if (shard.notifiedEntries.isEmpty()) {
+    if (shard.notifiedEntries.isEmpty()
+        || (withholdsVotes && shard.engine.getAppendPosition() < endPosition)) {
       return;
     }
     Entry entry = removeRandom(shard.notifiedEntries);

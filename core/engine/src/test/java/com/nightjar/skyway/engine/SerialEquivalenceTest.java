@@ -38,6 +38,15 @@ class SerialEquivalenceTest {
     checkReads(history, shardCount, seed + 1);
   }
 
+  @Property(tries = 600, seed = SEED, shrinking = ShrinkingMode.OFF)
+  void givesSerialVerdictsAfterEvictionsAboveDeferredAttempts(
+      @ForAll long seed, @ForAll @IntRange(min = 2, max = 4) int shardCount) {
+    RandomHistory history = new RandomHistory(seed, 200, seed % 7 == 0, seed % 3 == 0);
+    RandomRegion region = new RandomRegion(history, shardCount, ClassCertificates.STANDARD, seed);
+    region.separateShards();
+    checkRegion(region, seed);
+  }
+
   @Property(tries = 40, seed = SEED, shrinking = ShrinkingMode.OFF)
   void givesSerialVerdictsWithLargeBuckets(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 2) int shardCount) {
@@ -103,7 +112,10 @@ class SerialEquivalenceTest {
 
   private static void checkSchedule(
       RandomHistory history, int shardCount, ClassCertificates certificates, long seed) {
-    RandomRegion region = new RandomRegion(history, shardCount, certificates, seed);
+    checkRegion(new RandomRegion(history, shardCount, certificates, seed), seed);
+  }
+
+  private static void checkRegion(RandomRegion region, long seed) {
     region.runSchedule(seed % 2 == 0, () -> {});
     for (RandomRegion.Shard shard : region.shards) {
       List<Entry> expected =

@@ -35,6 +35,9 @@ class TestShard implements EngineListener, PlanHistory {
   Engine engine;
   long loadedPosition;
 
+  /** Whether it calls {@link Engine#allowReleaseThrough}. */
+  boolean releasesEarly;
+
   private final ClassCertificates certificates;
   private final int sliceCost;
   private final Map<PlanId, DecidedPlan> planById = new HashMap<>();
@@ -64,6 +67,9 @@ class TestShard implements EngineListener, PlanHistory {
     deferredAttempts.clear();
     storedAttempts.stream().map(addAttemptAgain).forEach(deferredAttempts::add);
     deferredAttempts.forEach(engine::commitAttempt);
+    if (releasesEarly) {
+      engine.allowReleaseThrough(appendPosition);
+    }
     List<Consumer<PreparedPlan>> loaders = engine.startLoad();
     for (DecidedPlan plan : appliedPlans.values()) {
       if (PlanCodec.decodeHeader(plan.plan().content()).latestEndSeconds() >= minEndSeconds) {

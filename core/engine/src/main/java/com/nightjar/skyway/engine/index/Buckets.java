@@ -181,6 +181,17 @@ final class Buckets {
    * the next run takes its index. Returns whether that happened.
    */
   boolean purgeRun(long[] rows, int row, int runIndex) {
+    return purgeRun(rows, row, runIndex, isRemoved);
+  }
+
+  /** Tests the handle of every entry, and drops those that {@code isDropped} accepts. */
+  void purgeBucket(long[] rows, int row, IntPredicate isDropped) {
+    for (int runIndex = getOpenRunIndex(rows, row); runIndex >= 0; runIndex--) {
+      purgeRun(rows, row, runIndex, isDropped);
+    }
+  }
+
+  private boolean purgeRun(long[] rows, int row, int runIndex, IntPredicate isDropped) {
     long run = getRun(rows, row, runIndex);
     long[] words = arena.getChunk(Runs.getAddress(run));
     int startOffset = WordArena.getOffset(Runs.getAddress(run));
@@ -188,7 +199,7 @@ final class Buckets {
     int entryCount = Entries.listHeaders(words, startOffset, endOffset, headerOffsets);
     // A short loop reads the plans' rows, so that their cache misses overlap.
     for (int index = 0; index < entryCount; index++) {
-      areRemoved[index] = isRemoved.test(Entries.getHandle(words[headerOffsets[index]]));
+      areRemoved[index] = isDropped.test(Entries.getHandle(words[headerOffsets[index]]));
     }
     for (int index = entryCount - 1; index >= 0; index--) {
       if (areRemoved[index]) {

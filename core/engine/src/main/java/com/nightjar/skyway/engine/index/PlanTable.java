@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -25,7 +26,45 @@ public final class PlanTable {
     /** The row counts nowhere: it cannot be admitted, or its release is applied to the index. */
     REMOVED,
     /** An attempt has named the plan in {@code replaces}. */
-    TARGETED
+    TARGETED,
+    HAS_CONSTRAINT,
+    /** The row is that of a deferred attempt, or a retained bucket names it. */
+    RETAINED
+  }
+
+  /** Rows in the order of their expiry. */
+  private final class ExpiryQueue {
+    /** By expiry step, the first row of a list. */
+    private final Long2LongHashMap firstHandleByStep = new Long2LongHashMap(NO_HANDLE);
+
+    private final TreeSet<Long> steps = new TreeSet<>();
+
+    void addRow(int handle, long step) {
+      long nextHandle = firstHandleByStep.put(step, handle);
+      if (nextHandle == NO_HANDLE) {
+        steps.add(step);
+      }
+      setWord(
+          handle,
+          FLAGS,
+          nextHandle << Integer.SIZE | Integer.toUnsignedLong((int) getWord(handle, FLAGS)));
+    }
+
+    boolean hasExpiredRow(long nowSeconds) {
+      return !steps.isEmpty() && steps.first() <= Math.floorDiv(nowSeconds, EXPIRY_STEP_SECONDS);
+    }
+
+    int removeFirstRow() {
+      long step = steps.first();
+      int handle = (int) firstHandleByStep.remove(step);
+      long nextHandle = getWord(handle, FLAGS) >> Integer.SIZE;
+      if (nextHandle == NO_HANDLE) {
+        steps.removeFirst();
+      } else {
+        firstHandleByStep.put(step, nextHandle);
+      }
+      return handle;
+    }
   }
 
   private static final int[] NO_HANDLES = {};
@@ -52,10 +91,8 @@ public final class PlanTable {
   private final IdTable idTable;
   private final IntArrayList foundHandles = new IntArrayList();
 
-  /** By expiry step, the first row of a list. */
-  private final Long2LongHashMap firstHandleByExpiry = new Long2LongHashMap(NO_HANDLE);
-
-  private final TreeSet<Long> expirySteps = new TreeSet<>();
+  private final ExpiryQueue liveRows = new ExpiryQueue();
+  private final ExpiryQueue retainedRows = new ExpiryQueue();
   private long[][] chunks = {new long[ROW_SIZE]};
   private int allocatedRowCount;
   private int rowCount;
@@ -82,13 +119,9 @@ public final class PlanTable {
   /** Adds a row that {@link #evictRows} may free at or after {@code expirySeconds}. */
   public int addRow(PlanId id, long position, long expirySeconds) {
     int handle = allocateRow();
-    long expiryStep = Math.ceilDiv(expirySeconds, EXPIRY_STEP_SECONDS);
-    long nextHandle = firstHandleByExpiry.put(expiryStep, handle);
-    if (nextHandle == NO_HANDLE) {
-      expirySteps.add(expiryStep);
-    }
     setWord(handle, POSITION, position);
-    setWord(handle, FLAGS, nextHandle << Integer.SIZE);
+    setWord(handle, FLAGS, 0);
+    liveRows.addRow(handle, Math.ceilDiv(expirySeconds, EXPIRY_STEP_SECONDS));
     setWord(handle, REPLACEMENT_POSITION, NOT_REPLACED);
     setWord(handle, ID_PREFIX, id.prefix());
     setWord(handle, ID_HASH_HIGH, id.hashHigh());
@@ -188,29 +221,41 @@ public final class PlanTable {
     idTable.removeHandle(getWord(handle, ID_HASH_HIGH), handle);
   }
 
-  /** Frees up to {@code maxCount} rows that expire by {@code nowSeconds}. */
-  public void evictRows(long nowSeconds, int maxCount, IntConsumer onEvicted) {
-    long lastStep = Math.floorDiv(nowSeconds, EXPIRY_STEP_SECONDS);
-    for (int count = 0;
-        count < maxCount && !expirySteps.isEmpty() && expirySteps.first() <= lastStep;
-        count++) {
-      long expiryStep = expirySteps.first();
-      int handle = (int) firstHandleByExpiry.remove(expiryStep);
-      long nextHandle = getWord(handle, FLAGS) >> Integer.SIZE;
-      if (nextHandle == NO_HANDLE) {
-        expirySteps.removeFirst();
-      } else {
-        firstHandleByExpiry.put(expiryStep, nextHandle);
-      }
-      onEvicted.accept(handle);
-
-      if (!hasFlag(handle, Flag.DROPPED)) {
-        dropRow(handle);
-      }
-      setWord(handle, POSITION, freeHandle);
-      freeHandle = handle;
-      rowCount--;
+  /**
+   * Handles up to {@code maxCount} rows that expire by {@code nowSeconds}. It frees them, but those
+   * that {@code isNeeded} accepts only once they expire by {@code retainedSeconds}.
+   */
+  public void evictRows(
+      long nowSeconds,
+      long retainedSeconds,
+      int maxCount,
+      IntPredicate isNeeded,
+      IntConsumer onEvicted) {
+    int count = 0;
+    for (; count < maxCount && retainedRows.hasExpiredRow(retainedSeconds); count++) {
+      freeRow(retainedRows.removeFirstRow(), onEvicted);
     }
+    for (; count < maxCount && liveRows.hasExpiredRow(nowSeconds); count++) {
+      boolean mayBeNeeded = !liveRows.hasExpiredRow(retainedSeconds);
+      long step = liveRows.steps.first();
+      int handle = liveRows.removeFirstRow();
+      if (mayBeNeeded && isNeeded.test(handle)) {
+        retainedRows.addRow(handle, step);
+      } else {
+        freeRow(handle, onEvicted);
+      }
+    }
+  }
+
+  private void freeRow(int handle, IntConsumer onEvicted) {
+    onEvicted.accept(handle);
+    if (!hasFlag(handle, Flag.DROPPED)) {
+      dropRow(handle);
+    }
+    setWord(handle, REPLACEMENT_POSITION, NOT_REPLACED);
+    setWord(handle, POSITION, freeHandle);
+    freeHandle = handle;
+    rowCount--;
   }
 
   public int getRowCount() {

@@ -5,7 +5,10 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reserved cells and corridors, in {@link Buckets} of one tile, band and period. Callers add
@@ -295,13 +298,48 @@ public final class ReservationIndex {
   }
 
   /**
+   * Evicts the periods that end at or before {@code slot}, except for some entries, which stay
+   * until {@link #evictBefore} passes them.
+   *
+   * @param findFilter returns a tile's test of the handles whose entries stay, or null if none does
+   */
+  public void prunePeriodsBefore(long slot, LongFunction<@Nullable IntPredicate> findFilter) {
+    if (firstLivePeriod >= Tiles.getPeriod(slot)) {
+      return;
+    }
+    for (long period : periods.listKeys(firstLivePeriod, Tiles.getPeriod(slot) - 1)) {
+      RowTable table = periods.removeValue(period);
+      LongArrayList movedKeys = new LongArrayList();
+      table.visitRows(
+          0,
+          table.getSlotCount(),
+          row -> {
+            long key = table.getKey(row);
+            if (findFilter.apply(Area.getKeyTile(key)) instanceof IntPredicate isRetained) {
+              buckets.purgeBucket(table.getWords(), row, isRetained.negate());
+              if (!buckets.isEmpty(table.getWords(), row)) {
+                RowTable retained = periods.getOrCreateValue(period);
+                int newRow = retained.getOrCreateRow(key);
+                System.arraycopy(
+                    table.getWords(), row, retained.getWords(), newRow, Buckets.ROW_SIZE);
+                movedKeys.addLong(key);
+              }
+            }
+          });
+      movedKeys.forEachOrderedLong(table::removeRow);
+      evictedPeriods.add(table);
+    }
+    firstLivePeriod = Tiles.getPeriod(slot);
+  }
+
+  /**
    * Drops the periods that end at or before {@code slot}. Each call frees a little of their memory,
    * and at least as many buckets as the entries since the last call can have created.
    */
   public void evictBefore(long slot) {
     firstLivePeriod = Math.max(firstLivePeriod, Tiles.getPeriod(slot));
-    while (periods.getFirstKey() < firstLivePeriod) {
-      evictedPeriods.add(periods.removeFirst());
+    while (periods.getFirstKey() < Tiles.getPeriod(slot)) {
+      evictedPeriods.add(periods.removeValue(periods.getFirstKey()));
     }
     long remainingCount = SLOTS_FREED_PER_CALL + SLOTS_FREED_PER_ENTRY * addedEntryCount;
     addedEntryCount = 0;

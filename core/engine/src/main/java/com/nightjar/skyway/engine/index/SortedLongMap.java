@@ -68,11 +68,11 @@ final class SortedLongMap<T> {
     return index == keys.length ? Long.MAX_VALUE : keys[index];
   }
 
-  T removeFirst() {
-    long firstKey = keys[0];
-    keys = Arrays.copyOfRange(keys, 1, keys.length);
-    cachedValues.set((int) firstKey & (CACHE_SIZE - 1), null);
-    return Objects.requireNonNull(valueByKey.remove(firstKey));
+  /** Removes a key that is present. */
+  T removeValue(long key) {
+    keys = Arrays.stream(keys).filter(other -> other != key).toArray();
+    cachedValues.set((int) key & (CACHE_SIZE - 1), null);
+    return Objects.requireNonNull(valueByKey.remove(key));
   }
 
   /** Returns the keys from {@code minKey} to {@code maxKey}, inclusive. */

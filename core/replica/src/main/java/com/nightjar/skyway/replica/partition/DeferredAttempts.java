@@ -22,6 +22,9 @@ final class DeferredAttempts {
   /** An attempt is deferred once it has been in the index for one or two of these intervals. */
   private static final long INTERVAL_MICROS = 500_000;
 
+  /** Replaced plans stay this long for the reads below a deferred attempt. */
+  private static final long RELEASE_DELAY = Positions.createPosition(300_000_000, 0);
+
   private static final int[] NO_PART_NODES = {};
 
   private final Engine engine;
@@ -47,6 +50,7 @@ final class DeferredAttempts {
 
   /** Adds the stored attempts to an engine that has not loaded its plans yet. */
   void loadAttempts(AttemptFeeder feeder) {
+    engine.allowReleaseThrough(store.getDurableAppendPosition() - RELEASE_DELAY);
     for (DeferredAttempt stored : store.getDeferredAttempts().listAttemptsAbove(Positions.ORIGIN)) {
       trackAttempt(feeder.addDeferredAttempt(stored));
     }
@@ -55,6 +59,7 @@ final class DeferredAttempts {
   void runTimers(long nowMicros) {
     if (timer.pollExpiry(nowMicros)) {
       engine.allowDeferralThrough(previousIndexedPosition);
+      engine.allowReleaseThrough(engine.getAppendPosition() - RELEASE_DELAY);
       previousIndexedPosition = engine.getIndexedPosition();
     }
   }

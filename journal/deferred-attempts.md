@@ -71,5 +71,4 @@ These are first attempts of the operations that touch only the other shards, wit
 
 ## Limits
 
-- Only the home partition makes the dry run. Plans that wait in another partition can still fill the 128 MiB, and then that shard refuses all plans.
 - Digests are compared only up to `through`, so a divergence during an outage shows after it.

@@ -11,6 +11,7 @@ import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
@@ -188,6 +189,67 @@ final class LimitScheduleTest {
         new Reservation(CellSet.of(three.getCell(0)), 0b10, ScriptedCluster.WINDOW);
     Plan independent = three.createPlan(1, List.of(otherLayer), List.of());
     assertThat(three.awaitStatus(three.sendPlan(home, independent))).isEqualTo(Status.ADMITTED);
+  }
+
+  @Test
+  void refusesCrossingPlansOfEveryHomeOnceTooManyWaitInOneShard() {
+    ScriptedCluster four = new ScriptedCluster(1, 4);
+    // It lies in no corridor, whose network would add a shard.
+    long waitingCell = Cells.H3.cellToCenterChild(Cells.H3.cellToParent(four.getCell(2), 6), 9);
+    Reservation contested = new Reservation(CellSet.of(waitingCell), 1, ScriptedCluster.WINDOW);
+    four.connectShards();
+    four.getNode(3, 0).crashNode();
+    four.sendPlan(
+        four.getNode(2, 0),
+        four.createPlan(
+            1, List.of(contested, createReservations(four.getCell(3), 1).getFirst()), List.of()));
+    four.loop.runFor(SECOND_MICROS);
+    List<Reservation> reservations = new ArrayList<>(createReservations(waitingCell, 10_000));
+    reservations.add(contested);
+
+    assertThat(
+            IntStream.range(0, 2000)
+                .anyMatch(index -> submitCrossingPlan(four, 0, index, reservations) != null))
+        .isTrue();
+    four.loop.runFor(2 * SECOND_MICROS);
+
+    // With a limit for each home, four homes would fill the backlog of shard 2.
+    assertThat(submitCrossingPlan(four, 1, 0, reservations))
+        .hasMessageContaining("several partitions");
+    Plan independent =
+        four.createPlan(
+            1,
+            List.of(new Reservation(contested.cells(), 0b10, ScriptedCluster.WINDOW)),
+            List.of());
+    assertThat(four.awaitStatus(four.sendPlan(four.getNode(2, 0), independent)))
+        .isEqualTo(Status.ADMITTED);
+  }
+
+  /**
+   * Returns the refusal, if any. The earliest reservation decides the home, and conflicts with no
+   * other.
+   */
+  private static RequestException submitCrossingPlan(
+      ScriptedCluster script, int homeShard, int index, List<Reservation> reservations) {
+    long homeCell =
+        Cells.H3
+            .cellToChildren(Cells.H3.cellToParent(script.getCell(homeShard), 6), 9)
+            .get(index % 343);
+    Window window = ScriptedCluster.WINDOW.shiftWindow(-TimeUnit.MINUTES.toNanos(1 + index / 343));
+    List<Reservation> route = new ArrayList<>(reservations);
+    route.add(new Reservation(CellSet.of(homeCell), 1, window));
+    var exchange =
+        script
+            .simulator
+            .getHistory()
+            .submitPlan(
+                script.getNode(homeShard, 0),
+                script.createPlan(3, route, List.of()),
+                Positions.ORIGIN,
+                0,
+                _ -> {});
+    script.loop.runUntil(exchange::isAnswered, 15 * SECOND_MICROS);
+    return exchange.error;
   }
 
   @Test

@@ -59,7 +59,10 @@ public sealed interface PeerMessage extends WireMessage {
                   DiskReport.class, reader -> new DiskReport(LevelAnnouncement.readFrom(reader))),
               new MessageCodec.Type<>(
                   MemoryReport.class,
-                  reader -> new MemoryReport(LevelAnnouncement.readFrom(reader)))));
+                  reader -> new MemoryReport(LevelAnnouncement.readFrom(reader))),
+              new MessageCodec.Type<>(
+                  DeferralReport.class,
+                  reader -> new DeferralReport(LevelAnnouncement.readFrom(reader)))));
 
   /** Addresses a message to one of the receiver's partitions. */
   record ForPartition(int partition, PartitionMessage message) implements PeerMessage {
@@ -190,6 +193,14 @@ public sealed interface PeerMessage extends WireMessage {
 
   /** Announces which plans fit on disk. */
   record DiskReport(LevelAnnouncement announcement) implements PeerMessage {
+    @Override
+    public void writeTo(BinaryWriter writer) {
+      announcement.writeTo(writer);
+    }
+  }
+
+  /** Announces which further plans across partitions may be deferred. */
+  record DeferralReport(LevelAnnouncement announcement) implements PeerMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
       announcement.writeTo(writer);

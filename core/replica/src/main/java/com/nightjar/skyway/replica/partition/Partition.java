@@ -314,6 +314,7 @@ public final class Partition {
   private void publishProgress(long nowMicros) {
     health.setIncomplete(pruner.isIncomplete());
     registry.publishFreedPosition(id, store.getFreedThrough());
+    registry.publishDeferralLevel(id, health.getBacklog().getSharedLevel());
     registry.publishConfiguration(engine.getConfiguration(), engine.getConfigurationThrough());
     registry.publishProgress(
         id,

@@ -10,12 +10,14 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.MemoryLevel;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
 import com.nightjar.skyway.replica.status.MemoryLevels;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses the new plans that a partition must not propose. */
 final class SubmissionGate {
@@ -101,9 +103,8 @@ final class SubmissionGate {
     }
     // A dry run here cannot tell whether the plan would wait in another partition, and fill that
     // one.
-    if (health.getBacklog().isSharedLimitReached()
-        && shardMap.listPartitions(submit.zones()).length > 1
-        && !mayUseReserve(submit.plan().decodePlan())) {
+    if (findRefusingNode(submit, registry.getDeferralLevels()) != null
+        && shardMap.listPartitions(submit.zones()).length > 1) {
       throw new RequestException(
           ErrorCode.OVERLOADED,
           "the plan touches several partitions, and too many such plans wait for an undecided one; the plan is not saved");
@@ -128,23 +129,31 @@ final class SubmissionGate {
       MemoryLevels space,
       String resourceName,
       Counter refusalCounter) {
-    MemoryLevels.NodeLevel highest =
-        space.levels().isEmpty()
-            ? null
-            : space.findHighestLevel(shardMap.listShards(submit.zones()));
-    if (highest == null
-        || freesSpace(submit.plan())
-        || (highest.level() == MemoryLevel.FULL && mayUseReserve(submit.plan().decodePlan()))) {
+    Topology.Node node = findRefusingNode(submit, space);
+    if (node == null) {
       return;
     }
     counters.incrementCounter(refusalCounter);
     throw new RequestException(
         ErrorCode.OVERLOADED,
         "node "
-            + highest.node().name()
+            + node.name()
             + " reports that its shard's "
             + resourceName
             + " is full; the plan is not saved");
+  }
+
+  private Topology.@Nullable Node findRefusingNode(
+      PartitionRequest.Submit submit, MemoryLevels space) {
+    MemoryLevels.NodeLevel highest =
+        space.levels().isEmpty()
+            ? null
+            : space.findHighestLevel(shardMap.listShards(submit.zones()));
+    return highest == null
+            || freesSpace(submit.plan())
+            || (highest.level() == MemoryLevel.FULL && mayUseReserve(submit.plan().decodePlan()))
+        ? null
+        : highest.node();
   }
 
   /** An archive frees its plans, and the end of a layout change frees one generation. */

@@ -4,6 +4,7 @@ import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replica.MemoryLevel;
 import java.util.TreeMap;
 import org.agrona.collections.Long2LongCounterMap;
 
@@ -96,9 +97,12 @@ final class UnappliedBacklog {
             > MIN_OPERATOR_FOOTPRINT_BYTES;
   }
 
-  /** Returns whether no more plans may wait for the votes of other partitions. */
-  boolean isSharedLimitReached() {
-    return sharedByteCount > MAX_BYTES / 4;
+  /** Returns which further plans may wait for the votes of other partitions. */
+  MemoryLevel getSharedLevel() {
+    if (sharedByteCount > MAX_BYTES / 2) {
+      return MemoryLevel.EXHAUSTED;
+    }
+    return sharedByteCount > MAX_BYTES / 4 ? MemoryLevel.FULL : MemoryLevel.NORMAL;
   }
 
   private void addDeferredBytes(Attempt attempt, long difference) {

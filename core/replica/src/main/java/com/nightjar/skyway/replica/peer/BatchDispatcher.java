@@ -79,6 +79,7 @@ public final class BatchDispatcher {
           PeerMessage.ShardProbe _,
           PeerMessage.MemoryReport _,
           PeerMessage.DiskReport _,
+          PeerMessage.DeferralReport _,
           PeerMessage.DelayReport _ ->
           WorkerLayout.NETWORK_WORKER;
     };

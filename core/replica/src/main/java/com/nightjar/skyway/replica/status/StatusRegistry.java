@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -72,6 +73,8 @@ public final class StatusRegistry {
   private volatile boolean isCopyPaused;
   private volatile MemoryLevel ownDiskLevel = MemoryLevel.NORMAL;
   private volatile MemoryLevels diskLevels = new MemoryLevels(List.of());
+  private final Map<Integer, MemoryLevel> deferralLevelByPartition = new ConcurrentHashMap<>();
+  private volatile MemoryLevels deferralLevels = new MemoryLevels(List.of());
 
   public StatusRegistry(ReplicaConfig config, LongSupplier monotonicClock, long wallClockMicros) {
     this.config = config;
@@ -288,6 +291,28 @@ public final class StatusRegistry {
   /** Returns one node of each shard that refuses plans for lack of disk space. */
   public MemoryLevels getDiskLevels() {
     return diskLevels;
+  }
+
+  public void publishDeferralLevel(int partition, MemoryLevel level) {
+    if (deferralLevelByPartition.get(partition) != level) {
+      deferralLevelByPartition.put(partition, level);
+    }
+  }
+
+  /** Returns the highest level of this node's partitions. */
+  public MemoryLevel getOwnDeferralLevel() {
+    return deferralLevelByPartition.values().stream()
+        .max(Comparator.naturalOrder())
+        .orElse(MemoryLevel.NORMAL);
+  }
+
+  public void publishDeferralLevels(MemoryLevels levels) {
+    deferralLevels = levels;
+  }
+
+  /** Returns the nodes whose shards have too many deferred plans across partitions. */
+  public MemoryLevels getDeferralLevels() {
+    return deferralLevels;
   }
 
   /** Returns the progress of the first partition that satisfies {@code predicate}. */

@@ -11,6 +11,7 @@ import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.WorkerLayout;
+import com.nightjar.skyway.replica.admission.DeferralLimit;
 import com.nightjar.skyway.replica.admission.DelayExchange;
 import com.nightjar.skyway.replica.admission.DiskLimit;
 import com.nightjar.skyway.replica.admission.MemoryLimit;
@@ -78,6 +79,9 @@ public final class Worker {
   private final @Nullable DiskLimit disk;
 
   /** Present on {@link WorkerLayout#NETWORK_WORKER} only. */
+  private final @Nullable DeferralLimit deferrals;
+
+  /** Present on {@link WorkerLayout#NETWORK_WORKER} only. */
   private final @Nullable DelayExchange delays;
 
   private final PredecessorGateway gateway;
@@ -109,6 +113,8 @@ public final class Worker {
     memory =
         index == WorkerLayout.NETWORK_WORKER ? new MemoryLimit(config, registry, outbox) : null;
     disk = index == WorkerLayout.NETWORK_WORKER ? new DiskLimit(config, registry, outbox) : null;
+    deferrals =
+        index == WorkerLayout.NETWORK_WORKER ? new DeferralLimit(config, registry, outbox) : null;
     delays =
         index == WorkerLayout.NETWORK_WORKER ? new DelayExchange(config, registry, outbox) : null;
     gateway =
@@ -158,6 +164,7 @@ public final class Worker {
   public void receiveBatch(int senderNode, byte[] batch) {
     Objects.requireNonNull(memory).getExchange().recordSender(senderNode);
     Objects.requireNonNull(disk).getExchange().recordSender(senderNode);
+    Objects.requireNonNull(deferrals).getExchange().recordSender(senderNode);
     try {
       dispatcher.dispatchBatch(senderNode, batch);
     } catch (MalformedDataException _) {
@@ -218,6 +225,9 @@ public final class Worker {
       if (disk != null) {
         disk.updateLevels(nowMicros);
       }
+      if (deferrals != null) {
+        deferrals.updateLevels(nowMicros);
+      }
     }
     if (delays != null && delayTimer.pollExpiry(nowMicros)) {
       delays.exchangeDelays(nowMicros);
@@ -260,6 +270,10 @@ public final class Worker {
             Objects.requireNonNull(follower).receiveResponse(response);
         case PeerMessage.DelayReport report ->
             Objects.requireNonNull(delays).receiveReport(senderNode, report);
+        case PeerMessage.DeferralReport report ->
+            Objects.requireNonNull(deferrals)
+                .getExchange()
+                .receiveAnnouncement(report.announcement());
         case PeerMessage.DiskReport report ->
             Objects.requireNonNull(disk).getExchange().receiveAnnouncement(report.announcement());
         case PeerMessage.MemoryReport report ->

@@ -57,6 +57,10 @@ paths:
           in: query
           description: Needs operator, and excludes the other filters.
           schema: {$ref: "#/components/schemas/Label"}
+        - name: near
+          in: query
+          description: Needs reference. Asks only the home partition of the plan with this id, which has a part of every route that links that plan.
+          schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Listing"}
         default: {$ref: "#/components/responses/Error"}
@@ -294,7 +298,7 @@ paths:
         - $ref: "#/components/parameters/Consistency"
         - name: after
           in: query
-          description: The position of the last event that the client handled. Without it the feed starts now.
+          description: The id of the last event that the client handled. Without it the feed starts now.
           schema: {type: string}
         - name: Last-Event-ID
           in: header
@@ -627,6 +631,10 @@ components:
           description: The ids of all parts of this plan's split flight. Not part of the id.
           type: array
           items: {type: string}
+        extended_parts:
+          description: Present in answers if the plan is also stored with these parts of its flight, which may not name it. Ignored in requests.
+          type: array
+          items: {type: string}
         total_shift_ns:
           description: The sum of the shifts by "amend" that this part has had. The default is that of its target. Not part of the id.
           type: integer
@@ -854,7 +862,7 @@ components:
               units: {type: integer, format: int64}
               capacity: {type: integer, format: int64, description: The capacity after caps.}
         applied_set: {$ref: "#/components/schemas/AppliedSet"}
-    Current: {type: string, description: "The active amendment of this plan, or of the inactive target that excluded it."}
+    Current: {type: string, description: "The active amendment of this plan, or of the inactive target that excluded it. A submission has `redacted` if an outage hides it."}
     FlightRequest:
       type: object
       required: [plan]
@@ -1106,6 +1114,7 @@ components:
         plan: {$ref: "#/components/schemas/ListedPlan"}
         replaced: {$ref: "#/components/schemas/Ids", description: "The caller's plans that the plan withdrew."}
         covered: {$ref: "#/components/schemas/Ids", description: "The caller's active flights that have yet to pass through the plan's closures."}
+        cursor: {type: string, description: "The event's id, if that is not its position. It also records the events that were sent early."}
     Airspace:
       type: object
       properties:

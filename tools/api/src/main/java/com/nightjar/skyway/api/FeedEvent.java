@@ -1,23 +1,32 @@
 package com.nightjar.skyway.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.nightjar.skyway.model.PlanId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event of the feed. Each position has at most one event, so {@code position} resumes the feed.
+ * One event of the feed. {@link #getId} resumes the feed after it.
  *
  * @param plan the plan decided at {@code position}, or null in a progress event
  * @param replaced the caller's plans that {@code plan} withdrew, or null in a progress event
  * @param covered the caller's active flights under a closure of {@code plan}, or null in a progress
  *     event
+ * @param cursor the position and what was sent early above it, or null if nothing was
  */
 public record FeedEvent(
     Type type,
     String position,
     @Nullable ListedPlan plan,
     @Nullable List<PlanId> replaced,
-    @Nullable List<PlanId> covered) {
+    @Nullable List<PlanId> covered,
+    @Nullable String cursor) {
+  /** Returns the value of {@code after} that resumes the feed. */
+  @JsonIgnore
+  public String getId() {
+    return cursor == null ? position : cursor;
+  }
+
   /** The kinds of events. */
   public enum Type {
     /** A plan that the caller may read was decided. */

@@ -66,7 +66,10 @@ public final class Feed implements AutoCloseable {
   private final Set<URI> failedEndpoints = new HashSet<>();
 
   private long failoverDeadlineNanos;
+
+  /** The id of the last event. It starts with a position, and so sorts below every higher one. */
   private @Nullable String position;
+
   private @Nullable FeedEvent firstEvent;
   private boolean isSessionChecked;
   private String endReason = "";
@@ -98,7 +101,8 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * Blocks until the next event, which may be a progress event. Its position resumes the feed.
+   * Blocks until the next event, which may be a progress event. Its {@link FeedEvent#getId id}
+   * resumes the feed.
    *
    * @return null once the feed is closed
    * @throws RequestException if no node sends an event within the timeout, or every node keeps
@@ -145,8 +149,10 @@ public final class Feed implements AutoCloseable {
     boolean advances = isAbovePosition(event.position());
     boolean isNew =
         plan == null ? advances : isAbovePosition(plan.position()) && recordIds(event, plan);
+    if (advances || Objects.requireNonNull(position).startsWith(event.position())) {
+      position = event.getId();
+    }
     if (advances) {
-      position = event.position();
       failedEndpoints.clear();
       // An early event does not advance the session, with which reads would wait for the feed.
       for (EventKey key : List.copyOf(earlyIdsByEvent.keySet())) {

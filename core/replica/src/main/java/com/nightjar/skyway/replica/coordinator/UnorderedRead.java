@@ -11,12 +11,16 @@ import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.QueryCodec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** One listing in the mode {@link ReadBound.Mode#UNORDERED}. */
 final class UnorderedRead {
+  /** A partition that is further behind, as with slow clocks, does not hold back the others. */
+  private static final long MAX_LAG = Positions.createPosition(2_000_000, 0);
+
   private final PartitionService calls;
   private final long minPosition;
   private final ResponseHandler<ReadResult<PlanPage>> handler;
@@ -86,8 +90,7 @@ final class UnorderedRead {
             handler::onError);
     Query<PlanPage> part = QueryRouter.divideQuery(listing, probeByPartition.size());
     probeByPartition.forEach((partition, probe) -> {
-      long ownPosition =
-          probe.isStale() ? Math.clamp(probe.value(), minPosition, position) : position;
+      long ownPosition = Math.clamp(probe.value(), minPosition, position);
       calls.callPartition(
           partition,
           new PartitionRequest.Read<>(part, new ReadBound(ownPosition, ReadBound.Mode.UNORDERED)),
@@ -97,17 +100,25 @@ final class UnorderedRead {
     });
   }
 
-  /** Returns the lowest append position with a majority, or else the highest of all. */
+  /**
+   * Returns the lowest append position that has a majority and does not lag, or else the highest of
+   * all.
+   */
   private long choosePosition() {
-    return probeByPartition.values().stream()
-        .filter(probe -> !probe.isStale())
-        .mapToLong(ReadResult::value)
-        .min()
+    long[] positions =
+        probeByPartition.values().stream()
+            .filter(probe -> !probe.isStale())
+            .mapToLong(ReadResult::value)
+            .sorted()
+            .toArray();
+    return Arrays.stream(positions)
+        .filter(position -> position >= positions[positions.length - 1] - MAX_LAG)
+        .findFirst()
         .orElseGet(() ->
             probeByPartition.values().stream().mapToLong(ReadResult::value).max().orElseThrow());
   }
 
-  /** The end of a stale partition's store must not end the other partitions' pages. */
+  /** The end of a stale or lagging partition's store must not end the other partitions' pages. */
   private ReadResult<PlanPage> extendPage(ReadResult<PlanPage> result, long position, long until) {
     PlanPage page = result.value();
     return new ReadResult<>(

@@ -200,6 +200,7 @@ final class AnswerEncoder {
     SkywayProto.FeedEvent.Builder builder =
         SkywayProto.FeedEvent.newBuilder().setType(type).setPosition(event.position());
     setIfPresent(event.plan(), plan -> builder.setPlan(encodeListedPlan(plan)));
+    setIfPresent(event.cursor(), builder::setCursor);
     setIfPresent(event.covered(), ids -> builder.addAllCovered(PlanEncoder.formatIds(ids)));
     setIfPresent(event.replaced(), ids -> builder.addAllReplaced(PlanEncoder.formatIds(ids)));
     return builder.build();

@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
+import com.nightjar.skyway.server.service.FeedCursor;
 import com.nightjar.skyway.server.service.PageRequest;
 import com.nightjar.skyway.server.service.RequestContext;
 import java.util.List;
@@ -20,7 +21,7 @@ final class CommonFields {
   }
 
   static long parseAfter(Message request) {
-    return RequestContext.parseSession("after", (String) findValue(request, "after"));
+    return FeedCursor.parseStart((String) findValue(request, "after"));
   }
 
   static Consistency parseConsistency(Message request) {

@@ -40,7 +40,7 @@ final class EventStream implements BodyStream {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     for (FeedEvent event : events) {
       String type = event.type().name().toLowerCase(Locale.ROOT);
-      writeEvent(output, "id: " + event.position() + "\nevent: " + type, event);
+      writeEvent(output, "id: " + event.getId() + "\nevent: " + type, event);
     }
     return new Chunk(output.toByteArray(), false);
   }

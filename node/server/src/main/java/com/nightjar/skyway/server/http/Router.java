@@ -9,6 +9,7 @@ import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.BufferBudget;
 import com.nightjar.skyway.server.service.Failures;
+import com.nightjar.skyway.server.service.FeedCursor;
 import com.nightjar.skyway.server.service.OpenRequests;
 import com.nightjar.skyway.server.service.RequestContext;
 import io.micrometer.core.instrument.Counter;
@@ -213,8 +214,7 @@ final class Router {
   private void requireRetained(Request request, long session) {
     Lineage lineage = services.config().lineage();
     lineage.requireRetained("Skyway-Session", session);
-    lineage.requireRetained(
-        "after", RequestContext.parseSession("after", Endpoints.findAfter(request)));
+    lineage.requireRetained("after", FeedCursor.parseStart(Endpoints.findAfter(request)));
   }
 
   private CompletableFuture<Response> guardRequest(

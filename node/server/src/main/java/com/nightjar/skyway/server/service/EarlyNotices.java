@@ -13,30 +13,36 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
 /**
- * Finds one subscriber's withdrawals and closures above a feed position that stands still, and
- * remembers them until the position has passed them. It has one read in progress at most.
+ * Finds one subscriber's withdrawals and closures above a feed position that stands still or lags,
+ * and remembers them until the position has passed them. It has one read in progress at most.
  *
  * <p>One cursor follows the ends of the stores. A plan that is decided late lies below that cursor,
  * so a second one scans the whole range from time to time.
  */
 final class EarlyNotices {
-  private static final long POLL_INTERVAL_MILLIS = 200;
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MIN_RESCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The pause after a rescan is this many times its duration. */
   private static final int RESCAN_PAUSE_FACTOR = 10;
 
   private final Caller caller;
+  private final FeedCursor initialCursor;
   private final LongFunction<CompletableFuture<FeedPage>> readPageAfter;
   private final NavigableMap<Long, Set<PlanId>> sentIdsByPosition = new TreeMap<>();
   private long endCursor;
   private long rescanCursor;
   private long rescanDueNanos = System.nanoTime();
   private long rescanCostNanos;
-  private boolean hasMore = true;
+  private long pollDueNanos = System.nanoTime();
   private boolean lacksPartition;
 
-  EarlyNotices(Caller caller, LongFunction<CompletableFuture<FeedPage>> readPageAfter) {
+  /** {@code initialCursor} has what earlier connections have sent. */
+  EarlyNotices(
+      Caller caller,
+      FeedCursor initialCursor,
+      LongFunction<CompletableFuture<FeedPage>> readPageAfter) {
+    this.initialCursor = initialCursor;
     this.caller = caller;
     this.readPageAfter = readPageAfter;
   }
@@ -46,13 +52,11 @@ final class EarlyNotices {
     List<FeedPage.Notice> notices = new ArrayList<>();
     return new CompletableFuture<Long>()
         .completeOnTimeout(
-            Math.max(position, endCursor),
-            hasMore ? 0 : POLL_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS)
+            Math.max(position, endCursor), pollDueNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
         .thenCompose(readPageAfter::apply)
         .thenCompose(page -> {
           endCursor = page.getEnd();
-          hasMore = page.hasMore();
+          pollDueNanos = System.nanoTime() + (page.hasMore() ? 0 : POLL_INTERVAL_NANOS);
           lacksPartition = page.isStale();
           addNotices(page, notices);
           return System.nanoTime() - rescanDueNanos < 0
@@ -62,6 +66,11 @@ final class EarlyNotices {
         .thenApply(_ -> notices);
   }
 
+  /** Returns whether {@link #readNotices} would start without a delay. */
+  boolean isPollDue() {
+    return System.nanoTime() - pollDueNanos >= 0;
+  }
+
   /** Returns whether a partition was stale, or did not answer, in the last read. */
   boolean lacksPartition() {
     return lacksPartition;
@@ -69,9 +78,10 @@ final class EarlyNotices {
 
   /** Returns false also if a flight under a closure was undecided or unreadable at the time. */
   boolean wasSent(FeedPage.Notice notice) {
-    return sentIdsByPosition.get(notice.record().getPosition()) instanceof Set<PlanId> ids
-        && ids.containsAll(notice.replaced())
-        && ids.containsAll(notice.covered());
+    return initialCursor.containsNotice(notice)
+        || (sentIdsByPosition.get(notice.record().getPosition()) instanceof Set<PlanId> ids
+            && ids.containsAll(notice.replaced())
+            && ids.containsAll(notice.covered()));
   }
 
   void forgetThrough(long position) {
@@ -84,7 +94,7 @@ final class EarlyNotices {
         .apply(Math.max(position, rescanCursor))
         .thenAccept(page -> {
           addNotices(page, notices);
-          hasMore |= page.hasMore();
+          pollDueNanos = page.hasMore() ? System.nanoTime() : pollDueNanos;
           rescanCursor = page.hasMore() ? page.getEnd() : position;
           rescanCostNanos += System.nanoTime() - startNanos;
           if (!page.hasMore()) {

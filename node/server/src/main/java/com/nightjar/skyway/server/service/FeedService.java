@@ -12,7 +12,9 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.server.security.Caller;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +62,7 @@ public final class FeedService {
   private final ClosureFinder closures;
   private final ClosureFinder earlyClosures;
   private final FeedTail tail;
+  private final PartitionLag lag;
   private final SharedQuota subscribers = new SharedQuota("feed subscribers", MAX_SUBSCRIBER_COUNT);
 
   /** An account reads one replay page at a time. This is the read that a new one follows. */
@@ -86,6 +89,11 @@ public final class FeedService {
             workers,
             Consistency.LOCAL,
             ReadScheduler.NODE_ACCOUNT);
+    lag =
+        new PartitionLag(() ->
+            replica
+                .awaitPosition(context, PlanFilter.ALL, Positions.ORIGIN, UNORDERED)
+                .thenApply(ReadResult::through));
     tail =
         new FeedTail(
             () ->
@@ -102,7 +110,8 @@ public final class FeedService {
   public CompletableFuture<Subscription> openSubscription(
       RequestContext context, @Nullable String after) {
     context.caller().authorizeReading();
-    long start = RequestContext.parseSession("after", after);
+    long start = FeedCursor.parseStart(after);
+    FeedCursor cursor = FeedCursor.parseCursor(after);
     ArchivedRange archived = replica.getArchivedRange();
     if (after != null && !after.isEmpty() && start < archived.getCutoffPosition()) {
       throw archived.createError(
@@ -123,6 +132,7 @@ public final class FeedService {
           return new Subscription(
               context,
               after == null || after.isEmpty() ? result.through() : start,
+              cursor,
               subscribers.reserveAmount(context.account(), 1));
         });
   }
@@ -160,15 +170,17 @@ public final class FeedService {
     private final EarlyNotices earlyNotices;
 
     /**
-     * The poll in progress, which owns {@link #position} and {@link #events}. It may wait long
-     * enough to be tenured, and as its value the events would then survive every young collection.
+     * The poll in progress, which owns {@link #position}, {@link #cursor} and {@link #events}. It
+     * may wait long enough to be tenured, and as its value the events would then survive every
+     * young collection.
      */
     private @Nullable CompletableFuture<?> poll;
 
     private long position;
+    private FeedCursor cursor;
 
-    /** The value of {@link #position} before the poll in progress. */
-    private long progressPosition;
+    /** It has the position and cursor before the poll in progress. */
+    private FeedEvent progressEvent;
 
     /** When a poll last was able to find new withdrawals. */
     private long lastCurrentNanos = System.nanoTime();
@@ -180,13 +192,15 @@ public final class FeedService {
     private long progressNanos;
     private List<FeedEvent> events = List.of();
 
-    private Subscription(RequestContext context, long position, Runnable releaseQuota) {
+    private Subscription(
+        RequestContext context, long position, FeedCursor cursor, Runnable releaseQuota) {
+      this.cursor = cursor;
       this.context = context;
       this.position = position;
       this.releaseQuota = releaseQuota;
       caller = context.caller();
-      progressPosition = position;
-      earlyNotices = new EarlyNotices(caller, after -> readOwnPage(after, UNORDERED));
+      progressEvent = createProgressEvent();
+      earlyNotices = new EarlyNotices(caller, cursor, after -> readOwnPage(after, UNORDERED));
       liveContext =
           new RequestContext(
               caller,
@@ -223,6 +237,16 @@ public final class FeedService {
       }
     }
 
+    private FeedEvent createProgressEvent() {
+      return new FeedEvent(
+          FeedEvent.Type.PROGRESS,
+          Positions.formatPosition(position),
+          null,
+          null,
+          null,
+          cursor.formatCursor(position));
+    }
+
     private boolean hasEvents() {
       return poll == null && !events.isEmpty();
     }
@@ -230,13 +254,7 @@ public final class FeedService {
     private List<FeedEvent> takeEvents() {
       progressNanos = System.nanoTime();
       if (!hasEvents()) {
-        return List.of(
-            new FeedEvent(
-                FeedEvent.Type.PROGRESS,
-                Positions.formatPosition(progressPosition),
-                null,
-                null,
-                null));
+        return List.of(progressEvent);
       }
       List<FeedEvent> result = events;
       events = List.of();
@@ -257,7 +275,7 @@ public final class FeedService {
           .thenApply(isComplete -> {
             if (isComplete) {
               poll = null;
-              progressPosition = position;
+              progressEvent = createProgressEvent();
             }
             return !hasEvents()
                 && !isClosed.get()
@@ -312,7 +330,7 @@ public final class FeedService {
       context.requireCurrent(page.isStale() && !replica.hasMajority());
       if (page.isStale() && page.getEnd() <= position) {
         if (replica.hasStableMajority()) {
-          return readEarlyEvents();
+          return readEarlyEvents(List.of());
         }
         context.requireCurrent(System.nanoTime() - lastCurrentNanos > MAX_STALL_NANOS);
         return CompletableFuture.completedFuture(List.of());
@@ -325,22 +343,27 @@ public final class FeedService {
               .toList();
       position = Math.max(position, page.getEnd());
       earlyNotices.forgetThrough(position);
-      return createEvents(notices.stream());
+      return !page.hasMore() && lag.isLagging(position) && earlyNotices.isPollDue()
+          ? readEarlyEvents(notices)
+          : createEvents(notices.stream());
     }
 
     /** Goes on without an ordered page while a partition does not answer, or has just returned. */
     private CompletableFuture<List<FeedEvent>> tolerateOutage(Throwable failure) {
       return hasUnexplainedFailure || !mayBeOtherShard(failure)
           ? CompletableFuture.failedFuture(failure)
-          : readEarlyEvents()
+          : readEarlyEvents(List.of())
               .whenComplete((_, _) -> hasUnexplainedFailure = !earlyNotices.lacksPartition());
     }
 
-    private CompletableFuture<List<FeedEvent>> readEarlyEvents() {
+    private CompletableFuture<List<FeedEvent>> readEarlyEvents(
+        List<FeedPage.Notice> orderedNotices) {
       lastCurrentNanos = System.nanoTime();
       return earlyNotices
           .readNotices(position)
-          .thenComposeAsync(notices -> createEvents(notices.stream()), workers);
+          .thenComposeAsync(
+              notices -> createEvents(Stream.concat(orderedNotices.stream(), notices.stream())),
+              workers);
     }
 
     private CompletableFuture<List<FeedEvent>> createEvents(Stream<FeedPage.Notice> candidates) {
@@ -350,6 +373,12 @@ public final class FeedService {
                   caller.mayReadAll() || caller.mayManageFlights() || concernsConstraints(notice))
               .toList();
       long resumePosition = position;
+      List<FeedCursor> cursors = new ArrayList<>(notices.size());
+      for (FeedPage.Notice notice : notices) {
+        cursor =
+            notice.record().getPosition() > position ? cursor.withNotice(notice, position) : cursor;
+        cursors.add(cursor);
+      }
       return disclosure
           .redactRecords(
               isLive ? liveContext : context,
@@ -359,17 +388,18 @@ public final class FeedService {
                   IntStream.range(0, notices.size()).boxed().toList(),
                   index -> {
                     FeedPage.Notice notice = notices.get(index);
+                    long eventPosition = Math.min(resumePosition, notice.record().getPosition());
                     return new FeedEvent(
                         getType(notice, resumePosition),
-                        Positions.formatPosition(
-                            Math.min(resumePosition, notice.record().getPosition())),
+                        Positions.formatPosition(eventPosition),
                         ListedPlan.of(
                             records.get(index),
                             airspace.get(),
                             !notice.covered().isEmpty()
                                 || notice.record().decided().plan().decodePlan().isContingency()),
                         List.copyOf(notice.replaced()),
-                        List.copyOf(notice.covered()));
+                        List.copyOf(notice.covered()),
+                        cursors.get(index).formatCursor(eventPosition));
                   }));
     }
 

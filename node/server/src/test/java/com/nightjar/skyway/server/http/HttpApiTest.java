@@ -229,6 +229,22 @@ class HttpApiTest {
   }
 
   @Test
+  void resumesFeedAfterEarlyWithdrawal() throws Exception {
+    SubmitAnswer flight = client.submitPlan(createFlight("acme", "a", 1));
+    server.getReplica().stallListings(/* hasStableMajority= */ true);
+    client.submitPlan(createCancellation("faa", flight.id()));
+    String id;
+    try (TestClient.Feed feed = client.openFeed("?after=" + flight.position())) {
+      id = feed.readPlanEvent().getId();
+    }
+
+    try (TestClient.Feed feed = client.openFeed("?after=" + id)) {
+      assertThat(List.of(feed.readEvent(), feed.readEvent()))
+          .allMatch(event -> event.plan() == null && event.getId().equals(id));
+    }
+  }
+
+  @Test
   void resumesFeedWithoutGapOrRepetition() throws Exception {
     client.submitPlan(createFlight("acme", "before", 1));
     FeedEvent first;

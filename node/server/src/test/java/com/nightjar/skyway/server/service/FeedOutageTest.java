@@ -87,6 +87,51 @@ class FeedOutageTest {
     assertThat(readPlanEvent(feed).plan().id()).isEqualTo(later);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsNoEarlyWithdrawalOnNewConnection(boolean hasOutageEnded) {
+    PlanId second = savePlan("acme", "\"reservations\": [{\"layers\": [2], " + formatArea() + "}]");
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    replica.stallListings(/* hasStableMajority= */ true);
+    withdrawFlight();
+    String id = readPlanEvent(feed).getId();
+    assertThat(readEvent(feed).getId()).isEqualTo(id);
+    feed.close();
+    savePlan("faa", "\"replaces\": [\"" + second + "\"]");
+    if (hasOutageEnded) {
+      replica.resumeListings();
+    }
+
+    assertThat(readPlanEvent(openFeed(Scope.PLANS, id)).replaced()).containsExactly(second);
+  }
+
+  @Test
+  void sendsWithdrawalAbovePartitionWhoseClocksAreBehind() {
+    long skew = Positions.createPosition(120_000_000, 0);
+    fault =
+        (query, bound, handler) -> {
+          if (!(query instanceof Query.Listing listing)
+              || bound.mode() == ReadBound.Mode.UNORDERED) {
+            return false;
+          }
+          replica.runQuery(
+              listing,
+              bound,
+              ResponseHandlers.createHandler(
+                  result ->
+                      handler.onResult(
+                          new ReadResult<>(
+                              result.through() - skew,
+                              new PlanPage(List.of(), result.through() - skew))),
+                  handler::onError));
+          return true;
+        };
+    FeedService.Subscription feed = openFeed(Scope.PLANS);
+    withdrawFlight();
+
+    assertThat(readPlanEvent(feed).replaced()).containsExactly(flight);
+  }
+
   @Test
   void sendsAuthorityWithdrawalEarlyAndItsVerdictInOrder() {
     FeedService.Subscription feed = openFeed(Scope.AUTHORITY);

@@ -24,7 +24,8 @@ public final class WatchCommand implements Callable<Integer> {
   @Option(
       names = "--after",
       paramLabel = "POSITION",
-      description = "Start after this position, or at the first plan with 'start'. Default: now.")
+      description =
+          "Start after this position or cursor, or at the first plan with 'start'. Default: now.")
   private @Nullable String after;
 
   @Option(names = "--count", paramLabel = "N", description = "Exit after this many events.")

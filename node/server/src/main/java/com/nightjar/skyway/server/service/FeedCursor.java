@@ -1,0 +1,113 @@
+package com.nightjar.skyway.server.service;
+
+import com.nightjar.skyway.model.BinaryWriter;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a feed has sent early. An event's cursor appends it to the position, so that any node can
+ * resume the feed without a repetition. A second position would not do, because a withdrawal can be
+ * decided below one that was sent.
+ *
+ * @param lastPosition the highest position of a plan that was sent early
+ * @param fingerprints the hashes of the newest pairs of such a position and a plan that its event
+ *     named
+ */
+public record FeedCursor(long lastPosition, List<String> fingerprints) {
+  static final FeedCursor EMPTY = new FeedCursor(Positions.ORIGIN, List.of());
+
+  /** A cursor then has under 2 KB, and fits in a request line. */
+  private static final int MAX_FINGERPRINT_COUNT = 200;
+
+  private static final int FINGERPRINT_LENGTH = 8;
+
+  /** A notice with more ids has one fingerprint for all of them. */
+  private static final int MAX_SEPARATE_ID_COUNT = 32;
+
+  private static final Pattern FORMAT =
+      Pattern.compile(
+          "[^.]+\\.([^.]+)\\.((?:[\\w-]{%d}){1,%d})"
+              .formatted(FINGERPRINT_LENGTH, MAX_FINGERPRINT_COUNT));
+
+  /** Returns the position of the parameter {@code after}. */
+  public static long parseStart(@Nullable String after) {
+    return RequestContext.parseSession(
+        "after",
+        after != null && FORMAT.matcher(after).matches()
+            ? after.substring(0, after.indexOf('.'))
+            : after);
+  }
+
+  static FeedCursor parseCursor(@Nullable String after) {
+    Matcher matcher = FORMAT.matcher(Objects.requireNonNullElse(after, ""));
+    if (!matcher.matches()) {
+      return EMPTY;
+    }
+    String text = matcher.group(2);
+    return new FeedCursor(
+        Positions.parsePosition("after", matcher.group(1)),
+        IntStream.range(0, text.length() / FINGERPRINT_LENGTH)
+            .mapToObj(index ->
+                text.substring(index * FINGERPRINT_LENGTH, (index + 1) * FINGERPRINT_LENGTH))
+            .toList());
+  }
+
+  /** Returns null if {@code position} alone resumes the feed. */
+  @Nullable String formatCursor(long position) {
+    return position >= lastPosition
+        ? null
+        : String.join(
+            ".",
+            Positions.formatPosition(position),
+            Positions.formatPosition(lastPosition),
+            String.join("", fingerprints));
+  }
+
+  boolean containsNotice(FeedPage.Notice notice) {
+    return notice.record().getPosition() <= lastPosition
+        && fingerprints.containsAll(listFingerprints(notice));
+  }
+
+  /**
+   * Returns the cursor after {@code notice}, which is sent early at the feed's {@code position}.
+   */
+  FeedCursor withNotice(FeedPage.Notice notice, long position) {
+    List<String> all =
+        Stream.concat(
+                position >= lastPosition ? Stream.empty() : fingerprints.stream(),
+                listFingerprints(notice).stream())
+            .distinct()
+            .toList();
+    return new FeedCursor(
+        Math.max(lastPosition, notice.record().getPosition()),
+        all.subList(Math.max(0, all.size() - MAX_FINGERPRINT_COUNT), all.size()));
+  }
+
+  private static List<String> listFingerprints(FeedPage.Notice notice) {
+    long position = notice.record().getPosition();
+    List<PlanId> ids =
+        Stream.concat(notice.replaced().stream(), notice.covered().stream()).sorted().toList();
+    return ids.isEmpty() || ids.size() > MAX_SEPARATE_ID_COUNT
+        ? List.of(computeFingerprint(position, ids))
+        : ids.stream().map(id -> computeFingerprint(position, List.of(id))).toList();
+  }
+
+  private static String computeFingerprint(long position, List<PlanId> ids) {
+    byte[] input =
+        new BinaryWriter(64).writeLong(position).writeList(ids, PlanId::writeTo).toByteArray();
+    long hash = UUID.nameUUIDFromBytes(input).getMostSignificantBits();
+    return Base64.getUrlEncoder()
+        .encodeToString(ByteBuffer.allocate(Long.BYTES).putLong(hash).array())
+        .substring(0, FINGERPRINT_LENGTH);
+  }
+}

@@ -15,7 +15,8 @@ While one shard has no majority, a plan that crosses into it can block cells of 
 - A crossing plan is stamped only once a node of each of its shards has answered.
 - No archive removes a plan before its end, so an undecided change no longer blocks the cancellation of a plan until 2 hours after that end.
 - A decided plan whose home does not answer is read from another partition that it touches (`PlanCopyFinder`).
-- Once 32 MiB of plans across partitions wait, their home refuses further such flights. Its dry run cannot see that they wait elsewhere, and they stopped that shard.
+- Once 32 MiB of plans across partitions wait, every shard refuses further such flights into that shard (`DeferralLimit`, a new peer message).
+  The home's dry run cannot see that they wait elsewhere, and they stopped that shard. A first version had a limit for each home, so four homes could still fill it.
 - Eviction used to stop at the first window of a deferred attempt, so the index grew with all traffic. An expired period now keeps only the lower entries in the tiles of attempts that
   have not voted (`DeferredDependencies`), and their rows. A cancelled plan is freed after 5 minutes, unless such an attempt lies between it and its cancellation. A restart loads no more than that.
   `DeferralTest.evictsAllButDependenciesInLongOutage` and `freesPlansThatAreCancelledAboveDeferredAttempt` fail without this. `SerialEquivalenceTest` now also withholds all votes for hours,
@@ -24,23 +25,24 @@ While one shard has no majority, a plan that crosses into it can block cells of 
   which a tester of the area shards saw listed as started, with exit code 0.
 - That tester also saw `--preempt` fail on a flight that crosses into the failed shard. After that timeout, it now probes the other shards that it used, and searches again without those that fail.
   A first version avoided every other shard (`WithdrawalOutageTest.preemptsFlightThatCrossesIntoHealthyShard`).
+- The clearance of a split flight got 503 (later flights 2), because the failed shard might hold an extension, and [answering without it](bug-split-flight-cleared-under-closure.md)
+  had cleared a flight under a closure. The first new part of an extension now also touches the home zones of the parts that it shares (`ExtensionResolver`, `extended_parts`).
+  So in an outage it is enough to list the reference in the flight's own zones. Without that annotation, `WithdrawalOutageTest.clearsSplitFlightUnlessItsExtensionLiesInFailedShard`
+  gets a wrong clearance. An extension that an earlier build of 0.3.0 saved lacks it, and is found only if it shares a partition with the flight or a remaining node has it.
 
-**Open.**
+**Open.** No fix was built for these.
 
-- A suspension is a change, which is void unless every shard has its part. An undecided one cannot be enforced instead: its attempt becomes void when the
-  shard returns, so the suspension would end unnoticed. It needs a configuration with a log of its own, which is not built.
-- A handover is a change too, and every later plan depends on it. An outage that starts while it is undecided stops all verdicts.
+- A suspension is a change, which is void unless every shard has its part. An undecided one cannot be enforced instead: it could not be lifted, would hold back the
+  configuration and every full listing, and becomes void when the shard returns. It needs a configuration with a log of its own.
+- A handover is admitted only if every shard has its part, which only the failed shard knows. The healthy ones therefore cannot tell which generation decides the later positions,
+  as in any atomic commit. Once it is admitted, the successor waits for that shard's last second, because it copies one listing of all partitions.
+- A full part without links can be continued in any zone, and nothing records where. Its clearance still needs every shard.
 - Digests are compared only below the first deferred attempt. See [deferred attempts](deferred-attempts.md#limits).
-- Plans that wait in one partition can still fill its 128 MiB, if they have their homes in four or more.
 
-**Test.** `HealthyShardTest`, `LimitScheduleTest.refusesCrossingPlansThatWaitOutsideTheirHomeBeforeTheyStopShard` and `WithdrawalOutageTest` failed before.
-Six of the testers' seven scripts pass; two first needed a crossing plan before the
-fault to get their deferred attempt, as did several schedule tests. `lab/known-bugs/run.py shard-outage-stops-healthy-shards` expects the failed suspension.
+**Test.** `HealthyShardTest`, `LimitScheduleTest.refusesCrossingPlans*` and `WithdrawalOutageTest` failed before.
+Two of the testers' scripts first needed a crossing plan before the fault to get their deferred attempt, as did several schedule tests.
+`lab/known-bugs/run.py shard-outage-stops-healthy-shards` expects the first three open failures.
 
 **Cost.** The first crossing plan after 10 idle seconds waits for one ping within its region. While attempts are deferred, each page of a listing decodes up to 2 MiB of them.
-A default listing of all plans is 503 behind a plan that stays undecided for 9 s. None was measured.
-
-The clearance of a flight that may be split also gets 503 in such an outage (later flights 2). Only the failed shard's majority knows whether it has another part;
-[answering without it](bug-split-flight-cleared-under-closure.md) cleared a flight under a closure.
-
-**Also open,** from a further independent tester (a model) of the commands. The shift of a split flight can fail, because it reads the clearance, which is now 503.
+A default listing of all plans is 503 behind a plan that stays undecided for 9 s. A linked part reads its previous part before it is filed, if another part has its home elsewhere.
+A part with `extended_parts` needs their shards too, also for its cancellation. None was measured.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The plans into which a flight is split, in time order, if it exceeds the triples of one. */
 public final class FlightParts {
@@ -69,6 +70,25 @@ public final class FlightParts {
   public static List<PlanId> listLinkedIds(PlanId id, Plan plan) {
     List<PlanId> ids = plan.options().annotations().flightParts();
     return ids.contains(id) ? ids : List.of();
+  }
+
+  /**
+   * Returns the id under which {@code plan} is among the parts that it names, or null. A part that
+   * was given targets after it was linked, as in a reroute, has another id.
+   */
+  public static @Nullable PlanId findLinkedId(PlanId id, Plan plan, Airspace airspace) {
+    List<PlanId> statedIds = plan.options().annotations().flightParts();
+    if (statedIds.isEmpty()) {
+      return null;
+    }
+    if (statedIds.contains(id)) {
+      return id;
+    }
+    Plan imported =
+        plan.withEffects(plan.reservations(), plan.constraints(), List.of())
+            .withOptions(Plan.Options.DEFAULT);
+    PlanId importedId = PlanCodec.encodePlan(imported, airspace).id();
+    return statedIds.contains(importedId) ? importedId : null;
   }
 
   /** Returns the parts of one flight, of which those that begin later state its start. */

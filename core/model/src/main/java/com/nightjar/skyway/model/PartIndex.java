@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class PartIndex {
       boolean isActive,
       boolean isFull,
       boolean hasTargets,
+      boolean statesStart,
       long flightStartSlot,
       long startSlot,
       long endSlot,
@@ -89,6 +91,7 @@ public final class PartIndex {
             record.isActive(),
             FlightParts.isFull(plan, airspace),
             !plan.replaces().isEmpty(),
+            plan.options().annotations().flightStartNanos() != null,
             airspace.getStartSlot(
                 TimeUnit.NANOSECONDS.toSeconds(
                     Objects.requireNonNull(plan.findFlightStartNanos()))),
@@ -96,7 +99,7 @@ public final class PartIndex {
             airspace.getEndSlot(window),
             PlanParts.listCells(plan),
             plan.options().annotations().flightParts(),
-            findLinkedId(record.decided().getId(), plan));
+            FlightParts.findLinkedId(record.decided().getId(), plan, airspace));
     partById.put(part.id(), part);
     positions.add(part.position());
     if (part.isLinked()) {
@@ -151,20 +154,24 @@ public final class PartIndex {
         .toList();
   }
 
-  /** A part that was given targets after it was linked, as in a reroute, has another id. */
-  private @Nullable PlanId findLinkedId(PlanId id, Plan plan) {
-    List<PlanId> statedIds = plan.options().annotations().flightParts();
-    if (statedIds.isEmpty()) {
-      return null;
-    }
-    if (statedIds.contains(id)) {
-      return id;
-    }
-    Plan imported =
-        plan.withEffects(plan.reservations(), plan.constraints(), List.of())
-            .withOptions(Plan.Options.DEFAULT);
-    PlanId importedId = PlanCodec.encodePlan(imported, airspace).id();
-    return statedIds.contains(importedId) ? importedId : null;
+  /** Returns the home zones of {@code ids}, and the zones that the added ones reserve. */
+  public List<Integer> listZones(List<PlanId> ids) {
+    return IntStream.concat(
+            ids.stream().mapToInt(PlanId::getHomeZone),
+            ids.stream()
+                .flatMap(id -> Stream.ofNullable(partById.get(id)))
+                .flatMapToInt(part -> IntStream.of(Zones.listCellZones(part.cells()))))
+        .distinct()
+        .boxed()
+        .toList();
+  }
+
+  /** Returns whether the plan may have other parts in any zone, to which nothing links it. */
+  public boolean mayBeUnlinkedPart(PlanId id) {
+    return partById.get(id) instanceof Part part
+        && !hasValidList(part)
+        && (part.isFull()
+            || (!part.hasTargets() && (part.statesStart() || !part.statedIds().isEmpty())));
   }
 
   /** Returns the stated lists of parts, with the ids under which those were saved. */

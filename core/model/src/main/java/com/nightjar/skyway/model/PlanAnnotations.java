@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     The receiving node sets it. No rule reads any annotation but these two
  * @param totalShiftNanos the sum of the shifts of the whole flight that this part has had, or null
  *     if it is that of its target
+ * @param extendedParts those of {@code flightParts} whose saved copies may not name this plan. The
+ *     receiving node sets them, and the plan also touches their home zones
  */
 public record PlanAnnotations(
     @Nullable Long flightStartNanos,
@@ -26,9 +28,10 @@ public record PlanAnnotations(
     List<PlanId> preemptionTargets,
     List<Window> exitFreezeWindows,
     boolean isSilent,
-    @Nullable Long totalShiftNanos) {
+    @Nullable Long totalShiftNanos,
+    List<PlanId> extendedParts) {
   public static final PlanAnnotations NONE =
-      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false, null);
+      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false, null, List.of());
 
   public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
     return new PlanAnnotations(
@@ -38,7 +41,8 @@ public record PlanAnnotations(
         preemptionTargets,
         exitFreezeWindows,
         isSilent,
-        totalShiftNanos);
+        totalShiftNanos,
+        extendedParts);
   }
 
   public PlanAnnotations withFlightParts(List<PlanId> partIds) {
@@ -49,7 +53,8 @@ public record PlanAnnotations(
         preemptionTargets,
         exitFreezeWindows,
         isSilent,
-        totalShiftNanos);
+        totalShiftNanos,
+        extendedParts);
   }
 
   public PlanAnnotations withRetryShift(long shiftSeconds) {
@@ -60,7 +65,8 @@ public record PlanAnnotations(
         preemptionTargets,
         exitFreezeWindows,
         isSilent,
-        totalShiftNanos);
+        totalShiftNanos,
+        extendedParts);
   }
 
   public PlanAnnotations withPreemptionTargets(List<PlanId> targets) {
@@ -71,7 +77,8 @@ public record PlanAnnotations(
         targets,
         exitFreezeWindows,
         isSilent,
-        totalShiftNanos);
+        totalShiftNanos,
+        extendedParts);
   }
 
   public PlanAnnotations withExitFreezeWindows(List<Window> windows) {
@@ -82,7 +89,8 @@ public record PlanAnnotations(
         preemptionTargets,
         windows,
         isSilent,
-        totalShiftNanos);
+        totalShiftNanos,
+        extendedParts);
   }
 
   public PlanAnnotations withSilence(boolean newIsSilent) {
@@ -93,7 +101,8 @@ public record PlanAnnotations(
         preemptionTargets,
         exitFreezeWindows,
         newIsSilent,
-        totalShiftNanos);
+        totalShiftNanos,
+        extendedParts);
   }
 
   public PlanAnnotations withTotalShift(@Nullable Long shiftNanos) {
@@ -104,7 +113,20 @@ public record PlanAnnotations(
         preemptionTargets,
         exitFreezeWindows,
         isSilent,
-        shiftNanos);
+        shiftNanos,
+        extendedParts);
+  }
+
+  public PlanAnnotations withExtendedParts(List<PlanId> partIds) {
+    return new PlanAnnotations(
+        flightStartNanos,
+        flightParts,
+        retryShiftSeconds,
+        preemptionTargets,
+        exitFreezeWindows,
+        isSilent,
+        totalShiftNanos,
+        partIds);
   }
 
   static PlanAnnotations decodeAnnotations(byte[] bytes) {
@@ -116,7 +138,8 @@ public record PlanAnnotations(
         reader.readList(PlanId::readFrom),
         reader.readList(_ -> new Window(reader.readLong(), reader.readLong())),
         reader.hasRemaining() && reader.readBoolean(),
-        reader.hasRemaining() ? readOptionalLong(reader) : null);
+        reader.hasRemaining() ? readOptionalLong(reader) : null,
+        reader.hasRemaining() ? reader.readList(PlanId::readFrom) : List.of());
   }
 
   byte[] encodeAnnotations() {
@@ -129,11 +152,15 @@ public record PlanAnnotations(
         .writeList(
             exitFreezeWindows,
             (window, _) -> writer.writeLong(window.startNanos()).writeLong(window.endNanos()));
-    if (isSilent || totalShiftNanos != null) {
+    boolean needsShift = totalShiftNanos != null || !extendedParts.isEmpty();
+    if (isSilent || needsShift) {
       writer.writeBoolean(isSilent);
     }
-    if (totalShiftNanos != null) {
+    if (needsShift) {
       writeOptionalLong(totalShiftNanos, writer);
+    }
+    if (!extendedParts.isEmpty()) {
+      writer.writeList(extendedParts, PlanId::writeTo);
     }
     return writer.toByteArray();
   }

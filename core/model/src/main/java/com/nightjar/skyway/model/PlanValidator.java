@@ -152,6 +152,7 @@ public final class PlanValidator {
     requireRange("retry_count", options.retryCount(), 0, Integer.MAX_VALUE);
     validateIds("preemption_targets", options.annotations().preemptionTargets());
     validateIds("flight_parts", options.annotations().flightParts());
+    validateIds("extended_parts", options.annotations().extendedParts());
     if (options.annotations().totalShiftNanos() instanceof Long shiftNanos) {
       requireRange("total_shift_ns", shiftNanos, -MAX_TOTAL_SHIFT_NANOS, MAX_TOTAL_SHIFT_NANOS);
     }

@@ -82,7 +82,8 @@ public final class Zones {
 
   /**
    * Returns the sorted, distinct zones of a plan's footprint: those of its reservations,
-   * constraints and corridor networks, its home zone, and the same for each of {@code targets}.
+   * constraints and corridor networks, its home zone and those of the parts that it extends, and
+   * the same for each of {@code targets}.
    */
   public static int[] listPlanZones(
       PlanId id, Plan plan, List<EncodedPlan> targets, Airspace airspace) {
@@ -118,6 +119,9 @@ public final class Zones {
 
   private static void addPlanZones(PlanId id, Plan plan, Airspace airspace, ZoneSetBuilder zones) {
     zones.addZone(id.getHomeZone());
+    for (PlanId part : plan.options().annotations().extendedParts()) {
+      zones.addZone(part.getHomeZone());
+    }
     if (id.isChange()) {
       zones.addZone(ALL);
     }

@@ -33,7 +33,11 @@ public sealed interface PlanFilter {
       case ByIds(List<PlanId> ids) -> listHomeZones(ids);
       case WithStubs(List<PlanId> ids) -> ids.isEmpty() ? null : listHomeZones(ids);
       case ByInactiveTarget(List<PlanId> targets) -> listHomeZones(targets);
-      case ByFields _, ByLabel _, Notices _, EndingAfter _ -> null;
+      case ByLabel label ->
+          label.zones().isEmpty()
+              ? null
+              : label.zones().stream().mapToInt(Integer::intValue).sorted().toArray();
+      case ByFields _, Notices _, EndingAfter _ -> null;
     };
   }
 
@@ -66,8 +70,15 @@ public sealed interface PlanFilter {
       @Nullable Window filingWindow)
       implements PlanFilter {}
 
-  /** The plans with an operator and reference. */
-  record ByLabel(String operator, String reference) implements PlanFilter {}
+  /**
+   * The plans with an operator and reference that touch the partition of one of {@code zones}, or
+   * any if that is empty.
+   */
+  record ByLabel(String operator, String reference, List<Integer> zones) implements PlanFilter {
+    public ByLabel(String operator, String reference) {
+      this(operator, reference, List.of());
+    }
+  }
 
   /** The admitted plans that reserve or constrain an area, replaced or not, at any date. */
   record InArea(CellSet cells, Window window) implements PlanFilter {

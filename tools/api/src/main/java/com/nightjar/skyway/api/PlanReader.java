@@ -43,6 +43,7 @@ public final class PlanReader {
           "unless_started_except",
           "flight_start",
           "flight_parts",
+          "extended_parts",
           "total_shift_ns",
           "exit_freeze_windows",
           "silent",
@@ -128,6 +129,8 @@ public final class PlanReader {
         case "flight_start" ->
             annotations = annotations.withFlightStart(timeFormat.readNanos(input));
         case "flight_parts" -> annotations = annotations.withFlightParts(parseIds(readIds(input)));
+        case "extended_parts" ->
+            annotations = annotations.withExtendedParts(parseIds(readIds(input)));
         case "total_shift_ns" ->
             annotations =
                 annotations.withTotalShift(input.readLong(Long.MIN_VALUE, Long.MAX_VALUE));

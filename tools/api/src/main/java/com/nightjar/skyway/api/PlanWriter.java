@@ -101,6 +101,9 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     if (!annotations.flightParts().isEmpty()) {
       writeStringsField(generator, "flight_parts", annotations.flightParts());
     }
+    if (!annotations.extendedParts().isEmpty()) {
+      writeStringsField(generator, "extended_parts", annotations.extendedParts());
+    }
     if (annotations.totalShiftNanos() instanceof Long shiftNanos) {
       generator.writeNumberField("total_shift_ns", shiftNanos);
     }

@@ -284,6 +284,18 @@ public final class SkywayClient implements AutoCloseable {
     return listings.readLocalPages(createLabelTarget(operator, reference));
   }
 
+  /**
+   * Like {@link #findPlansWithContent}, but it needs only the home shard of {@code partId}, and has
+   * only the plans that are stored with that one. They include a part of every route that links it.
+   */
+  public List<ListedPlan> findPlansNear(String operator, String reference, PlanId partId) {
+    return listings.readPages(
+        caller.listHomeEndpoints(partId),
+        ApiRequest.createTarget(createLabelTarget(operator, reference), "near", partId.toString()),
+        null,
+        Consistency.LATEST);
+  }
+
   private static String createLabelTarget(String operator, String reference) {
     return ApiRequest.createTarget(
         "/v1/plans?include=plan", "operator", operator, "reference", reference);

@@ -179,7 +179,7 @@ final class PageScanner {
       this.listing = listing;
       requiresHome =
           listing.filter() instanceof PlanFilter.ByFields
-              || listing.filter() instanceof PlanFilter.ByLabel
+              || (listing.filter() instanceof PlanFilter.ByLabel label && label.zones().isEmpty())
               || listing.filter() instanceof PlanFilter.WithStubs;
       completeThrough = through;
     }

@@ -7,6 +7,7 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.PlanFilter;
 import java.util.List;
 
@@ -37,7 +38,11 @@ final class FilterCodec {
               .writeOptional(fields.flightWindow(), FilterCodec::writeWindow)
               .writeOptional(fields.filingWindow(), FilterCodec::writeWindow);
       case PlanFilter.ByLabel label ->
-          writer.writeVarint(BY_LABEL).writeString(label.operator()).writeString(label.reference());
+          writer
+              .writeVarint(BY_LABEL)
+              .writeString(label.operator())
+              .writeString(label.reference())
+              .writeList(label.zones(), (zone, _) -> writer.writeVarint(zone));
       case PlanFilter.InArea area ->
           writeArea(area.cells(), area.window(), writer.writeVarint(IN_AREA));
       case PlanFilter.OnCorridors names ->
@@ -73,7 +78,11 @@ final class FilterCodec {
               reader.readOptional(_ -> reader.readElement(STATUSES)),
               reader.readOptional(FilterCodec::readWindow),
               reader.readOptional(FilterCodec::readWindow));
-      case BY_LABEL -> new PlanFilter.ByLabel(reader.readString(), reader.readString());
+      case BY_LABEL ->
+          new PlanFilter.ByLabel(
+              reader.readString(),
+              reader.readString(),
+              reader.readList(_ -> reader.readInt(Zones.ALL)));
       case IN_AREA -> new PlanFilter.InArea(readCells(reader), readWindow(reader));
       case ON_CORRIDORS ->
           new PlanFilter.OnCorridors(reader.readList(BinaryReader::readString), readWindow(reader));

@@ -120,6 +120,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                 context,
                 request.getOperator(),
                 request.getReference(),
+                /* near= */ null,
                 PageRequest.parsePage(request.getAfter(), PageRequest.MAX_LIMIT),
                 request.getIncludePlan()));
   }

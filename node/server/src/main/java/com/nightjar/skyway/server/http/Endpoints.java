@@ -19,6 +19,7 @@ import com.nightjar.skyway.api.RoutingRequest;
 import com.nightjar.skyway.api.TimeFormat;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
@@ -298,12 +299,14 @@ final class Endpoints {
     boolean includesPlan = request.getChoiceParameter("include", List.of("plan")) != null;
     String operator = request.getParameter("operator");
     String reference = request.getParameter("reference");
-    if (reference == null) {
+    String near = request.getParameter("near");
+    if (reference == null && near == null) {
       return services
           .listings()
           .listPlans(context, request.getPage(), parseCriteria(request), includesPlan);
     }
     if (operator == null
+        || reference == null
         || !parseCriteria(request)
             .equals(new ListRequest(operator, null, false, null, null, null))) {
       throw RequestException.createInvalid(
@@ -314,7 +317,15 @@ final class Endpoints {
         PageRequest.parsePage(
             request.getParameter("after"),
             request.getLongParameter("limit", PageRequest.MAX_LIMIT));
-    return services.listings().findPlans(context, operator, reference, page, includesPlan);
+    return services
+        .listings()
+        .findPlans(
+            context,
+            operator,
+            reference,
+            near == null ? null : PlanId.parseId(near),
+            page,
+            includesPlan);
   }
 
   private static ListRequest parseCriteria(Request request) {

@@ -25,6 +25,7 @@ enum Route {
       "include",
       "operator",
       "reference",
+      "near",
       "active",
       "start",
       "end",

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.PlanValidator;
@@ -123,11 +124,15 @@ public final class ListingService {
       RequestContext context,
       String operator,
       String reference,
+      @Nullable PlanId near,
       PageRequest page,
       boolean includesPlan) {
     context.caller().authorizeListing(operator);
     return readPage(
-        createListing(new PlanFilter.ByLabel(operator, reference), page.omitArchived(true)),
+        createListing(
+            new PlanFilter.ByLabel(
+                operator, reference, near == null ? List.of() : List.of(near.getHomeZone())),
+            page.omitArchived(true)),
         new Page(
             context,
             page.limit(),

@@ -121,7 +121,9 @@ public final class PlanService {
   }
 
   private static boolean needsAnnotations(Plan plan) {
-    return plan.options().exit() != null || SilenceResolver.appliesTo(plan);
+    return plan.options().exit() != null
+        || SilenceResolver.appliesTo(plan)
+        || ExtensionResolver.appliesTo(plan);
   }
 
   /** Yields {@code plan} with this node's values of the annotations that rules read. */
@@ -133,7 +135,9 @@ public final class PlanService {
             resolved.options().exit() instanceof FreezeExit exit
                 ? flushAfter(
                     new ExitResolver(resolved, exit, airspace.get()).resolveExit(replica, context))
-                : CompletableFuture.completedFuture(resolved));
+                : CompletableFuture.completedFuture(resolved))
+        .thenCompose(resolved ->
+            new ExtensionResolver(replica, context, resolved).resolveExtension(airspace.get()));
   }
 
   private <T> CompletableFuture<T> flushAfter(CompletableFuture<T> call) {

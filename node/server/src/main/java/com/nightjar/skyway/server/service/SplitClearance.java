@@ -44,11 +44,13 @@ final class SplitClearance {
   CompletableFuture<ClearanceAnswer> confirmParts(DecidedPlan requested) {
     return finder
         .readLineage(requested)
-        .thenCompose(finder::findFlight)
+        .thenCompose(finder::confirmFlight)
         .thenCompose(this::confirmFlight);
   }
 
-  private CompletableFuture<ClearanceAnswer> confirmFlight(PartIndex.Flight flight) {
+  private CompletableFuture<ClearanceAnswer> confirmFlight(
+      SplitFlightFinder.ConfirmedFlight confirmed) {
+    PartIndex.Flight flight = confirmed.flight();
     return Futures.visitAll(
             flight.partIds().stream()
                 .gather(Gatherers.windowFixed(SplitFlightFinder.MAX_CONCURRENT_PART_COUNT))
@@ -66,11 +68,11 @@ final class SplitClearance {
                         null,
                         part.closed(),
                         part.appliedSet()))
-                .orElseGet(this::confirmOwnAnswer));
+                .orElseGet(() -> confirmOwnAnswer(confirmed)));
   }
 
-  private ClearanceAnswer confirmOwnAnswer() {
-    if (finder.hasUnorderedListing()) {
+  private ClearanceAnswer confirmOwnAnswer(SplitFlightFinder.ConfirmedFlight confirmed) {
+    if (!confirmed.isComplete()) {
       throw new RequestException(
           ErrorCode.UNAVAILABLE,
           "a shard without a majority may have another part of flight " + ownAnswer.id());

@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Finds the other parts of one operator's flights, for one request. A listing by reference needs
@@ -63,7 +64,14 @@ final class SplitFlightFinder {
       List<DecidedPlan> versions,
       Set<String> references,
       long statedStartNanos,
-      boolean hasPredecessor) {}
+      boolean hasPredecessor) {
+    List<PlanId> listVersionIds() {
+      return versions.stream().map(DecidedPlan::getId).toList();
+    }
+  }
+
+  /** {@code isComplete} is false if a shard without a majority may have a further part. */
+  record ConfirmedFlight(PartIndex.Flight flight, boolean isComplete) {}
 
   private final ReplicaCalls replica;
   private final RequestContext context;
@@ -96,6 +104,52 @@ final class SplitFlightFinder {
   }
 
   CompletableFuture<PartIndex.Flight> findFlight(Lineage lineage) {
+    return findFlight(lineage, /* needsEveryShard= */ true);
+  }
+
+  /** Like {@link #findFlight}, but in an outage it needs only the shards of the flight itself. */
+  CompletableFuture<ConfirmedFlight> confirmFlight(Lineage lineage) {
+    return findFlight(lineage, /* needsEveryShard= */ false)
+        .thenCompose(flight ->
+            hasUnorderedListing && !lineage.references().isEmpty()
+                ? RemovedPlans.recoverFrom(
+                    ErrorCode.UNAVAILABLE,
+                    indexOwnZones(lineage, flight, new HashSet<>()),
+                    _ ->
+                        CompletableFuture.completedFuture(
+                            new ConfirmedFlight(flight, /* isComplete= */ false)))
+                : CompletableFuture.completedFuture(
+                    new ConfirmedFlight(flight, /* isComplete= */ true)));
+  }
+
+  /**
+   * Lists the references in the zones of {@code flight}, until that adds no zone. It finds every
+   * route that links one of its parts, because {@link ExtensionResolver} stores a part of that
+   * route in the linked part's home.
+   */
+  private CompletableFuture<ConfirmedFlight> indexOwnZones(
+      Lineage lineage, PartIndex.Flight flight, Set<Integer> zones) {
+    List<PlanId> versionIds = lineage.listVersionIds();
+    if (!zones.addAll(
+        index.listZones(
+            Stream.concat(Stream.of(versionIds.getFirst()), flight.partIds().stream()).toList()))) {
+      return CompletableFuture.completedFuture(
+          new ConfirmedFlight(
+              flight,
+              Stream.concat(versionIds.stream(), flight.partIds().stream())
+                  .noneMatch(index::mayBeUnlinkedPart)));
+    }
+    return Futures.visitAll(
+            lineage.references().iterator(),
+            reference -> {
+              PlanFilter filter = new PlanFilter.ByLabel(operator, reference, List.copyOf(zones));
+              return findLatestBound(filter)
+                  .thenCompose(bound -> indexListing(filter, lineage, bound));
+            })
+        .thenCompose(_ -> indexOwnZones(lineage, index.findFlight(versionIds), zones));
+  }
+
+  private CompletableFuture<PartIndex.Flight> findFlight(Lineage lineage, boolean needsEveryShard) {
     if (lineage.references().isEmpty()) {
       return CompletableFuture.completedFuture(PartIndex.Flight.UNSPLIT);
     }
@@ -103,12 +157,12 @@ final class SplitFlightFinder {
             lineage.references().stream()
                 .filter(reference -> !listedReferences.contains(reference))
                 .iterator(),
-            reference -> indexReference(reference, lineage.versions().getFirst().position()))
+            reference -> indexReference(reference, lineage, needsEveryShard))
         .thenApply(_ -> {
           lineage.versions().stream()
               .filter(version -> !listedIds.contains(version.getId()))
               .forEach(version -> index.addPlan(new PlanRecord(version, null)));
-          return index.findFlight(lineage.versions().stream().map(DecidedPlan::getId).toList());
+          return index.findFlight(lineage.listVersionIds());
         });
   }
 
@@ -117,17 +171,24 @@ final class SplitFlightFinder {
         id, _ -> new FlightPartFinder(replica, context, airspace, operator).findPart(id));
   }
 
-  private CompletableFuture<Boolean> indexReference(String reference, long flightPosition) {
-    // A plan that was filed a whole horizon of reservations before the flight has ended.
-    long after =
-        Positions.createPosition(
-            Math.max(
-                0,
-                Positions.getMicros(flightPosition)
-                    - TimeUnit.SECONDS.toMicros(
-                        PlanValidator.MAX_FUTURE_SECONDS + MAX_AGE_SECONDS)),
-            0);
+  private CompletableFuture<Boolean> indexReference(
+      String reference, Lineage lineage, boolean needsEveryShard) {
     PlanFilter filter = new PlanFilter.ByLabel(operator, reference);
+    // Any node of a shard without a majority answers, although it may lack the newest plans.
+    return RemovedPlans.recoverFrom(
+            ErrorCode.UNAVAILABLE,
+            findLatestBound(filter),
+            _ -> {
+              hasUnorderedListing = true;
+              return CompletableFuture.completedFuture(
+                  new ReadBound(
+                      Positions.ORIGIN + (needsEveryShard ? 1 : 0), ReadBound.Mode.UNORDERED));
+            })
+        .thenCompose(bound -> indexListing(filter, lineage, bound))
+        .thenApply(_ -> listedReferences.add(reference));
+  }
+
+  private CompletableFuture<ReadBound> findLatestBound(PlanFilter filter) {
     CompletableFuture<ReadResult<PlanPage>> start =
         replica.awaitPosition(
             context,
@@ -135,29 +196,26 @@ final class SplitFlightFinder {
             Positions.ORIGIN,
             context.withConsistency(Consistency.LATEST).getBound());
     replica.flushRequests();
-    // Any node of a shard without a majority answers, although it may lack the newest plans.
-    return start
-        .thenApply(result -> ReadBound.ofExact(result.through()))
-        .exceptionally(failure -> {
-          RequestException error = Failures.getRequestException(failure);
-          if (error.getCode() != ErrorCode.UNAVAILABLE) {
-            throw error;
-          }
-          hasUnorderedListing = true;
-          return new ReadBound(Positions.ORIGIN + 1, ReadBound.Mode.UNORDERED);
-        })
-        .thenCompose(bound ->
-            replica.scanListing(
-                context,
-                new Query.Listing(
-                    filter,
-                    after,
-                    Long.MAX_VALUE,
-                    ReplicaCalls.STEP_PLAN_COUNT,
-                    /* omitsArchived= */ true),
-                bound,
-                this::indexRecord))
-        .thenApply(_ -> listedReferences.add(reference));
+    return start.thenApply(result -> ReadBound.ofExact(result.through()));
+  }
+
+  private CompletableFuture<Boolean> indexListing(
+      PlanFilter filter, Lineage lineage, ReadBound bound) {
+    // A plan that was filed a whole horizon of reservations before the flight has ended.
+    long after =
+        Positions.createPosition(
+            Math.max(
+                0,
+                Positions.getMicros(lineage.versions().getFirst().position())
+                    - TimeUnit.SECONDS.toMicros(
+                        PlanValidator.MAX_FUTURE_SECONDS + MAX_AGE_SECONDS)),
+            0);
+    return replica.scanListing(
+        context,
+        new Query.Listing(
+            filter, after, Long.MAX_VALUE, ReplicaCalls.STEP_PLAN_COUNT, /* omitsArchived= */ true),
+        bound,
+        this::indexRecord);
   }
 
   private boolean indexRecord(PlanRecord record) {

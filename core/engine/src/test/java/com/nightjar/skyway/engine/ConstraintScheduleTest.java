@@ -14,9 +14,12 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +56,32 @@ class ConstraintScheduleTest {
             121 * MINUTE_MICROS, addTarget(createFlight("b", createMinutes(200), 1, CELL), flight));
 
     assertThat(shard.findStatus(extension)).isEqualTo(Status.ADMITTED);
+  }
+
+  @Test
+  void amendmentThatRepeatsCapInEvictedSlotsGetsSerialVerdict() {
+    Constraint cap = new Constraint.CapacityCap(createMinutes(150), CellSet.of(CELL), 1, 1);
+    Window laterWindow = new Window(createMinutes(200).endNanos(), createMinutes(210).endNanos());
+    Attempt target = shard.submitPlan(0, createConstraints("cap", cap));
+    List<Attempt> attempts = new ArrayList<>(List.of(target));
+    attempts.add(shard.submitPlan(1, createFlight("ended", createMinutes(10), 1, CELL)));
+    attempts.add(shard.submitPlan(2, createFlight("later", laterWindow, 2, CELL)));
+    shard.closeThrough(120 * MINUTE_MICROS);
+
+    for (int minuteCount : List.of(300, 200, 190)) {
+      Plan extension = createConstraints("cap", cap.withWindow(createMinutes(minuteCount)));
+      attempts.add(
+          shard.submitPlan((121 + attempts.size()) * MINUTE_MICROS, addTarget(extension, target)));
+    }
+
+    SerialRule serialRule = new SerialRule(shard.config.airspace());
+    assertThat(attempts.stream().map(shard::findStatus))
+        .endsWith(Status.EXCLUDED, Status.ADMITTED, Status.EXCLUDED)
+        .isEqualTo(
+            attempts.stream()
+                .map(attempt ->
+                    serialRule.applyPlan(attempt.getPlan(), attempt.getPosition()).status())
+                .toList());
   }
 
   @Test

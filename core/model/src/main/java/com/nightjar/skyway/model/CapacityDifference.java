@@ -1,6 +1,5 @@
 package com.nightjar.skyway.model;
 
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -17,9 +16,11 @@ public final class CapacityDifference {
   public static RuleEdit addDifference(
       RuleEdit edit, AirspaceRules rules, long startSlot, Airspace target) {
     AirspaceConfig config = target.getConfig();
+    AirspaceConfig initial = rules.getAirspace().getConfig();
     if (!config
-        .withCapacities(0, List.of())
-        .equals(rules.getAirspace().getConfig().withCapacities(0, List.of()))) {
+        .withCapacities(initial.defaultCapacity(), initial.capacities())
+        .withEarlierNoiseDefaults(initial.earlierNoiseDefaults())
+        .equals(initial)) {
       throw RequestException.createInvalid(
           "the airspace file differs from the cluster's in more than default_capacity and capacities");
     }

@@ -17,17 +17,20 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
 
   private static final long NANOS_PER_MICRO = 1000;
 
-  /** Returns the deadline that the plan has if the plans that it replaces reserve nothing. */
+  /** Returns the deadline that the plan has if the plans that it replaces hold nothing. */
   public static FilingDeadline of(Plan plan) {
-    return createForWindows(plan, plan.findFlightWindow());
+    return createForWindows(
+        plan.constraints().stream().map(Constraint::window).toList(), plan.findFlightWindow());
   }
 
   /**
-   * Returns the deadline of a plan that replaces {@code targets}. The reservations that one of them
-   * already has may be of any age.
+   * Returns the deadline of a plan that replaces {@code targets}. The reservations and constraints
+   * that one of them already has may be of any age.
    */
   public static FilingDeadline of(Plan plan, List<Plan> targets, Airspace airspace) {
-    return createForWindows(plan, findNewFlightWindow(plan, targets, airspace));
+    return createForWindows(
+        HeldConstraints.listNewWindows(plan, targets, airspace),
+        findNewFlightWindow(plan, targets, airspace));
   }
 
   /** Returns the deadline of a plan that may replace {@code target} only before it starts. */
@@ -50,10 +53,11 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
     return unixMicros <= otherMicros ? this : new FilingDeadline(otherMicros, otherReason);
   }
 
-  private static FilingDeadline createForWindows(Plan plan, @Nullable Window newFlight) {
+  private static FilingDeadline createForWindows(
+      List<Window> constraintWindows, @Nullable Window newFlight) {
     FilingDeadline deadline = NONE;
-    for (Constraint constraint : plan.constraints()) {
-      deadline = deadline.limitAge(constraint.window());
+    for (Window window : constraintWindows) {
+      deadline = deadline.limitAge(window);
     }
     return newFlight == null
         ? deadline

@@ -80,6 +80,9 @@ public final class DiskPlanStore implements PlanStore, Closeable {
   /** The deferred attempts of the last checkpoint. The store thread owns it. */
   private List<DeferredAttempt> durableAttempts;
 
+  /** The stubs' flush count that the index has. The store thread owns it. */
+  private long durableStubFlushCount;
+
   private DiskPlanStore(
       Path directory,
       ShardMap shardMap,
@@ -101,6 +104,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     durableBase = base;
     this.blocks = new BlockReader(directory, () -> base.range());
     this.stubs = stubs;
+    durableStubFlushCount = index.readStubFlushCount();
     reclaimer =
         new SpaceReclaimer(
             directory,
@@ -152,7 +156,7 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     PlanIndex index = new PlanIndex(indexDirectory, identity);
     StubTable stubs = new StubTable(directory);
     try {
-      stubs.openIfPresent();
+      stubs.openIfPresent(index.readStubFlushCount());
       return new DiskPlanStore(
           directory, shardMap, identity.partition(), index, stubs, failureHandler);
     } catch (IOException | RuntimeException exception) {
@@ -505,6 +509,11 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     try {
       if (hasUnflushedStubs.getAndSet(false)) {
         stubs.flushStubs();
+      }
+      long stubFlushCount = stubs.getFlushCount();
+      if (stubFlushCount > durableStubFlushCount) {
+        index.writeStubFlushCount(stubFlushCount);
+        durableStubFlushCount = stubFlushCount;
       }
       // The base precedes the checkpoint, whose plans may be only the kept ones.
       if (newBase.range().through() > durableBase.range().through()) {

@@ -59,6 +59,7 @@ final class PlanIndex implements AutoCloseable {
   static final byte ID_TAG = 'i';
   static final byte LATE_PLAN_TAG = 'l';
   private static final byte LATE_SUMMARY_TAG = 'm';
+  private static final byte[] STUB_FLUSH_COUNT_KEY = {'n'};
   static final byte REPLACEMENT_TAG = 'r';
   static final byte TERM_TAG = 't';
   private static final byte[] TERMS_COMPLETE_KEY = {'v'};
@@ -102,6 +103,17 @@ final class PlanIndex implements AutoCloseable {
 
   void writeBase(StoreBase base) throws IOException {
     ingestTable(table -> table.put(BASE_KEY, encodeValue(base::writeTo)));
+  }
+
+  /** Returns the {@link StubTable#getFlushCount} on which the base and the checkpoint depend. */
+  long readStubFlushCount() {
+    byte[] value = database.findValue(STUB_FLUSH_COUNT_KEY);
+    return value == null ? 0 : new BinaryReader(value).readLong();
+  }
+
+  void writeStubFlushCount(long flushCount) throws IOException {
+    ingestTable(table ->
+        table.put(STUB_FLUSH_COUNT_KEY, encodeValue(writer -> writer.writeLong(flushCount))));
   }
 
   long readFreedThrough() {

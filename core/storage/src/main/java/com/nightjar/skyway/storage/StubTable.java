@@ -25,12 +25,13 @@ import org.rocksdb.RocksIterator;
  * creates. It is thread-safe.
  *
  * <p>Keys: {@code s} and a position hold the stub; {@code h}, {@link PlanId#hashHigh} and that
- * position hold nothing. A stub is valid whatever the store's checkpoint is, so the table only has
- * to be durable before it.
+ * position hold nothing; {@code n} holds the number of flushes. A stub is valid whatever the
+ * store's checkpoint is, so the table only has to be durable before it.
  */
 final class StubTable implements AutoCloseable {
   private static final byte HASH_TAG = 'h';
   private static final byte STUB_TAG = 's';
+  private static final byte[] FLUSH_COUNT_KEY = {'n'};
   private static final long CACHE_BYTES = 4 << 20;
 
   private final Path directory;
@@ -44,19 +45,40 @@ final class StubTable implements AutoCloseable {
   private volatile @Nullable IndexDatabase database;
   private volatile boolean wasOpened;
 
+  /** The store thread and the reclaimer both flush. Readers take only the table's own monitor. */
+  private final Object flushLock = new Object();
+
+  private volatile long flushCount;
+
   StubTable(Path storeDirectory) {
     directory = storeDirectory.resolve("stubs");
     markerFile = storeDirectory.resolve("stubs-used");
   }
 
-  /** It precedes every read. */
-  void openIfPresent() {
+  /**
+   * It precedes every read.
+   *
+   * @param minFlushCount the {@link #getFlushCount} that the store's index has recorded
+   */
+  void openIfPresent(long minFlushCount) {
     if (Files.exists(markerFile) && Files.notExists(directory.resolve("CURRENT"))) {
       throw new CorruptDataException(directory, "the stubs of the archived plans are missing");
     }
-    if (Files.exists(directory)) {
-      var _ = openDatabase();
+    if (Files.exists(directory)
+        && openDatabase().findValue(FLUSH_COUNT_KEY) instanceof byte[] value) {
+      flushCount = new BinaryReader(value).readLong();
     }
+    if (flushCount < minFlushCount) {
+      throw new CorruptDataException(
+          directory,
+          "the stubs are older than the index: their flush count is %d, expected at least %d"
+              .formatted(flushCount, minFlushCount));
+    }
+  }
+
+  /** Returns the number of completed flushes, which an outdated copy of the table falls below. */
+  long getFlushCount() {
+    return flushCount;
   }
 
   /** Makes {@code stub} readable at once, and durable at the next {@link #flushStubs}. */
@@ -72,7 +94,13 @@ final class StubTable implements AutoCloseable {
 
   void flushStubs() throws IOException {
     if (database instanceof IndexDatabase opened) {
-      opened.flushValues();
+      synchronized (flushLock) {
+        long newCount = flushCount + 1;
+        opened.putValue(
+            FLUSH_COUNT_KEY, IndexDatabase.encodeValue(writer -> writer.writeLong(newCount)));
+        opened.flushValues();
+        flushCount = newCount;
+      }
       if (Files.notExists(markerFile)) {
         DurableFiles.replaceFile(markerFile, new byte[0]);
       }

@@ -109,6 +109,24 @@ class StorePruningTest {
   }
 
   @Test
+  void outdatedStubsAreCorruption() throws IOException {
+    try (DiskPlanStore store = openStore("store")) {
+      TestPlans.appendPlans(store, plans);
+      pruneStore(store, createBase(store, 5000));
+    }
+    DurableFiles.copyDirectory(root.resolve("store/stubs"), root.resolve("outdated"));
+    try (DiskPlanStore store = openStore("store")) {
+      pruneStore(store, createBase(store, 9500));
+    }
+    openStore("store").close();
+
+    Directories.deleteTree(root.resolve("store/stubs"));
+    Files.move(root.resolve("outdated"), root.resolve("store/stubs"));
+
+    assertThatThrownBy(() -> openStore("store").close()).isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
   void missingStubsAreCorruption() throws IOException {
     try (DiskPlanStore store = openStore("store")) {
       TestPlans.appendPlans(store, plans);

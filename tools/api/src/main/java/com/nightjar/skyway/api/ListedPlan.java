@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param active null unless the plan is admitted; false if {@code replacedBy} has replaced it
  * @param filedAt the service time at which the plan got its position
  * @param decidedAt when the verdict was reached where {@code evidence} comes from, if that is known
+ * @param retryShiftSeconds the annotation of {@code plan} that a plan's JSON omits, so that no
+ *     request can set it
  */
 public record ListedPlan(
     PlanId id,
@@ -37,6 +39,7 @@ public record ListedPlan(
     @Nullable Instant replacedAt,
     @Nullable String replacedPosition,
     @Nullable Plan plan,
+    @Nullable Long retryShiftSeconds,
     @Nullable EvidenceAnswer evidence) {
   public static ListedPlan of(PlanRecord record, Airspace airspace, boolean includesPlan) {
     DecidedPlan decided = record.decided();
@@ -45,6 +48,7 @@ public record ListedPlan(
     Instant filedAt = convertMicros(decided.getFiledMicros());
     long delayMillis = decided.evidence().decisionDelayMillis();
     Replacement replacement = record.replacement();
+    Plan plan = includesPlan ? decided.plan().decodePlan() : null;
     return new ListedPlan(
         decided.getId(),
         header.operator(),
@@ -58,7 +62,8 @@ public record ListedPlan(
         record.getReplacedBy(),
         replacement == null ? null : convertMicros(replacement.getFiledMicros()),
         replacement == null ? null : Positions.formatPosition(replacement.position()),
-        includesPlan ? decided.plan().decodePlan() : null,
+        plan,
+        plan == null ? null : plan.options().annotations().retryShiftSeconds(),
         includesPlan ? EvidenceAnswer.of(decided.evidence()) : null);
   }
 
@@ -71,10 +76,14 @@ public record ListedPlan(
         new Verdict(
             Status.valueOf(status.name()), conflict == null ? null : conflict.toConflict(airspace));
     long parsedPosition = Positions.parsePosition("position", position);
+    Plan annotated =
+        retryShiftSeconds == null
+            ? plan
+            : plan.withAnnotations(plan.options().annotations().withRetryShift(retryShiftSeconds));
     return new DecidedPlan(
         new EncodedPlan(
             id,
-            PlanCodec.encodeSavedPlan(plan, airspace).content(),
+            PlanCodec.encodeSavedPlan(annotated, airspace).content(),
             getClockOffsetMicros(filedAt, parsedPosition)),
         parsedPosition,
         verdict,

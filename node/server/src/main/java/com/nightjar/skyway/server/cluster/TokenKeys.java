@@ -92,6 +92,26 @@ public final class TokenKeys {
     }
   }
 
+  /**
+   * If {@code replicated} is newer than the key set of {@code files}, replaces that by its keys, a
+   * new signing key and a new successor. The outdated signing key may be revoked.
+   */
+  public static void adoptNewerKeys(SecurityFiles files, TokenKeySet replicated)
+      throws IOException, GeneralSecurityException {
+    JWKSet keySet = parseKeySet("a replicated key set", replicated.jwks());
+    if (getUpdateMillis(keySet) <= getUpdateMillis(readKeySet(files))) {
+      return;
+    }
+    // writeKeySet chooses a later update time than the file has.
+    ClusterFileWriter.writePublicFile(files.getTokenKeySet(), replicated.jwks());
+    List<JWK> keys = new ArrayList<>(keySet.getKeys());
+    for (Path file : List.of(files.getTokenSigningKey(), files.getNextTokenSigningKey())) {
+      keys.add(generateKey());
+      writeKey(file, keys.getLast());
+    }
+    writeKeySet(files, keys);
+  }
+
   private static JWK generateKey() throws GeneralSecurityException {
     try {
       return new ECKeyGenerator(Curve.P_256)

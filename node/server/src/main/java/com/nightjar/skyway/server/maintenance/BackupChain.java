@@ -1,6 +1,7 @@
 package com.nightjar.skyway.server.maintenance;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.server.cluster.Lineage;
@@ -45,14 +46,18 @@ public final class BackupChain implements History {
 
   /**
    * Returns the archive files with every plan that has an effect from the Unix time {@code
-   * startSeconds} on.
+   * startSeconds} on. A file above the cluster's range {@code archived} may predate a restore, and
+   * then its base's cutoff is outdated.
    */
-  public List<BackupFile> listFilesFrom(long startSeconds) throws IOException {
+  public List<BackupFile> listFilesFrom(long startSeconds, ArchivedRange archived)
+      throws IOException {
     int startIndex =
         (int)
                 files.stream()
                     .takeWhile(file ->
                         file.getBase().range().cutoffSeconds() <= startSeconds
+                            && (file.getAfter() < archived.through()
+                                || archived.cutoffSeconds() <= startSeconds)
                             && !file.isIncremental())
                     .count()
             - 1;

@@ -17,10 +17,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,7 @@ public final class BackupFile implements History {
     }
     Path directory = file.toAbsolutePath().resolveSibling("");
     DurableFiles.createDirectory(directory);
+    deletePartialFiles(directory, Pattern.quote(file.getFileName().toString()));
     Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", PARTIAL_SUFFIX);
     try (FileChannel channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
       StateSummary summary =
@@ -78,6 +81,21 @@ public final class BackupFile implements History {
       return summary;
     } finally {
       Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  /**
+   * Deletes what killed calls of {@link #writeFile} left of the files whose names match {@code
+   * nameRegex}. A concurrent call for such a file fails.
+   */
+  public static void deletePartialFiles(Path directory, String nameRegex) throws IOException {
+    Pattern pattern = Pattern.compile(nameRegex + "\\.\\d+" + Pattern.quote(PARTIAL_SUFFIX));
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(
+            directory, path -> pattern.matcher(path.getFileName().toString()).matches())) {
+      for (Path path : paths) {
+        Files.deleteIfExists(path);
+      }
     }
   }
 

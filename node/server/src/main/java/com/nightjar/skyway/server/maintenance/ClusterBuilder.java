@@ -100,6 +100,9 @@ public record ClusterBuilder(
       if (cluster.isSecure()) {
         inheritKeys(cluster.getSecurityFiles());
         TokenKeys.requireRelatedOrNewerKeys(cluster.getSecurityFiles(), replicatedKeySets);
+        if (!replicatedKeySets.isEmpty()) {
+          TokenKeys.adoptNewerKeys(cluster.getSecurityFiles(), replicatedKeySets.getLast());
+        }
       }
       StateSummary summary = writeDataDirectories(history, cluster, stagedData.getPath());
       stagedData.publishDirectory();

@@ -132,7 +132,7 @@ final class RetentionGuard {
   private CompletableFuture<Void> checkKeptPlans(RequestContext context, ArchivedRange range) {
     ReadBound bound = ReadBound.ofExact(range.through());
     List<PlanId> keptIds = new ArrayList<>();
-    Map<PlanId, Long> flightPositionById = new HashMap<>();
+    Map<PlanId, Long> targetPositionById = new HashMap<>();
     return replica
         .scanKeys(
             context,
@@ -144,8 +144,8 @@ final class RetentionGuard {
                 requireKept(
                     range, replacement.id(), replacement.position(), "replaces a kept plan");
               }
-              if (!record.decided().plan().decodePlan().reservations().isEmpty()) {
-                flightPositionById.put(record.decided().getId(), record.getPosition());
+              if (record.decided().plan().decodePlan().findEnclosingWindow() != null) {
+                targetPositionById.put(record.decided().getId(), record.getPosition());
               }
               return keptIds.add(record.decided().getId());
             })
@@ -156,17 +156,17 @@ final class RetentionGuard {
                 PlanFilter.ByInactiveTarget::new,
                 bound,
                 createKeptCheck(range, "names a kept plan")))
-        .thenCompose(_ -> checkAmendments(context, range, flightPositionById))
+        .thenCompose(_ -> checkAmendments(context, range, targetPositionById))
         .thenAccept(_ -> {});
   }
 
   /**
-   * An amendment within what a flight holds can be filed at any time. No index finds those that
-   * another rule has refused, so this reads all plans above a kept flight that were not admitted.
+   * An amendment within what its target holds can be filed at any time. No index finds those that
+   * another rule has refused, so this reads all plans above a kept target that were not admitted.
    */
   private CompletableFuture<Boolean> checkAmendments(
-      RequestContext context, ArchivedRange range, Map<PlanId, Long> flightPositionById) {
-    long after = flightPositionById.values().stream().reduce(range.through(), Math::min);
+      RequestContext context, ArchivedRange range, Map<PlanId, Long> targetPositionById) {
+    long after = targetPositionById.values().stream().reduce(range.through(), Math::min);
     Predicate<PlanRecord> keptCheck = createKeptCheck(range, "names a kept plan");
     return Futures.visitAll(
         List.of(Status.EXCLUDED, Status.QUARANTINED).iterator(),
@@ -182,7 +182,7 @@ final class RetentionGuard {
                 ReadBound.ofExact(range.through()),
                 record ->
                     PlanCodec.decodePreamble(record.decided().plan().content()).replaces().stream()
-                            .noneMatch(flightPositionById::containsKey)
+                            .noneMatch(targetPositionById::containsKey)
                         || keptCheck.test(record)));
   }
 

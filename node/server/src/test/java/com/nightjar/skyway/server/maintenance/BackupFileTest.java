@@ -50,6 +50,17 @@ class BackupFileTest {
   }
 
   @Test
+  void deletesOnlyPartialFilesOfSameOutput() throws IOException {
+    Path partialFile = Files.createTempFile(directory, "backup[1].", BackupFile.PARTIAL_SUFFIX);
+    Path otherFile = Files.createTempFile(directory, "backup[1].2.", BackupFile.PARTIAL_SUFFIX);
+
+    BackupFile.writeFile(directory.resolve("backup[1]"), TestHistory.createTraffic(1));
+
+    assertThat(partialFile).doesNotExist();
+    assertThat(otherFile).exists();
+  }
+
+  @Test
   void neverOverwritesFile() throws IOException {
     Path file = Files.writeString(directory.resolve("backup"), "earlier");
     assertThatThrownBy(() -> BackupFile.writeFile(file, TestHistory.createTraffic(1)))

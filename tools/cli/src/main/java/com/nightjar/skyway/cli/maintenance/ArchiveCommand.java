@@ -2,6 +2,7 @@ package com.nightjar.skyway.cli.maintenance;
 
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.cli.UsageException;
+import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -68,11 +69,12 @@ public final class ArchiveCommand implements Callable<Integer> {
     UsageException.requireRange("--older-than-days", ageDays, 1, 10_000);
     connection.requireScope(Scope.CONFIGURATION, "archiving");
     connection.requireReadingAll();
-    try (SkywayClient client =
-        SkywayClient.connect(connection.createConfig().withSessionFile(null))) {
+    ClientConfig config = connection.createConfig().withSessionFile(null);
+    try (SkywayClient client = SkywayClient.connect(config)) {
       Archiver archiver =
           new Archiver(
               client,
+              config,
               Objects.requireNonNullElse(connection.findTokenSubject(), "authority"),
               directory,
               Duration.ofDays(ageDays),

@@ -1,6 +1,8 @@
 package com.nightjar.skyway.cli.maintenance;
 
 import com.nightjar.skyway.api.PlanStatus;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Archive;
@@ -42,7 +44,15 @@ final class Archiver {
   /** One change keeps, and releases, at most this many plans, so that it fits in a request. */
   private static final int MAX_EDIT_COUNT = 10_000;
 
+  /** A node reads every kept plan before it accepts a change, and may read the new plans. */
+  private static final Duration TIMEOUT_PER_KEPT_PLAN = Duration.ofMillis(5);
+
+  private static final Duration TIMEOUT_PER_NEW_PLAN = Duration.ofNanos(100_000);
+
   private final SkywayClient client;
+  private final ClientConfig config;
+  private final Path directory;
+  private final Duration age;
   private final PrintWriter output;
   private final RunningCluster cluster;
   private final Path file;
@@ -53,9 +63,19 @@ final class Archiver {
   private final String operator;
   private final long cutoffSeconds;
 
-  Archiver(SkywayClient client, String operator, Path directory, Duration age, PrintWriter output)
+  /** Reads through {@code client}, and submits changes through clients of {@code config}. */
+  Archiver(
+      SkywayClient client,
+      ClientConfig config,
+      String operator,
+      Path directory,
+      Duration age,
+      PrintWriter output)
       throws IOException {
     this.client = client;
+    this.config = config;
+    this.directory = directory;
+    this.age = age;
     this.operator = operator;
     this.output = output;
     cluster = new RunningCluster(client, null);
@@ -91,16 +111,20 @@ final class Archiver {
   }
 
   void reportDryRun() throws IOException {
-    reportRange("Would archive", Files.exists(file) ? verifyFile(file) : selectPlans());
+    if (Files.exists(file)) {
+      ArchivePlanner _ = verifyFile(file);
+    }
+    reportRange("Would archive", selectPlans());
   }
 
   /** Returns the position through which the cluster's plans are then archived. */
   long archivePlans() throws IOException, InterruptedException {
-    deletePartialFiles();
+    BackupFile.deletePartialFiles(directory, "\\.?plans-.*\\.archive");
     if (Files.exists(pendingMarker)) {
       completePendingFile();
     }
-    if (Files.notExists(file)) {
+    boolean isNewFile = Files.notExists(file);
+    if (isNewFile) {
       ArchivePlanner planner = selectPlans();
       if (planner.getPlanCount() == 0) {
         reportRange("Archived", planner);
@@ -117,7 +141,23 @@ final class Archiver {
     commitEdits(planner);
     completePendingFile();
     reportRange("Archived", planner);
+    if (!isNewFile) {
+      // The file of an earlier run may end before this run's cutoff.
+      Archiver next = new Archiver(client, config, operator, directory, age, output);
+      if (next.hasOldPlans()) {
+        return next.archivePlans();
+      }
+    }
     return planner.createRange().through();
+  }
+
+  private boolean hasOldPlans() {
+    ArchivePlanner planner = createPlanner();
+    var _ =
+        cluster
+            .streamRecords()
+            .allMatch(record -> planner.addPlan(record.decided()) && planner.getPlanCount() == 0);
+    return planner.getPlanCount() > 0;
   }
 
   /**
@@ -133,19 +173,12 @@ final class Archiver {
           && refreshed.differsFromFile()) {
         rewriteFile(path, refreshed);
       }
-    }
-    Files.delete(pendingMarker);
-  }
-
-  /** A killed run leaves one. The caller holds the directory's lock. */
-  private void deletePartialFiles() throws IOException {
-    try (DirectoryStream<Path> paths =
-        Files.newDirectoryStream(
-            file.toAbsolutePath().resolveSibling(""), "{.,}plans-*.archive.*.partial")) {
-      for (Path path : paths) {
-        Files.delete(path);
+      if (refreshed.cluster().getAfter() < refreshed.file().getThrough()) {
+        // The change of an interrupted run may still commit.
+        return;
       }
     }
+    Files.delete(pendingMarker);
   }
 
   private void rewriteFile(Path path, RefreshedArchive refreshed) throws IOException {
@@ -169,7 +202,7 @@ final class Archiver {
   private void commitEdits(ArchivePlanner whole) throws IOException {
     RetentionEdit edit = whole.createEdit();
     if (Math.max(edit.keptPositions().size(), edit.releasedPositions().size()) <= MAX_EDIT_COUNT) {
-      commitEdit(cluster.getAfter(), edit);
+      commitEdit(cluster.getAfter(), whole);
       return;
     }
     for (RunningCluster current = cluster;
@@ -182,7 +215,7 @@ final class Archiver {
               cutoffSeconds,
               MAX_EDIT_COUNT);
       scanPlans(current, new BackupFile(file), part::addPlan);
-      commitEdit(current.getAfter(), part.createEdit());
+      commitEdit(current.getAfter(), part);
     }
   }
 
@@ -207,14 +240,14 @@ final class Archiver {
     });
   }
 
-  private void commitEdit(long after, RetentionEdit edit) throws IOException {
+  private void commitEdit(long after, ArchivePlanner planner) throws IOException {
     Configuration configuration = client.readConfiguration().toConfiguration();
     Plan change =
-        new ConfigurationChange(configuration.getVersion(), edit)
+        new ConfigurationChange(configuration.getVersion(), planner.createEdit())
             .toPlan(operator, Archive.CHANGE_REFERENCE);
     PlanStatus status =
         configuration.getArchive().range().through() == after
-            ? client.submitPlan(change).status()
+            ? submitChange(change, planner)
             : PlanStatus.EXCLUDED;
     if (status == PlanStatus.PENDING) {
       throw new RequestException(
@@ -223,6 +256,23 @@ final class Archiver {
     if (status != PlanStatus.ADMITTED) {
       throw new IOException(
           "another change of the configuration came first; run the command again");
+    }
+  }
+
+  /** Each retry restarts the node's check, so one attempt must outlast it. */
+  private PlanStatus submitChange(Plan change, ArchivePlanner planner) {
+    Duration checkTimeout =
+        TIMEOUT_PER_KEPT_PLAN
+            .multipliedBy(planner.createRange().keptPositions().size())
+            .plus(TIMEOUT_PER_NEW_PLAN.multipliedBy(planner.getPlanCount()));
+    try (SkywayClient submitter =
+        SkywayClient.connect(
+            config.withTimeouts(
+                config.timeout().plus(checkTimeout.multipliedBy(2)),
+                config.attemptTimeout().plus(checkTimeout)))) {
+      SubmitAnswer answer = submitter.submitPlan(change);
+      client.getSession().advanceToken(answer.session());
+      return answer.status();
     }
   }
 

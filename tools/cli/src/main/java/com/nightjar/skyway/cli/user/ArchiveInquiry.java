@@ -3,6 +3,8 @@ package com.nightjar.skyway.cli.user;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.history.FilterRules;
 import com.nightjar.skyway.server.maintenance.BackupChain;
@@ -21,16 +23,19 @@ final class ArchiveInquiry {
       SkywayClient client, BackupChain archive, PlanFilter.InArea area, boolean isHeldOnly)
       throws IOException {
     List<ListedPlan> retained = client.listRetainedAreaHistory(area.cells(), area.window());
-    archive.requireReach(
-        client.readConfiguration().toConfiguration().getArchive().range().through());
+    ArchivedRange archived = client.readConfiguration().toConfiguration().getArchive().range();
+    archive.requireReach(archived.through());
     Airspace airspace = client.getAirspace();
     // A plan that was kept is in several sources, of which the last knows its replacement best.
     Map<String, ListedPlan> planByPosition = new TreeMap<>();
-    for (BackupFile file : archive.listFilesFrom(area.window().getStartSeconds())) {
+    for (BackupFile file : archive.listFilesFrom(area.window().getStartSeconds(), archived)) {
+      // A file that the cluster has not committed may have outdated copies of earlier plans.
+      long after = file.getAfter() < archived.through() ? Positions.ORIGIN : archived.through();
       file.scanPlans(
           (History.RecordVisitor)
               record -> {
-                if (FilterRules.matchesPlan(area, record.decided(), airspace)) {
+                if (record.getPosition() > after
+                    && FilterRules.matchesPlan(area, record.decided(), airspace)) {
                   ListedPlan plan = ListedPlan.of(record, airspace, /* includesPlan= */ true);
                   planByPosition.put(plan.position(), plan);
                 }

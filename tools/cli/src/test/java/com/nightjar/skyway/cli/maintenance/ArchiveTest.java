@@ -283,8 +283,8 @@ class ArchiveTest extends ArchiveFixture {
     Files.move(directory.resolve("source"), directory.resolve("lost"));
 
     try (TestCluster _ = restoreCluster("source", "old", 1, 1)) {
-      assertThat(runArchive(0, 10)).contains("Archived 3 plans");
-      assertThat(runArchive(0, 10)).contains("Archived 3 plans");
+      assertThat(runArchive(0, 10, "--dry-run")).contains("Would archive 6 plans");
+      assertThat(runArchive(0, 10)).containsSubsequence("Archived 3 plans", "Archived 3 plans");
       assertThat(runArchive(0, 10)).contains("Archived 0 plans");
       assertThat(runInquiry(0, 98, "--archive=" + archive, "--no-session")).contains("flown");
     }

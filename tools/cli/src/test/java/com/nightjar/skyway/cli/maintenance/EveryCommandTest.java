@@ -97,6 +97,7 @@ class EveryCommandTest {
       // The fixture may be less than a day old, which the command's option cannot state.
       new Archiver(
               cluster.client,
+              cluster.clientConfig,
               "admin",
               directory.resolve("archive"),
               Duration.ofMinutes(125),

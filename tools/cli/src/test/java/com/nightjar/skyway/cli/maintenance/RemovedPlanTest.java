@@ -58,7 +58,12 @@ class RemovedPlanTest extends ArchiveFixture {
 
       Files.createDirectory(archive);
       new Archiver(
-              source.client, "acme", archive, Duration.ofDays(50), new PrintWriter(progress, true))
+              source.client,
+              source.clientConfig,
+              "acme",
+              archive,
+              Duration.ofDays(50),
+              new PrintWriter(progress, true))
           .archivePlans();
 
       assertThat(runArchive(0, 50)).contains("Archived 0 plans", "has freed");

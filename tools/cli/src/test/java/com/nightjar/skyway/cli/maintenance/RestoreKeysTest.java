@@ -41,6 +41,17 @@ class RestoreKeysTest {
     runCommand(0, "reconfigure", "token-keys", "--cluster=" + replacement);
     assertTokensAfterRestore(replacement, signToken(replacement), signToken(source));
     assertTokensAfterRestore(oldCopy, signToken(source), signToken(oldCopy));
+
+    Path restored = directory.resolve("restored-old-copy");
+    try (TestCluster cluster = new TestCluster(restored, signToken(restored.resolve("cluster")))) {
+      runCommand(0, "config", "token-keys", "--cluster=" + restored.resolve("cluster"));
+      String validToken = signToken(source);
+      String revokedToken = signToken(oldCopy);
+      SkywayClient.connect(cluster.clientConfig.withToken(() -> validToken)).close();
+      assertThatThrownBy(
+              () -> SkywayClient.connect(cluster.clientConfig.withToken(() -> revokedToken)))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+    }
   }
 
   private void assertTokensAfterRestore(Path template, String validToken, String invalidToken)

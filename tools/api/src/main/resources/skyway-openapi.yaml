@@ -818,6 +818,7 @@ components:
         replaced_by: {type: string}
         replaced_at: {$ref: "#/components/schemas/Time"}
         replaced_position: {type: string}
+        retry_shift_seconds: {type: integer, description: "With plan, for a flight filed with max_delay_seconds: its next delay if it is not admitted, or 0 for none."}
         decided_at: {$ref: "#/components/schemas/Time", description: "When this replica, or the one that it copied from, decided. Absent for plans of release 0.1."}
         filed_at: {$ref: "#/components/schemas/Time"}
         position: {type: string}

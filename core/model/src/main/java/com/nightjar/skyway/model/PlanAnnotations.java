@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param flightStartNanos the start of the flight of which the plan is a later part
  * @param flightParts the ids of all parts of the plan's split flight, as its file has them
  * @param retryShiftSeconds by how much the flight is shifted next if the plan is not admitted, or 0
- *     if it is not filed again. It only coordinates requests in progress, so no API shows it
+ *     if it is not filed again. No request can set it
  * @param preemptionTargets the flights that an emergency replaces next if the plan is excluded
  * @param exitFreezeWindows the plan's exit also passes the freezes with one of these windows. The
  *     receiving node sets them

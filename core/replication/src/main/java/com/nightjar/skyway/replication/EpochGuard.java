@@ -22,7 +22,7 @@ final class EpochGuard {
     RecoveryReport report = frame.report().recovery();
     ForcedRecovery own = member.forcedRecovery.includeBallot(ownBallot);
     ForcedRecovery other = report.forcedRecovery().includeBallot(findHighestBallot(frame));
-    if (own.isAfter(other) && (report.isWitness() || own.epoch() == other.epoch())) {
+    if (own.isAfter(other)) {
       // The sender adopts the epoch from this member's frames, unless it is superseded.
       return false;
     }

@@ -18,6 +18,15 @@ class WitnessScheduleTest {
   private final ScriptedMember member = new ScriptedMember(3, 1);
 
   @Test
+  void takesNoEntryFromCopyOfDiskThatMissedForcedRecovery() {
+    member.receiveReport(1, Ballots.createNextEpoch(BALLOT, 1), LogTail.EMPTY);
+    member.peerRecoveryReport = RecoveryReport.EMPTY;
+    member.receiveLog(2, 1, 0, ScriptedMember.createPayload(BALLOT, 100));
+    member.syncAndFlush();
+    assertThat(member.committedPositions).isEmpty();
+  }
+
+  @Test
   void votesOnlyAfterSameIncarnationsEchoLaterTime() {
     receiveWaitingReports(1, 2);
     member.finishRecovery();

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After `cluster attest`, two of three nodes wait while one clock is wrong. Control: right clocks. Needs libfaketime."""
+"""After `cluster attest`, two of three nodes wait while one clock is ahead. Control: right clocks. Needs libfaketime."""
 
 import asyncio
 
@@ -18,7 +18,7 @@ async def run_scenario(directory):
             await cluster.require_healthy()
             await cluster.submit_until_decided(node, create_flight("before", 0))
         await cluster.stop_nodes(cluster.names)
-        offset_seconds = 0 if IS_CONTROL else -60 * DAY_SECONDS if command == "attest" else DAY_SECONDS
+        offset_seconds = 0 if IS_CONTROL else DAY_SECONDS
         for name in running_nodes[1:]:
             cluster.set_clock_offset(name, offset_seconds)
         cluster.start_nodes(running_nodes)

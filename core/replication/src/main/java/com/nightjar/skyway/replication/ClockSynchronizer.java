@@ -14,6 +14,9 @@ final class ClockSynchronizer {
   /** A wall clock confirms a service time that differs from it by at most this much. */
   private static final long CONFIRMATION_TOLERANCE_MICROS = 5_000_000;
 
+  /** A wall clock that is this far behind the log is wrong. Positions lead the time by less. */
+  private static final long MAX_LOG_LEAD_MICROS = 3 * PositionClock.MAX_BUDGET_MICROS;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -111,7 +114,9 @@ final class ClockSynchronizer {
       // The time of a new successor is checked before its handover.
       member.hasClockQuorum =
           (member.isSuccessor && loggedPosition == 0)
-              || (count >= member.majority && isOffsetConfirmed(count));
+              || (count >= member.majority
+                  && (isOffsetConfirmed(count, 0)
+                      || startWithoutSlowClocks(count, Positions.getMicros(loggedPosition) - now)));
       // Only a new or restored cluster, which has no entry yet, trusts the wall clocks.
       startMicros =
           loggedPosition == 0 && !member.isSuccessor
@@ -126,6 +131,22 @@ final class ClockSynchronizer {
     long decidedMicros =
         Positions.getMicros(Math.max(findClosedPosition(), peers.findHighestStoredPosition()));
     clock.position.startClock(now, Math.max(startMicros, decidedMicros) - now);
+  }
+
+  /**
+   * Sets the service time from those of the {@code count} sorted offsets that the log does not
+   * prove wrong, and returns whether they confirm it.
+   */
+  private boolean startWithoutSlowClocks(int count, long loggedOffset) {
+    int slowCount = 0;
+    while (slowCount < count && offsets[slowCount] < loggedOffset - MAX_LOG_LEAD_MICROS) {
+      slowCount++;
+    }
+    if (slowCount > member.getFaultLimit()) {
+      return false;
+    }
+    clock.service.setOffset(offsets[(slowCount + count - 1) / 2]);
+    return isOffsetConfirmed(count, slowCount);
   }
 
   private long findClosedPosition() {
@@ -174,7 +195,7 @@ final class ClockSynchronizer {
     }
     long offset = clock.service.getOffsetMicros();
     long target = sortAndGetMedian(count);
-    isServiceTimeConfirmed = isOffsetConfirmed(count);
+    isServiceTimeConfirmed = isOffsetConfirmed(count, 0);
     long spreadMicros = offsets[member.majority - 1] - offsets[count - member.majority];
     if (Math.max(spreadMicros, Math.abs(target - offset))
         > ServiceClock.MAX_SMALL_CORRECTION_MICROS) {
@@ -191,12 +212,14 @@ final class ClockSynchronizer {
 
   /**
    * Returns whether f + 1 of the {@code count} sorted offsets bound the service time on each side.
+   * If the lowest {@code slowCount} are known to be wrong, that many fewer must bound it from
+   * above.
    */
-  private boolean isOffsetConfirmed(int count) {
+  private boolean isOffsetConfirmed(int count, int slowCount) {
     long offset = clock.service.getOffsetMicros();
     int faultLimit = member.getFaultLimit();
     return offsets[faultLimit] <= offset + CONFIRMATION_TOLERANCE_MICROS
-        && offsets[count - 1 - faultLimit] >= offset - CONFIRMATION_TOLERANCE_MICROS;
+        && offsets[count - 1 - (faultLimit - slowCount)] >= offset - CONFIRMATION_TOLERANCE_MICROS;
   }
 
   private long getTargetOffsetMicros() {

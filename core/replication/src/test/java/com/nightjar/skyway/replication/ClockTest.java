@@ -80,16 +80,45 @@ class ClockTest {
     group.verifyConvergence();
   }
 
-  @Test
-  void attestedMajorityWaitsUntilItsClocksAgree() {
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MICROS, -10 * MINUTE_MICROS})
+  void attestedMajorityWaitsUntilItsClocksAgree(long errorMicros) {
     group.members.forEach(SimulatedMember::crashProcess);
-    group.getMember(1).clockErrorMicros = -YEAR_MICROS;
+    group.getMember(1).clockErrorMicros = errorMicros;
     majority.forEach(SimulatedMember::startProcess);
     group.runFor(SECOND_MICROS);
     RecoverySteps.attestMembers(majority, OperatorStatement.CurrentDisk::new);
     RecoverySteps.requireWaiting(group, majority, "correct the clocks");
     setErrorAndRun(majority, 0, 1);
     group.verifyConvergence();
+  }
+
+  @Test
+  void attestedMajorityIgnoresClockThatIsBehindItsLog() {
+    group.members.forEach(SimulatedMember::crashProcess);
+    group.getMember(1).clockErrorMicros = -YEAR_MICROS;
+    majority.forEach(SimulatedMember::startProcess);
+    group.runFor(SECOND_MICROS);
+    RecoverySteps.attestMembers(majority, OperatorStatement.CurrentDisk::new);
+    group.verifyConvergence();
+    group.runFor(15 * SECOND_MICROS);
+    for (SimulatedMember member : majority) {
+      assertThat(member.replicator.getServiceMicros())
+          .isCloseTo(group.getWallMicros(), within(TOLERANCE_MICROS));
+    }
+  }
+
+  @Test
+  void waitsWhileClocksThatAreNotBehindLogDisagree() {
+    SimulatedGroup larger = SimulatedGroup.startGroup(5);
+    larger.members.forEach(SimulatedMember::crashProcess);
+    larger.getMember(1).clockErrorMicros = -YEAR_MICROS;
+    larger.getMember(2).clockErrorMicros = -MINUTE_MICROS;
+    List<SimulatedMember> started = larger.members.subList(0, 3);
+    started.forEach(SimulatedMember::startProcess);
+    larger.runFor(SECOND_MICROS);
+    RecoverySteps.attestMembers(started, OperatorStatement.CurrentDisk::new);
+    RecoverySteps.requireWaiting(larger, started, "correct the clocks");
   }
 
   @Test

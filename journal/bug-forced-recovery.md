@@ -34,3 +34,23 @@ A forced recovery now records a hash of the log tails that it continues, and a m
 
 A review suspected that two forced recoveries from different survivors get the same epoch. `ForcedQuorumTest.laterForcedRecoverySupersedesEarlierOneOfSameEpoch` reproduced it: when the first survivor returned,
 a member stopped on conflicting committed entries. The log and every frame now carry the recovery's service time, and the later recovery supersedes the earlier. Clocks that were set back between the two reverse that order.
+
+## The whole rule in the model
+
+The model later got the forced step itself, epochs, superseded disks, the order of two recoveries, copies of the survivor and applied entries. It has no origin, loss bound or second stream.
+Each search starts after an outage in which one disk has an entry that another lacks, and the others are erased. With one forced recovery, exhaustive searches of 3 members (up to two further restarts) and of 4 lost no entry of the continued history.
+
+| weakened rule | result |
+|---|---|
+| two recoveries of one epoch are not ordered, or the clock was set back between them | a committed entry is lost |
+| any member recovers from a forced voter | a committed entry is lost |
+| no disk is superseded, or a copy of any log joins | a member meets an entry that conflicts with one that it has applied |
+| a copy of a superseded disk is heard until it learns of the recovery | the same, in a voter |
+
+The last row was the code's rule. A member now ignores every frame from before its forced recovery; `WitnessScheduleTest.takesNoEntryFromCopyOfDiskThatMissedForcedRecovery` failed before.
+
+Three schedules fail in the model with the present rules. They were not tried on nodes, and are not fixed.
+
+- Two survivors that cannot reach each other are forced at once, and one member answers both. The later one then meets a conflicting entry, at which a node stops.
+- A member answers, and fetches from a returned old disk before it hears of the recovery. It stops likewise.
+- A second recovery is forced before any entry of the first one's epoch has reached its majority, and a missing member already leads in that epoch. The epoch then does not rise, and that leader lacks a later commit.

@@ -12,4 +12,8 @@ The node says why, and continues when a clock is corrected or another node start
 
 `ClockTest.attestedMajorityWaitsUntilItsClocksAgree` and `wrongMinorityDoesNotSetPositionsOfNewGroup` show it.
 
-The wrong answers are gone, but the wrong clock still has an effect: the group waits. Two nodes cannot tell which of their clocks is right. A statement that carries the operator's time could; that was not built. `attest` cannot send its own clock unasked, because it often runs on one of the two machines, and a wrong time at a first start is irreversible.
+That ended the wrong answers, but one wrong clock made a bare majority wait. A clock that is over 15 minutes behind the log, as after a reset of the hardware clock, is now known to be
+among the f wrong ones, and the others decide. `ClockTest.attestedMajorityIgnoresClockThatIsBehindItsLog` failed before. This assumes that positions lead the true time by less than that.
+
+The group still waits for a clock that is ahead or only a little behind, and for any wrong clock at a first start. Two nodes whose clocks are both beyond the log see the same after a short downtime with a fast clock as after a long one with a slow clock.
+A statement that carries the operator's time could decide; that was not built, because it is no less work than correcting the clock. `lab/known-bugs/run.py minority-clock-sets-time` shows the wait, now with a fast clock.

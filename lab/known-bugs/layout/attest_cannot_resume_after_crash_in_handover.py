@@ -50,6 +50,7 @@ def run_scenario():
         cluster.stop_nodes(*NAMES)
         command.kill()
 
+        cluster.erase_restart_records()
         cluster.start_nodes(*NAMES)
         wait_until(lambda: all(cluster.send_request(name, "/v1/live")[0] for name in NAMES), 90, "all nodes answer")
         attest_results = []

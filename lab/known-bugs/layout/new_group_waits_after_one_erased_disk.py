@@ -27,6 +27,7 @@ def run_scenario():
         cluster.submit_admitted_plan("a-0", create_flight("after", get_future_slot_start()))
         cluster.stop_nodes("b-0")
         cluster.erase_disk("b-0")
+        cluster.erase_restart_records()
         cluster.start_nodes("c-0")
         time.sleep(15)
         cluster.start_nodes("b-0")

@@ -54,9 +54,15 @@ final class RecoveryQuorum {
             && getMissingMask() == 0);
   }
 
-  /** Returns whether this member has resumed, and forms a majority with voting or resumed peers. */
+  /**
+   * Returns whether this member has resumed, and forms a majority with voting or resumed peers. One
+   * must vote, because stopped machines cannot know whether an attestation or a forced recovery has
+   * replaced some of them.
+   */
   boolean hasResumedQuorum() {
-    return member.isResumed && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
+    return member.isResumed
+        && voterMask != 0
+        && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
   }
 
   boolean hasMajority() {

@@ -33,10 +33,12 @@ class ResumptionTest {
   @ValueSource(ints = {3, 4, 5, 12})
   void resumesMajorityOfWhichMostMissedLastEntries(int memberCount) {
     SimulatedGroup sized = startGroup(memberCount);
-    sized.members.subList(0, (memberCount - 1) / 2).forEach(SimulatedMember::crashProcess);
+    sized.network.isolateMember(0, true, true);
+    sized.members.subList(1, (memberCount - 1) / 2).forEach(SimulatedMember::crashProcess);
     commitEntry(sized, sized.members.getLast());
-    sized.members.forEach(SimulatedMember::crashProcess);
-    sized.members.subList(0, memberCount / 2 + 1).forEach(SimulatedMember::startProcess);
+    sized.members.subList(1, memberCount).forEach(SimulatedMember::crashProcess);
+    sized.network.healLinks();
+    sized.members.subList(1, memberCount / 2 + 1).forEach(SimulatedMember::startProcess);
     sized.verifyConvergence();
   }
 
@@ -120,6 +122,28 @@ class ResumptionTest {
     first.restartRecord = oldRecord;
     first.restartProcess(oldDisk);
     requireWaiting(group, List.of(first), "missing: m1");
+    group.startAllMembers();
+    group.verifyConvergence();
+  }
+
+  @Test
+  void waitsOnEarlierMachineWithMemberThatMissedAttestation() {
+    group.members.subList(0, 2).forEach(SimulatedMember::crashProcess);
+    SimulatedDisk oldDisk = copyDisk(second);
+    RestartRecord oldRecord = second.restartRecord;
+    second.restartRecord = RestartRecord.NONE;
+    second.startProcess();
+    group.runFor(SECOND_MICROS);
+    attestMembers(List.of(second), OperatorStatement.CurrentDisk::new);
+    commitEntry(group, second);
+
+    third.crashProcess();
+    second.crashProcess();
+    group.runFor(SECOND_MICROS);
+    second.restartRecord = oldRecord;
+    second.restartProcess(oldDisk);
+    first.startProcess();
+    requireWaiting(group, List.of(first, second), "missing: m2");
     group.startAllMembers();
     group.verifyConvergence();
   }

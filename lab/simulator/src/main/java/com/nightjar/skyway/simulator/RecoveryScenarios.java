@@ -61,15 +61,15 @@ final class RecoveryScenarios {
     }
   }
 
-  /** Kills some or all nodes of a group in turn, and starts only a majority. None may reboot. */
+  /** Kills up to all nodes of a group but one, and lets only a majority run. None may reboot. */
   void restartMajorityWithinOneBoot() {
     List<SimulatedNode> group = new ArrayList<>(cluster.listGroup(cluster.pickNode()));
     Collections.shuffle(group, random);
-    for (SimulatedNode node : group.subList(0, 1 + random.nextInt(regionCount))) {
+    for (SimulatedNode node : group.subList(1, 1 + random.nextInt(regionCount))) {
       node.crashNode();
       loop.runFor(random.nextLong(2 * SECOND_MICROS >> random.nextInt(8)));
     }
-    Collections.shuffle(group, random);
+    Collections.shuffle(group.subList(1, regionCount), random);
     group.subList(majority, regionCount).forEach(SimulatedNode::crashNode);
     group.subList(0, majority).forEach(SimulatedNode::startNode);
     requireVerdicts.run();

@@ -11,9 +11,8 @@ import picocli.CommandLine.Command;
     name = "attest",
     description = {
       "Resumes a majority that waits for missing nodes, without a restart.",
-      "You state that no waiting node runs on an old copy of its disk or has left a restart"
-          + " record on another machine, and that the missing nodes are stopped. If that is true, no"
-          + " plan is lost. Needs scope authority."
+      "You state that no waiting node runs on an old copy of its disk, and that the missing nodes"
+          + " are stopped. If that is true, no plan is lost. Needs scope authority."
     })
 public final class AttestCommand extends ResumeCommand {
   @Override

@@ -1,7 +1,7 @@
 # A restore with a slow clock hides a loss
 
 Reports: known 14, later forced 1, later forced 2, later forced 3
-Status: partly fixed
+Status: fixed
 
 The project's earlier reviews recorded this.
 A lost plan's session gets no `history_lost` if it is later than the clock of the machine that ran `restore`.
@@ -25,5 +25,7 @@ The first of these scripts then still failed in 2 of 6 runs: a node that stopped
 
 **Cost.** A node of a restored cluster polls two peers twice a second until it has voted for 20 s. A node knows only a shorter range until it has heard of the last launch (not timed). A shard that is bootstrapped alone answers `unavailable` to the ambiguous sessions.
 
-**Open.** A further independent tester (a model) of restores got a false `history_lost`: `LayoutManager.isEveryShardKnown` accepts the answer of a node that missed its shard's first start.
-It ends when another node of that shard returns. No fix was tried.
+**A node that missed the start.** A further independent tester (a model) of restores got a false `history_lost`: one answer confirmed a shard, even that of a node which had missed its first start.
+A shard is now known only by its position, or if all its nodes answer that it has not started, after the lowest position was known. That holds for the node's own shard too.
+`backup/unstarted_node_confirms_false_history_lost.py` failed before. Sessions in the extension now get `unavailable` for longer: while a node of an unstarted shard is down, or, if all founders
+of a shard stopped before they stored its position, until the next layout change. Nodes poll their peers meanwhile.

@@ -1,7 +1,7 @@
 # A survivor that missed a layout change deletes the last copy
 
 Reports: recovery retest 3, last 1, later ops 1
-Status: partly fixed
+Status: fixed
 
 An independent tester (a model) of the recovery fixes found it. One node missed a layout change, and the other disks were then lost. The erased nodes knew the new layout from their
 cluster directories, which bug-deleted-generation-starts-again.md introduced. The survivor learned it from them, and deleted its generation.
@@ -11,11 +11,19 @@ A node that was removed in its absence keeps its data.
 
 `LayoutFaultClusterTest.nodeThatMissedChangeKeepsOldDataUntilItHasNewCopy` shows it. A returning node now needs disk space for both generations, like any other.
 
-The data stays, but `--force-recovery` does not return to an earlier generation, so the cluster waits. No fix was tried: layouts only move forward, and the other nodes would have to abandon a generation
-whose disks may still turn up with later plans.
+The data stayed, but `--force-recovery` did not return to an earlier generation, so the cluster waited.
 
 A further independent tester (a model) of recovery showed that a removed node which saw the change begin, but missed its switch, still deleted its data when erased peers told it the layout.
 `LayoutManager.hasMissedChange` held only if the node knew no successor. A removed node now deletes its data only if it was drained or saw the switch.
 `lab/known-bugs/run.py after-removal` runs that tester's script, which failed before.
 
 That rule also kept the copy on a node that an aborted change had added, as a tester of the operator's tools found. A stopping node now always deletes abandoned successors; the same table runs that script.
+
+**Rollback.** A node now keeps the layout of its latest history in `data-layout/`. With `--force-recovery` it returns to that layout once every node of the later ones has answered that it has no later history.
+A rollback count in the layouts outranks the generation, so the other nodes follow. The data of a lost generation is renamed and never deleted, also on a disk that turns up later.
+If the survivor's history contains the handover, the successor starts again and copies it. A node that leaves deletes its data only if a peer reports the successor's history.
+
+`lab/known-bugs/run.py survivor-deletes-old-generation` runs the tester's script and three more cases; they failed before.
+
+**Cost.** The layouts and the peers' summaries have new fields. A node that leaves can take 3 s longer to exit, and keeps its data if no peer answers. Plans that a survivor logged in a successor
+whose stores never reached the switch are not recovered; they stay in the renamed directory.

@@ -1161,13 +1161,24 @@ components:
       properties:
         incarnation: {type: string, description: Names the node's current recovery in a statement.}
         voting: {type: boolean}
-        witness: {type: boolean, description: The node has finished a recovery with its present disk.}
+        witness: {type: boolean, description: "The node has finished a recovery with its present disk, or has never voted in a layout that has run."}
         has_run: {type: boolean, description: The node knows that its shard group has run before.}
         suspended: {type: array, items: {type: string}, description: The nodes that must recover before their votes count again.}
         service_time: {type: string, format: date-time}
         service_time_disputed: {type: boolean, description: "Present while the position clock and a wall clock contradict service_time."}
         clock_lag_seconds: {type: integer, description: How far positions stay behind the service time.}
         detail: {type: string, description: "What the recovery waits for, or empty."}
+        layouts:
+          type: array
+          description: The node's layouts, oldest first. There are two during a layout change.
+          items:
+            type: object
+            required: [id, generation, topology]
+            properties:
+              id: {type: string}
+              generation: {type: integer}
+              topology: {type: object}
+              recovery: {$ref: "#/components/schemas/RecoveryAnswer"}
     RoutingAnswer:
       type: object
       required: [shards]

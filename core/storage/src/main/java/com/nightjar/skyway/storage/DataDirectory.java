@@ -109,6 +109,11 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** Returns whether {@code root} has a log or a store. */
+  public static boolean hasState(Path root) {
+    return Files.exists(root.resolve(STATE_DIRECTORY_NAME));
+  }
+
   /** Deletes the log and the stores in {@code root}, which no node may have open. */
   public static void deleteState(Path root) throws IOException {
     Directories.deleteTree(root.resolve(STATE_DIRECTORY_NAME));

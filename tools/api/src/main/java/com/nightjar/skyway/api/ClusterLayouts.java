@@ -1,5 +1,7 @@
 package com.nightjar.skyway.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import java.util.LinkedHashMap;
@@ -19,9 +21,22 @@ import org.jspecify.annotations.Nullable;
  * @param current the oldest generation whose data is still needed
  * @param successor the generation that a change in progress leads to. It may already serve
  * @param abandonedIds the successors of {@code current} that can never serve
+ * @param rollbackCount the number of forced recoveries that returned to an earlier generation
+ * @param lostIds the generations that those recoveries gave up
  */
 public record ClusterLayouts(
-    UUID clusterId, Layout current, @Nullable Layout successor, Set<UUID> abandonedIds) {
+    UUID clusterId,
+    Layout current,
+    @Nullable Layout successor,
+    Set<UUID> abandonedIds,
+    int rollbackCount,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Set<UUID> lostIds) {
+
+  /** Creates a value without rollbacks. */
+  public ClusterLayouts(
+      UUID clusterId, Layout current, @Nullable Layout successor, Set<UUID> abandonedIds) {
+    this(clusterId, current, successor, abandonedIds, 0, Set.of());
+  }
 
   /** Returns the layouts whose generations run, oldest first. */
   public List<Layout> listLayouts() {
@@ -56,7 +71,10 @@ public record ClusterLayouts(
 
   /** Returns whether a change has ever begun, which proves that generation 0 has run. */
   public boolean hasChanged() {
-    return current.generation() > 0 || successor != null || !abandonedIds.isEmpty();
+    return current.generation() > 0
+        || successor != null
+        || !abandonedIds.isEmpty()
+        || rollbackCount > 0;
   }
 
   public @Nullable UUID findSuccessorId() {
@@ -66,7 +84,17 @@ public record ClusterLayouts(
   /** Returns the value with {@code layout} as its successor, unless that is abandoned. */
   public ClusterLayouts withSuccessor(@Nullable Layout layout) {
     boolean isUsable = layout != null && !abandonedIds.contains(layout.id());
-    return new ClusterLayouts(clusterId, current, isUsable ? layout : null, abandonedIds);
+    Set<UUID> remainingLostIds = new TreeSet<>(lostIds);
+    if (layout != null) {
+      remainingLostIds.remove(layout.id());
+    }
+    return new ClusterLayouts(
+        clusterId,
+        current,
+        isUsable ? layout : null,
+        abandonedIds,
+        rollbackCount,
+        remainingLostIds);
   }
 
   /** See {@link Layout#withAddresses}. */
@@ -75,22 +103,37 @@ public record ClusterLayouts(
         clusterId,
         current.withAddresses(source),
         successor == null ? null : successor.withAddresses(source),
-        abandonedIds);
+        abandonedIds,
+        rollbackCount,
+        lostIds);
   }
 
   public ClusterLayouts abandonSuccessors(Set<UUID> ids) {
     Set<UUID> allIds = new TreeSet<>(abandonedIds);
     allIds.addAll(ids);
-    return new ClusterLayouts(clusterId, current, null, allIds).withSuccessor(successor);
+    return new ClusterLayouts(clusterId, current, null, allIds, rollbackCount, lostIds)
+        .withSuccessor(successor);
   }
 
   /** Returns the value once the successor no longer needs its predecessor. */
   public ClusterLayouts completeChange() {
-    return new ClusterLayouts(clusterId, Objects.requireNonNull(successor), null, Set.of());
+    return new ClusterLayouts(
+        clusterId, Objects.requireNonNull(successor), null, Set.of(), rollbackCount, lostIds);
+  }
+
+  /** Returns the value once a forced recovery has given these layouts up for {@code earlier}. */
+  public ClusterLayouts rollBackTo(Layout earlier) {
+    Set<UUID> allIds = new TreeSet<>(lostIds);
+    listLayouts().forEach(layout -> allIds.add(layout.id()));
+    return new ClusterLayouts(clusterId, earlier, null, Set.of(), rollbackCount + 1, allIds)
+        .withAddresses(current.topology());
   }
 
   /** Adds what {@code other} knows. Of two successors that may still serve, it keeps its own. */
   public ClusterLayouts mergeLayouts(ClusterLayouts other) {
+    if (other.rollbackCount != rollbackCount) {
+      return other.rollbackCount > rollbackCount ? other : this;
+    }
     if (other.current.generation() != current.generation()) {
       return other.current.generation() > current.generation() ? other : this;
     }
@@ -99,18 +142,26 @@ public record ClusterLayouts(
   }
 
   public Summary createSummary() {
-    return new Summary(clusterId, current.generation(), findSuccessorId(), abandonedIds);
+    return new Summary(
+        clusterId, current.generation(), findSuccessorId(), abandonedIds, rollbackCount);
   }
 
   /** Identifies a value in a few bytes. */
   public record Summary(
-      UUID clusterId, int generation, @Nullable UUID successorId, Set<UUID> abandonedIds) {
+      UUID clusterId,
+      int generation,
+      @Nullable UUID successorId,
+      Set<UUID> abandonedIds,
+      int rollbackCount) {
 
     /** Returns whether a merge with the value of {@code other} would change this one. */
     public boolean isBehind(Summary other) {
       if (!other.clusterId.equals(clusterId)) {
         // A restored cluster has the same CA and node names.
         return false;
+      }
+      if (other.rollbackCount != rollbackCount) {
+        return other.rollbackCount > rollbackCount;
       }
       if (other.generation != generation) {
         return other.generation > generation;

@@ -3,6 +3,7 @@ package com.nightjar.skyway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.AirspaceConfig.Corridor;
@@ -11,6 +12,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Topology;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -92,6 +94,37 @@ class LayoutTest {
             .isEqualTo(ownIndex < otherIndex);
       }
     }
+  }
+
+  @Test
+  void rollbackOverridesLaterGeneration() {
+    Layout successor = createSuccessor(first.topology());
+    ClusterLayouts lost = initial.withSuccessor(successor).completeChange();
+    ClusterLayouts resumed = lost.rollBackTo(first);
+
+    assertThat(List.of(lost.mergeLayouts(resumed), resumed.mergeLayouts(lost)))
+        .containsOnly(resumed);
+    assertThat(lost.createSummary().isBehind(resumed.createSummary())).isTrue();
+    assertThat(resumed.createSummary().isBehind(lost.createSummary())).isFalse();
+    assertThat(resumed.hasChanged()).isTrue();
+    assertThat(resumed.lostIds()).containsExactly(successor.id());
+  }
+
+  @Test
+  void readsLayoutsOfFormat2() throws IOException {
+    ClusterLayouts layouts =
+        initial.withSuccessor(createSuccessor(first.topology())).completeChange();
+    ObjectNode json = (ObjectNode) AnswerJson.MAPPER.readTree(AnswerJson.formatAnswer(layouts));
+    json.remove(List.of("rollback_count", "lost_ids"))
+        .withObjectProperty("current")
+        .remove("preparation_positions");
+
+    ClusterLayouts parsed =
+        AnswerJson.parseAnswer(AnswerJson.formatAnswer(json), ClusterLayouts.class);
+
+    assertThat(parsed.createSummary()).isEqualTo(layouts.createSummary());
+    assertThat(parsed.lostIds()).isEmpty();
+    assertThat(parsed.current().getPreparationPosition(0)).isEqualTo(Positions.ORIGIN);
   }
 
   private Layout createSuccessor(Topology topology) {

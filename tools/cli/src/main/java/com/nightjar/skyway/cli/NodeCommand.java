@@ -146,7 +146,11 @@ final class NodeCommand implements Callable<Integer> {
         new NodeLayoutCopy(ClusterDirectory.open(clusterDirectory), nodeName).mergeIntoCluster();
     NodeDirectory directory = new NodeDirectory(dataDirectory);
     ClusterLayouts layouts = directory.readLayouts(cluster);
-    Topology topology = layouts.requireNodeLayouts(nodeName).getFirst().topology();
+    // A forced recovery can return to a layout that had this node.
+    if (!isRecoveryForced || !directory.isInitialized()) {
+      layouts.requireNodeLayouts(nodeName);
+    }
+    Topology topology = layouts.current().topology();
     // No client waits for a node that a layout change adds.
     boolean isRejoining =
         layouts.current().hasNode(nodeName) && PeerProbe.isMajorityListening(topology, nodeName);

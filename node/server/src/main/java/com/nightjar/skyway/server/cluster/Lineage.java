@@ -59,8 +59,8 @@ public record Lineage(
       if (range.after() < clientPosition && clientPosition < range.before()) {
         throw new RequestException(
             ErrorCode.UNAVAILABLE,
-            ("%s is %s, and whether a restore lost that position is unknown until a node of every"
-                    + " shard has answered; retry later, or discard the value and read your plans again")
+            ("%s is %s, and whether a restore lost that position is unknown until the nodes of every"
+                    + " shard have answered; retry later, or discard the value and read your plans again")
                 .formatted(fieldName, Positions.formatPosition(clientPosition)));
       }
     }

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 public record NodeDirectory(Path root) {
   private static final String START_POSITION_FILE_NAME = "start-position";
   private static final int START_POSITION_BYTES = 2 * Long.BYTES;
+  private static final String DATA_LAYOUT_DIRECTORY_NAME = "data-layout";
   private static final String GENERATION_PREFIX = "generation-";
   private static final Pattern GENERATION_NAME =
       Pattern.compile(GENERATION_PREFIX + "([0-9]{1,9})-([0-9a-f-]{36})");
@@ -88,6 +89,30 @@ public record NodeDirectory(Path root) {
         : root.resolve(GENERATION_PREFIX + layout.generation() + "-" + layout.id());
   }
 
+  /** Returns the layouts whose current generation has its history in this directory. */
+  public Optional<ClusterLayouts> readDataLayouts(UUID clusterId) throws IOException {
+    return LayoutFile.readLayouts(root.resolve(DATA_LAYOUT_DIRECTORY_NAME), clusterId);
+  }
+
+  public boolean hasState(Layout layout) {
+    return DataDirectory.hasState(getGenerationPath(layout));
+  }
+
+  public void writeDataLayouts(ClusterLayouts layouts) throws IOException {
+    LayoutFile.writeLayouts(root.resolve(DATA_LAYOUT_DIRECTORY_NAME), layouts);
+  }
+
+  /** Keeps the closed data of the generations that a rollback gave up, under other names. */
+  public void setLostGenerationsAside(ClusterLayouts layouts) throws IOException {
+    for (Path path : listGenerationPaths()) {
+      if (isNewerThanLayouts(path, layouts) || isLost(path, layouts)) {
+        DurableFiles.renameFile(
+            path,
+            root.resolve("superseded-" + layouts.rollbackCount() + "-" + root.relativize(path)));
+      }
+    }
+  }
+
   /** Deletes the closed data of the successors that never served. */
   public void deleteAbandonedSuccessors(ClusterLayouts layouts) throws IOException {
     for (Path path : listGenerationPaths()) {
@@ -115,16 +140,25 @@ public record NodeDirectory(Path root) {
    */
   private void requireKnownGenerations(ClusterLayouts layouts) throws IOException {
     for (Path path : listGenerationPaths()) {
-      Matcher name = GENERATION_NAME.matcher(root.relativize(path).toString());
-      if (name.matches() && Integer.parseInt(name.group(1)) > layouts.current().generation()) {
-        UUID id = UUID.fromString(name.group(2));
-        if (!id.equals(layouts.findSuccessorId()) && !layouts.abandonedIds().contains(id)) {
-          throw new IOException(
-              "%s is newer than the layout.json beside it; copy that of a running node's data directory"
-                  .formatted(path));
-        }
+      if (isNewerThanLayouts(path, layouts) && !isLost(path, layouts)) {
+        throw new IOException(
+            "%s is newer than the layout.json beside it; copy that of a running node's data directory"
+                .formatted(path));
       }
     }
+  }
+
+  private boolean isNewerThanLayouts(Path path, ClusterLayouts layouts) {
+    Matcher name = GENERATION_NAME.matcher(root.relativize(path).toString());
+    if (!name.matches() || Integer.parseInt(name.group(1)) <= layouts.current().generation()) {
+      return false;
+    }
+    UUID id = UUID.fromString(name.group(2));
+    return !id.equals(layouts.findSuccessorId()) && !layouts.abandonedIds().contains(id);
+  }
+
+  private static boolean isLost(Path path, ClusterLayouts layouts) {
+    return layouts.lostIds().stream().map(UUID::toString).anyMatch(path.toString()::endsWith);
   }
 
   /** Returns the layouts after the first that have a directory here. */

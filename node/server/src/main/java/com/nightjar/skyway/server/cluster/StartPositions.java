@@ -35,6 +35,10 @@ public record StartPositions(List<Long> positionsByShard) {
         .orElse(Positions.ORIGIN);
   }
 
+  public boolean hasPosition(int shard) {
+    return getPosition(shard) != Positions.ORIGIN;
+  }
+
   private long getPosition(int shard) {
     return shard < positionsByShard.size() ? positionsByShard.get(shard) : Positions.ORIGIN;
   }

@@ -4,6 +4,7 @@ import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.api.LayoutProgress;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ReplicaService;
@@ -195,6 +196,13 @@ final class GenerationRuntime {
       diskHistory.recordRecovery(layout.generation(), position);
       isRecoveryRecorded = true;
     }
+  }
+
+  /** Returns whether the disk holds plans of this generation, or its predecessor's handover. */
+  boolean hasHistory() {
+    return layout.generation() == 0
+        ? replica.sequencer().getRecoveredPosition() != Positions.ORIGIN || hasAdvancedStores()
+        : service.getGenerationStatus().startPosition() != GenerationStatus.UNKNOWN_POSITION;
   }
 
   private void reportFirstLog() {

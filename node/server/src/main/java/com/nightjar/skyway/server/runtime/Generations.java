@@ -119,12 +119,16 @@ final class Generations {
   }
 
   /** Starts and stops replicas so that those of {@code layouts}, one or two, run. */
-  void applyLayouts(List<Layout> layouts) throws IOException, InterruptedException {
+  void applyLayouts(List<Layout> layouts, boolean isRecoveryForced)
+      throws IOException, InterruptedException {
     Set<UUID> neededIds = layouts.stream().map(Layout::id).collect(Collectors.toSet());
     removeUnneededReplica(neededIds);
     for (Layout layout : layouts) {
       if (findReplica(layout.id()).isEmpty()) {
-        GenerationRuntime successor = loadReplica(layout, /* isRecoveryForced= */ false, () -> {});
+        GenerationRuntime successor = loadReplica(layout, isRecoveryForced, () -> {});
+        if (layout.generation() == 0) {
+          successor.markGroupUsed();
+        }
         connectSuccessor(successor);
         if (isStarted) {
           successor.startReplica(apiWakeup);

@@ -10,7 +10,6 @@ import com.nightjar.skyway.replica.ResponseHandlers;
 import com.nightjar.skyway.replica.history.PredecessorGateway;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.RemotePredecessor;
-import com.nightjar.skyway.server.transport.PeerAddress;
 import com.nightjar.skyway.server.transport.PeerListener;
 import java.io.IOException;
 import java.util.List;
@@ -45,7 +44,7 @@ final class HistoryExchange {
         var _ =
             listener
                 .queryHistory(
-                    new PeerAddress(node.name(), node.host(), node.peerPort(), 0),
+                    LayoutGossip.createAddress(node),
                     AnswerJson.formatAnswer(new Request(layoutId, nodeName, after)))
                 .thenApplyAsync(HistoryExchange::decodeResponse, Thread::startVirtualThread)
                 .thenAccept(onResponse);

@@ -15,12 +15,15 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +35,15 @@ final class LayoutGossip {
   /** A node's disk can be erased after its report, so reports expire. */
   private static final Duration MAX_REPORT_AGE = Duration.ofSeconds(10);
 
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+
   /** {@code reports} concern the successor in {@code layouts}, and are keyed by node name. */
   private record Summary(
       ClusterLayouts.Summary layouts,
       Map<String, AgedStage> reports,
       List<Integer> startedShards,
-      StartPositions startPositions) {}
+      StartPositions startPositions,
+      int storedGeneration) {}
 
   private record AgedStage(Stage stage, long ageNanos) {}
 
@@ -45,6 +51,7 @@ final class LayoutGossip {
 
   private final PeerListener listener;
   private final String nodeName;
+  private final IntSupplier storedGeneration;
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
   private final Supplier<ClusterLayouts> ownLayouts;
@@ -56,11 +63,13 @@ final class LayoutGossip {
       PeerListener listener,
       String nodeName,
       Supplier<ClusterLayouts> ownLayouts,
+      IntSupplier storedGeneration,
       StartedShards startedShards,
       RestoredStart restoredStart) {
     this.restoredStart = restoredStart;
     this.startedShards = startedShards;
     this.listener = listener;
+    this.storedGeneration = storedGeneration;
     this.nodeName = nodeName;
     this.ownLayouts = ownLayouts;
     listener.setLayoutSource(kind ->
@@ -96,6 +105,45 @@ final class LayoutGossip {
     return answeredNames.contains(node.name());
   }
 
+  /**
+   * Asks all nodes for the latest generation whose history they hold, and waits for the answers.
+   */
+  Map<String, Integer> readStoredGenerations() {
+    ClusterLayouts layouts = ownLayouts.get();
+    Map<String, Integer> generationsByNode =
+        new ConcurrentHashMap<>(Map.of(nodeName, storedGeneration.getAsInt()));
+    CompletableFuture.allOf(
+            layouts.listNodes().stream()
+                .filter(node -> !node.name().equals(nodeName))
+                .map(node ->
+                    CompletableFuture.runAsync(
+                        () ->
+                            readStoredGeneration(node)
+                                .ifPresent(
+                                    generation -> generationsByNode.put(node.name(), generation)),
+                        Thread::startVirtualThread))
+                .toArray(CompletableFuture[]::new))
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    return Map.copyOf(generationsByNode);
+  }
+
+  private OptionalInt readStoredGeneration(Topology.Node node) {
+    try {
+      Summary summary = queryPeer(createAddress(node), LayoutDocument.SUMMARY, Summary.class);
+      return summary.layouts().clusterId().equals(ownLayouts.get().clusterId())
+          ? OptionalInt.of(summary.storedGeneration())
+          : OptionalInt.empty();
+    } catch (IOException | CompletionException _) {
+      return OptionalInt.empty();
+    }
+  }
+
+  static PeerAddress createAddress(Topology.Node node) {
+    return new PeerAddress(node.name(), node.host(), node.peerPort(), 0);
+  }
+
   void reportOwnStage(UUID successorId, Stage stage) {
     reportsByNode.put(nodeName, new Report(successorId, stage, System.nanoTime()));
   }
@@ -124,23 +172,26 @@ final class LayoutGossip {
         layouts,
         listReports(layouts.successorId()),
         startedShards.listShards(),
-        restoredStart.getPositions());
+        restoredStart.getPositions(),
+        storedGeneration.getAsInt());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {
-    PeerAddress peer = new PeerAddress(node.name(), node.host(), node.peerPort(), 0);
+    PeerAddress peer = createAddress(node);
     return CompletableFuture.runAsync(() -> pollPeer(peer, receiver), Thread::startVirtualThread);
   }
 
   private void pollPeer(PeerAddress peer, Consumer<ClusterLayouts> receiver) {
     try {
       long startNanos = System.nanoTime();
+      long startPosition = restoredStart.getPositions().findLowestPosition();
       Summary summary = queryPeer(peer, LayoutDocument.SUMMARY, Summary.class);
       ClusterLayouts.Summary own = ownLayouts.get().createSummary();
 
       if (own.clusterId().equals(summary.layouts().clusterId())) {
         restoredStart.addPositions(summary.startPositions());
         startedShards.addShards(summary.startedShards());
+        restoredStart.recordAnswer(peer.name(), startPosition);
       }
       if (own.isBehind(summary.layouts())) {
         receiver.accept(queryPeer(peer, LayoutDocument.FULL, ClusterLayouts.class));

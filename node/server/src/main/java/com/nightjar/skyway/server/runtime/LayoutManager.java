@@ -18,7 +18,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -73,6 +73,7 @@ final class LayoutManager {
   private final CompletableFuture<ClusterLayouts> removal = new CompletableFuture<>();
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
+  private final StoredHistory storedHistory;
   private final LayoutGossip gossip;
   private final Generations generations;
   private final AtomicBoolean isPollRequested = new AtomicBoolean(true);
@@ -80,10 +81,12 @@ final class LayoutManager {
   private volatile long unknownGenerationNanos = System.nanoTime();
   private volatile ClusterLayouts layouts;
   private boolean hasUnknownGeneration;
-  private boolean hasMissedChange;
+  private boolean mayDeleteData;
   private boolean isFirstStartBlocked;
   private OptionalLong lastBlockedNanos = OptionalLong.empty();
-  private volatile boolean isEveryShardKnown;
+
+  /** The option --force-recovery applies until the node first serves. */
+  private boolean isRecoveryForced;
 
   /** The data of all generations below this one is deleted. */
   private int oldestStoredGeneration;
@@ -109,14 +112,24 @@ final class LayoutManager {
         directory.root(), settings.cluster().getClusterId(), settings.nodeName());
     layouts = directory.readLayouts(settings.cluster());
     startedShards = new StartedShards(directory.root());
-    restoredStart = new RestoredStart(settings.cluster(), directory);
+    restoredStart = new RestoredStart(settings.cluster(), directory, settings.nodeName());
+    storedHistory = new StoredHistory(directory, layouts.clusterId());
+    isRecoveryForced = settings.isRecoveryForced();
     gossip =
         new LayoutGossip(
-            listener, settings.nodeName(), this::getLayouts, startedShards, restoredStart);
+            listener,
+            settings.nodeName(),
+            this::getLayouts,
+            this::findStoredGeneration,
+            startedShards,
+            restoredStart);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
     if (!directory.isInitialized()) {
       layouts = discoverLayouts();
+    }
+    if (isRemoved() && isRecoveryForced) {
+      layouts = storedHistory.findRollback(layouts, gossip::readStoredGenerations).orElse(layouts);
     }
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
     if (layouts.hasChanged()) {
@@ -135,6 +148,8 @@ final class LayoutManager {
             api::flushAnswers,
             lockListener);
     historyExchange.startServing(generations);
+    storedHistory.recordLayouts(layouts, generations);
+    directory.setLostGenerationsAside(layouts);
     directory.deleteAbandonedSuccessors(layouts);
     if (findFirstShard().isPresent() && generations.listReplicas().getFirst().hasAdvancedStores()) {
       startedShards.addAllUnlessRecorded(layouts.current().topology().getShardCount());
@@ -151,21 +166,22 @@ final class LayoutManager {
     return restoredStart.getLineage(this::isEveryShardKnown);
   }
 
-  /** Returns whether each other shard is known to have started, or has answered this process. */
   private boolean isEveryShardKnown() {
-    if (!isEveryShardKnown) {
-      Topology topology = layouts.current().topology();
-      Optional<Integer> ownShard = findFirstShard();
-      Set<Integer> shards = new HashSet<>(startedShards.listShards());
-      ownShard.ifPresent(shards::add);
-      topology.nodes().stream()
-          .filter(gossip::hasAnswered)
-          .forEach(node -> shards.add(node.shard()));
-      if (ownShard.isEmpty() || shards.size() >= topology.getShardCount()) {
-        isEveryShardKnown = true;
-      }
-    }
-    return isEveryShardKnown;
+    return findFirstShard().isEmpty()
+        || restoredStart.isEveryShardKnown(layouts.current().topology(), startedShards);
+  }
+
+  private int findStoredGeneration() {
+    ClusterLayouts known = layouts;
+    Layout successor = known.successor();
+    return successor != null
+            && successor.hasNode(settings.nodeName())
+            && generations
+                .findReplica(successor.id())
+                .filter(GenerationRuntime::hasHistory)
+                .isPresent()
+        ? successor.generation()
+        : storedHistory.getGeneration(known);
   }
 
   private void recordOwnLaunch() {
@@ -261,8 +277,13 @@ final class LayoutManager {
     if (newLayouts.createSummary().equals(layouts.createSummary()) || isRemoved()) {
       return;
     }
+    storedHistory.recordLayouts(layouts, generations);
     storeLayouts(newLayouts);
-    hasMissedChange = layouts.successor() == null || !isLeaving();
+    boolean isRollback =
+        newLayouts.rollbackCount() > layouts.rollbackCount()
+            || !newLayouts.lostIds().equals(layouts.lostIds());
+    boolean hasSeenSwitch = layouts.successor() != null && isLeaving() && !isRollback;
+    storedHistory.recordLayouts(newLayouts, generations);
     layouts = newLayouts;
     settings
         .logger()
@@ -271,9 +292,21 @@ final class LayoutManager {
         .addKeyValue("successor", newLayouts.findSuccessorId())
         .log(isRemoved() ? "a layout change has removed this node" : "the layouts have changed");
     if (isRemoved()) {
+      // Erased nodes know the layouts too, so only a stored history shows that this copy is not the
+      // last.
+      mayDeleteData =
+          hasSeenSwitch
+              && Collections.max(gossip.readStoredGenerations().values())
+                  >= newLayouts.current().generation();
       removal.complete(newLayouts);
     } else {
-      generations.applyLayouts(newLayouts.listNodeLayouts(settings.nodeName()));
+      generations.applyLayouts(
+          newLayouts.listNodeLayouts(settings.nodeName()),
+          isRollback
+              && settings.isRecoveryForced()
+              && (isRecoveryForced || newLayouts.successor() != null));
+      directory.setLostGenerationsAside(newLayouts);
+      oldestStoredGeneration = Math.min(oldestStoredGeneration, newLayouts.current().generation());
       directory.deleteAbandonedSuccessors(newLayouts);
       deletePredecessors();
     }
@@ -289,10 +322,13 @@ final class LayoutManager {
    * removed.
    */
   void stopReplicas() throws IOException, InterruptedException {
+    if (!failure.hasFailed()) {
+      storedHistory.recordLayouts(layouts, generations);
+    }
     for (GenerationRuntime replica : generations.listReplicas().reversed()) {
       replica.stopReplica();
     }
-    if (isRemoved() && !hasMissedChange && !failure.hasFailed()) {
+    if (mayDeleteData && !failure.hasFailed()) {
       directory.deleteOtherGenerations(layouts);
     } else if (!failure.hasFailed()) {
       directory.deleteAbandonedSuccessors(layouts);
@@ -385,6 +421,7 @@ final class LayoutManager {
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
     generations.recordRecoveries();
+    checkRollback();
     deletePredecessors();
     recordOwnLaunch();
     boolean isStartUnconfirmed =
@@ -397,12 +434,28 @@ final class LayoutManager {
     if (isPollRequested.getAndSet(false)
         || isShardUnknown
         || isStartUnconfirmed
+        || !isEveryShardKnown()
         || successor != null
         || generations.getService().getGenerationStatus().hasKnownEnd()
         || !generations.getService().getStatus().replication().hasMajority()) {
       var _ = gossip.pollPeers(POLLED_PEER_COUNT, this::receiveLayouts);
     }
     api.setOpen(!isLeaving() || isApiRequired());
+  }
+
+  /** Returns to this node's history if the recovery is forced and all later ones are lost. */
+  private void checkRollback() throws IOException, InterruptedException {
+    storedHistory.recordLayouts(layouts, generations);
+    isRecoveryForced &= !generations.getService().getStatus().isHealthy();
+    if (isRecoveryForced) {
+      adoptLayouts(
+          storedHistory.findRollback(layouts, gossip::readStoredGenerations).orElse(layouts));
+    }
+    adoptLayouts(
+        storedHistory
+            .findDecidedSuccessor(layouts, generations.getService().getGenerationStatus())
+            .map(layouts::withSuccessor)
+            .orElse(layouts));
   }
 
   /** Returns this node's shard, if generation 0 is current and has other shards. */

@@ -1,12 +1,15 @@
 package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import com.nightjar.skyway.server.cluster.StartPositions;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -20,16 +23,26 @@ final class RestoredStart {
   private static final int POLL_COUNT = 40;
 
   private final NodeDirectory directory;
+  private final String nodeName;
   private final Lineage restoredLineage;
   private final long originPosition;
+
+  /** For each peer, the lowest start position that was known before its latest answer. */
+  private final Map<String, Long> answeredPositionsByNode = new ConcurrentHashMap<>();
+
+  /** The lowest start position, once no shard can have started before it. */
+  private volatile long confirmedPosition = Positions.ORIGIN;
+
   private volatile Lineage lineage;
   private volatile long beforeStartNanos = System.nanoTime();
   private volatile boolean hasOwnPosition;
-  private StartPositions positions = StartPositions.NONE;
+  private volatile StartPositions positions = StartPositions.NONE;
   private StartPositions storedPositions;
   private int remainingPollCount;
 
-  RestoredStart(ClusterDirectory cluster, NodeDirectory directory) throws IOException {
+  RestoredStart(ClusterDirectory cluster, NodeDirectory directory, String nodeName)
+      throws IOException {
+    this.nodeName = nodeName;
     this.directory = directory;
     restoredLineage = cluster.getLineage();
     lineage = restoredLineage;
@@ -47,13 +60,44 @@ final class RestoredStart {
             restoredLineage.sessionKey(), restoredLineage.lostRanges(), lineage.lostRanges());
   }
 
-  synchronized StartPositions getPositions() {
+  /**
+   * Returns whether each shard has a position, or had not started when the lowest one was known.
+   * Only the answers of all its nodes show the latter, as a founder can stop before it stores one.
+   */
+  boolean isEveryShardKnown(Topology topology, StartedShards startedShards) {
+    long position = getPositions().findLowestPosition();
+    if (position == confirmedPosition) {
+      return true;
+    }
+    // An answer is recorded after its content, so it is read before.
+    boolean isKnown =
+        topology.nodes().stream()
+            .allMatch(node ->
+                getPositions().hasPosition(node.shard())
+                    || ((node.name().equals(nodeName)
+                            || answeredPositionsByNode.getOrDefault(node.name(), Positions.ORIGIN)
+                                >= position)
+                        && !startedShards.listShards().contains(node.shard())));
+    if (isKnown) {
+      confirmedPosition = position;
+    }
+    return isKnown;
+  }
+
+  /** Records the answer to a request that was sent when {@code lowestPosition} was known. */
+  void recordAnswer(String peerName, long lowestPosition) {
+    answeredPositionsByNode.merge(peerName, lowestPosition, Math::max);
+  }
+
+  StartPositions getPositions() {
     return positions;
   }
 
   synchronized void addPositions(StartPositions other) {
-    positions = positions.mergePositions(other);
-    lineage = restoredLineage.extendLoss(originPosition, positions.findLowestPosition());
+    StartPositions merged = positions.mergePositions(other);
+    // A reader that finds every position must also find their lineage.
+    lineage = restoredLineage.extendLoss(originPosition, merged.findLowestPosition());
+    positions = merged;
   }
 
   /**

@@ -1,0 +1,101 @@
+#!/usr/bin/env python3
+"""A forced recovery resumes from the only disk that is left, although it missed the end of a layout change.
+
+The survivor a-0 stops before the change, stops in its handover, or is removed by it. --case=NAME runs one of these.
+"""
+
+import signal
+import sys
+
+from layout_cluster import Cluster, create_flight, get_future_slot_start, require_success, run_reproduction, wait_until
+
+START_SECONDS = get_future_slot_start()
+
+
+def start_forced_survivor(cluster):
+    cluster.node_options = ["--force-recovery"]
+    cluster.start_nodes("a-0")
+    cluster.node_options = []
+
+
+def excludes_rival(cluster, name, reference):
+    plan = create_flight(reference, START_SECONDS, units=4)
+    return wait_until(lambda: cluster.send_request(name, "/v1/plans", plan)[1].get("status") == "excluded", 90, None, 1)
+
+
+def check_missed_change(cluster):
+    """The survivor waits for every node. A lost disk that turns up later keeps its plans."""
+    cluster.stop_nodes("a-0", signal_number=signal.SIGTERM)
+    cluster.run_checked_command("layout", "change", "--partitions=2")
+    cluster.stop_nodes("b-0", "c-0")
+    cluster.erase_disk("b-0")
+    data_directory = cluster.directory / "data-c-0"
+    lost_disk = data_directory.rename(cluster.directory / "lost-disk")
+    start_forced_survivor(cluster)
+    cluster.start_nodes("b-0")
+
+    def read_generation():
+        return cluster.read_progress("a-0").get("layouts", {}).get("generation")
+
+    wait_until(lambda: read_generation() == 1, 90, "a-0 has learned the layout")
+    if wait_until(lambda: read_generation() == 0, 5):
+        return False
+    cluster.start_nodes("c-0")
+    if not excludes_rival(cluster, "c-0", "rival"):
+        return False
+    cluster.wait_until_healthy("a-0", "b-0")
+    cluster.stop_nodes("c-0")
+    cluster.erase_disk("c-0")
+    lost_disk.rename(data_directory)
+    cluster.start_nodes("c-0")
+    wait_until(lambda: any(data_directory.glob("superseded-*")), 90, "c-0 has learned of the rollback")
+    cluster.run_checked_command("layout", "change", "--partitions=1")
+    return excludes_rival(cluster, "c-0", "later rival") and any(data_directory.glob("superseded-*/state/log"))
+
+
+def check_missed_deletion(cluster):
+    command = cluster.start_command("layout", "change", "--partitions=2")
+    wait_until(lambda: cluster.read_progress("a-0").get("handover_admitted"), 90, "a-0 has the handover", 0.01)
+    cluster.stop_nodes("a-0")
+    require_success(command)
+    restart_with_empty_disks(cluster, "b-0", "c-0")
+    start_forced_survivor(cluster)
+    return excludes_rival(cluster, "a-0", "rival")
+
+
+def check_removal(cluster):
+    """The survivor is drained, and learns of its removal only from erased nodes."""
+    command = cluster.start_layout_change("bc")
+    wait_until(lambda: "closing the API" in cluster.read_log("a-0"), 90, "a-0 is drained", 0.01)
+    wait_until(lambda: cluster.send_request("a-0", "/v1/live")[0] is None, 90, "a-0 has closed its API", 0.01)
+    cluster.signal_nodes(signal.SIGSTOP, "a-0")
+    require_success(command)
+    restart_with_empty_disks(cluster, "b-0", "c-0")
+    cluster.signal_nodes(signal.SIGCONT, "a-0")
+    cluster.processes["a-0"].wait(90)
+    if not (cluster.directory / "data-a-0/state").exists():
+        return False
+    start_forced_survivor(cluster)
+    return excludes_rival(cluster, "a-0", "rival")
+
+
+def restart_with_empty_disks(cluster, *names):
+    cluster.stop_nodes(*names)
+    for name in names:
+        cluster.erase_disk(name)
+    cluster.start_nodes(*names)
+    wait_until(lambda: all(cluster.send_request(name, "/v1/live")[0] for name in names), 90, f"{names} answer")
+
+
+def run_scenario():
+    checks = {"missed-change": check_missed_change, "missed-deletion": check_missed_deletion, "removal": check_removal}
+    results = {}
+    for name in [name for name in checks if f"--case={name}" in sys.argv] or checks:
+        with Cluster("abc") as cluster:
+            cluster.start_cluster()
+            cluster.submit_admitted_plan("a-0", create_flight("first", START_SECONDS, units=4))
+            results[name] = bool(checks[name](cluster))
+    return "each cluster serves the survivor's plans", results, not all(results.values())
+
+
+run_reproduction(run_scenario)

@@ -15,7 +15,11 @@ A member now keeps the entries that a reachable peer has not committed for up to
 **Test.** All seven cases of `SlowDiskTest` failed before. On real nodes (one run each), 100 of 100 plans were decided at 600 ms and 94 at 1,000 ms, without an election,
 and the node with the slow store rejoined.
 
-**Open.** An independent tester (a model) of recovery measured 27 of 100 plans at 1,500 ms, and none at 2,000 ms. From the code, a partition whose watermarks lag by 1.5 s
-counts as not current, and refuses plans. That limit also bounds stale answers, and no fix was tried. `lab/known-bugs/run.py slow-disk-stops-node` shows it.
+**Watermarks.** An independent tester (a model) of recovery then measured 27 of 100 plans at 1,500 ms, and none at 2,000 ms. A horizon had passed before it committed, and a partition whose watermarks
+lag by 1.5 s refuses plans. That limit also bounds stale answers, so it stays. Instead, horizons and seals lie further ahead by the majority's sync latency above 700 ms.
+`SlowDiskTest` has six more cases. On real nodes (one run each), 90 of 100 plans were decided at 2,000 ms, and 82 at 2,500 ms.
 
-**Cost.** Four more bytes in each frame. While a peer lags, the logs can reach their limit at a lower load. Neither rule is part of a safety argument.
+**Open.** At 4,000 ms, 24 of 100 were. The extension ends at 3.4 s, because the next leader stamps above it, and a session may be at most 5 s ahead of the clock. A commit takes up to two writes,
+so it then also outlasts the shortest acknowledgement timeout of 5 s. `lab/known-bugs/run.py slow-disk-stops-node` shows it.
+
+**Cost.** Four more bytes in each frame. While a peer lags, the logs can reach their limit at a lower load. After a takeover or restart beside slow disks, a stream stamps up to 3.4 s later. None of the rules is part of a safety argument.

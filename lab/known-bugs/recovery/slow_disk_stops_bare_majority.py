@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A connected majority refuses nearly all plans while a commit takes over about 2 s, because its watermarks lag.
+"""A connected majority refuses nearly all plans while a commit takes over about 6 s, because its watermarks lag.
 
 Promise: A8, D1. A majority side keeps acknowledging and deciding; "a failure costs time".
-Trigger: 1 of 3 nodes is down, and each log write of another takes 2 s (--delay-ms=N), as on a throttled volume.
+Trigger: 1 of 3 nodes is down, and each log write of another takes 6 s (--delay-ms=N), as on a throttled volume.
 With --regions=1 or 2 no node is down.
 Control: each write takes 250 ms, and all plans are decided. Needs gcc.
 Running time: about 45 s.
@@ -33,7 +33,7 @@ async def run_scenario(directory):
         await cluster.require_healthy()
         await cluster.stop_nodes(cluster.names[majority:])
         await asyncio.sleep(3)
-        faults.delay_writes(".log", 250 if IS_CONTROL else get_option("delay-ms", 2000))
+        faults.delay_writes(".log", 250 if IS_CONTROL else get_option("delay-ms", 6000))
         await asyncio.sleep(3)
         first_round_count = await count_election_rounds(cluster, client_node)
         tasks = []

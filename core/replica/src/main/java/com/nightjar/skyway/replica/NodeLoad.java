@@ -6,5 +6,12 @@ package com.nightjar.skyway.replica;
  * @param delayMicros the longest queueing delay of its own threads
  * @param groupDelayMicros the queueing delay of its shard group, without that of a slow minority
  * @param utilization the share of a core that its busiest thread uses
+ * @param linkBacklogMicros how long a new plan would wait for congested links to a majority, or 0
  */
-public record NodeLoad(long delayMicros, long groupDelayMicros, double utilization) {}
+public record NodeLoad(
+    long delayMicros, long groupDelayMicros, double utilization, long linkBacklogMicros) {
+  /** Creates the load of a node whose links are not congested. */
+  public NodeLoad(long delayMicros, long groupDelayMicros, double utilization) {
+    this(delayMicros, groupDelayMicros, utilization, 0);
+  }
+}

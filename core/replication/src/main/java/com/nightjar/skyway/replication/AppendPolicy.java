@@ -3,6 +3,7 @@ package com.nightjar.skyway.replication;
 /** Decides whether this member can append, and which stream decides a new entry soonest here. */
 final class AppendPolicy {
   private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+  private static final long MAX_FORWARD_OVERDUE_MICROS = 150_000;
 
   private final MemberState member;
   private final MemberClock clock;
@@ -10,6 +11,7 @@ final class AppendPolicy {
   private final PeerHealth health;
   private final StreamLeader ownLeader;
   private final LogWriter writer;
+  private final AppendBudget budget;
 
   AppendPolicy(
       MemberState member,
@@ -17,13 +19,15 @@ final class AppendPolicy {
       PeerGroup peers,
       PeerHealth health,
       StreamLeader ownLeader,
-      LogWriter writer) {
+      LogWriter writer,
+      AppendBudget budget) {
     this.member = member;
     this.clock = clock;
     this.peers = peers;
     this.health = health;
     this.ownLeader = ownLeader;
     this.writer = writer;
+    this.budget = budget;
   }
 
   boolean isOwnStreamOpen() {
@@ -35,6 +39,7 @@ final class AppendPolicy {
         && !ownLeader.stream.isLimited()
         && health.hasMajority()
         && !writer.isBacklogFull()
+        && !budget.isExhausted()
         && ownLeader.stream.getUncommittedBytes() < MAX_UNCOMMITTED_BYTES;
   }
 
@@ -58,7 +63,9 @@ final class AppendPolicy {
             : estimateVerdictMicros(ownLeadMicros, health.getQuorumRoundTripMicros());
     for (PeerLink link : peers.getLinks()) {
       LinkReport report = link.getReport().link();
-      if (report.appendLeadMicros() < LinkReport.NO_APPEND && health.isLive(link.peer)) {
+      if (report.appendLeadMicros() < LinkReport.NO_APPEND
+          && health.isLive(link.peer)
+          && canForward(link, ownLeadMicros < LinkReport.NO_APPEND)) {
         // A peer whose frames are overdue has probably stalled or failed.
         boolean isPrompt = MemberMasks.containsMember(health.getLowLagMask(), link.peer);
         long verdictMicros =
@@ -72,6 +79,16 @@ final class AppendPolicy {
       }
     }
     return health.hasMajority() ? selected : -1;
+  }
+
+  /** Forwarded proposals bypass the window, so they avoid a link that may be filling. */
+  private boolean canForward(PeerLink link, boolean canAppendLocally) {
+    SendWindow window = link.window;
+    long overdueMicros = window.getOverdueMicros(clock.getNowMicros());
+    if (canAppendLocally || (isOwnStreamOpen() && budget.isExhausted())) {
+      return !window.isLimited() && overdueMicros < MAX_FORWARD_OVERDUE_MICROS;
+    }
+    return window.getPushBytes(clock) > 0 && overdueMicros < Timing.REACHABILITY_TIMEOUT_MICROS;
   }
 
   /** Returns the time from an append until this member has the commit and every watermark. */

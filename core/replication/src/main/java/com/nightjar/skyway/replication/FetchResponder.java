@@ -53,8 +53,22 @@ final class FetchResponder {
   }
 
   /** Answers or queues a request. It supersedes the peer's earlier one for the same stream. */
-  void addRequest(int peer, FetchRequest request) {
+  void addRequest(int peer, FetchRequest request, MemberClock clock) {
+    long nowMicros = clock.getNowMicros();
     Key key = new Key(peer, request.stream());
+    SendWindow window = peers.getLink(peer).window;
+    if (window.isCongested(nowMicros) || window.getWindowBytes() < CHUNK_BYTES) {
+      // The bulk connection may share the bottleneck. The peer repeats an unanswered request.
+      responses.remove(key);
+      int maxBytes = Math.min(window.getFetchBytes(clock), CHUNK_BYTES);
+      if (maxBytes > 0) {
+        sendLiveFrame(
+            peer,
+            codec.encodeFrame(createChunk(peer, new Response(request, 1), maxBytes)),
+            nowMicros);
+      }
+      return;
+    }
     StreamLog log = streams.get(request.stream()).log;
     long previousIndex = Math.max(findCommonIndex(log, request), log.getBase().index());
     if (log.getPackedEntries().getByteCountAfter(previousIndex) > CHUNK_BYTES) {
@@ -62,12 +76,18 @@ final class FetchResponder {
       return;
     }
     responses.remove(key);
-    ByteBuffer encoded = codec.encodeFrame(createChunk(peer, new Response(request, 1)));
+    ByteBuffer encoded =
+        codec.encodeFrame(createChunk(peer, new Response(request, 1), CHUNK_BYTES));
     if (encoded.remaining() > MAX_LIVE_RESPONSE_BYTES) {
       environment.sendBulkFrame(peer, encoded);
     } else {
-      environment.sendFrame(peer, encoded);
+      sendLiveFrame(peer, encoded, nowMicros);
     }
+  }
+
+  private void sendLiveFrame(int peer, ByteBuffer encoded, long nowMicros) {
+    peers.getLink(peer).window.recordFrame(nowMicros, encoded.remaining());
+    environment.sendFrame(peer, encoded);
   }
 
   /** Called at each flush. */
@@ -81,7 +101,7 @@ final class FetchResponder {
     skippedFlushCount = 0;
     Key key = responses.firstEntry().getKey();
     Response response = responses.pollFirstEntry().getValue();
-    Frame chunk = createChunk(key.peer(), response);
+    Frame chunk = createChunk(key.peer(), response, CHUNK_BYTES);
     environment.sendBulkFrame(key.peer(), codec.encodeFrame(chunk));
     if (!chunk.isFetchResponse()) {
       Segment segment = chunk.segments().getFirst();
@@ -96,7 +116,7 @@ final class FetchResponder {
    * Returns the entries after the part that both logs share, or after an offered base. Only the
    * last chunk is marked as a response, so that the peer then sends its next request.
    */
-  private Frame createChunk(int peer, Response response) {
+  private Frame createChunk(int peer, Response response, int maxBytes) {
     StreamReplica stream = streams.get(response.request().stream());
     long storedPosition = peers.getLink(peer).getReport().releasedPosition();
     long commonIndex = findCommonIndex(stream.log, response.request());
@@ -109,7 +129,7 @@ final class FetchResponder {
     // unless the peer needs a snapshot before it can install that base.
     boolean needsSnapshot =
         !offers.isEmpty() && stream.log.getBase().maxPayloadPosition() > storedPosition;
-    Segment segment = stream.createSegment(previousIndex, needsSnapshot ? 0 : CHUNK_BYTES);
+    Segment segment = stream.createSegment(previousIndex, needsSnapshot ? 0 : maxBytes);
     boolean isLast =
         needsSnapshot
             || response.remainingChunkCount() == 1

@@ -79,7 +79,8 @@ final class FrameFactory {
                 health.getQuorumRoundTripMicros(),
                 leads.getRequestedLeadMicros(link.peer),
                 appends.getAppendLeadMicros(),
-                member.syncLatencyMicros),
+                member.syncLatencyMicros,
+                link.window.isCongested(clock.getNowMicros())),
             shared.recovery(),
             shared.streams());
     return new Frame(

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replication;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -52,8 +53,11 @@ final class FrameSender {
     }
   }
 
+  /** Replaces an unsent request for the same stream, because a frame has at most one for each. */
   void queueRequest(int peer, FetchRequest request) {
-    outboxes.get(peer).requests.add(request);
+    List<FetchRequest> requests = outboxes.get(peer).requests;
+    requests.removeIf(earlier -> earlier.stream() == request.stream());
+    requests.add(request);
   }
 
   /**
@@ -68,6 +72,11 @@ final class FrameSender {
   /** Sends the frames that cannot wait for the next poll. */
   void sendDueFrames() {
     sendFrames(this::isFrameDue);
+    StreamLog ownLog = leaders.get(member.memberIndex).stream.log;
+    for (PeerLink link : peers.getLinks()) {
+      PushCursor cursor = outboxes.get(link.peer).cursors.get(member.memberIndex);
+      link.window.setWithheldBytes(link.window.isLimited() ? cursor.getUnsentBytes(ownLog) : 0);
+    }
   }
 
   /** Sends the frames whose votes cannot wait for the next poll. */
@@ -78,11 +87,16 @@ final class FrameSender {
   private void sendFrames(Predicate<PeerLink> filter) {
     FrameFactory.SharedFields shared = null;
     for (PeerLink link : peers.getLinks()) {
-      if (link.peer != member.memberIndex && filter.test(link)) {
+      if (link.peer != member.memberIndex && filter.test(link) && !isThrottled(link)) {
         shared = shared == null ? frames.createSharedFields() : shared;
         sendLiveFrame(link, outboxes.get(link.peer), shared);
       }
     }
+  }
+
+  private boolean isThrottled(PeerLink link) {
+    long now = clock.getNowMicros();
+    return now - outboxes.get(link.peer).sentAtMicros < link.window.getFrameIntervalMicros(now);
   }
 
   private boolean isFrameDue(PeerLink link) {
@@ -142,20 +156,32 @@ final class FrameSender {
   private void sendLiveFrame(PeerLink link, Outbox outbox, FrameFactory.SharedFields shared) {
     List<Segment> segments = new ArrayList<>(2);
     int remainingBytes = MAX_LIVE_ENTRY_BYTES;
-    for (StreamLeader leader : leaders) {
+    int windowBytes = link.window.getPushBytes(clock);
+    for (int offset = 1; offset <= leaders.size(); offset++) {
+      // This member's stream is last, because admission control can shorten only its backlog.
+      int stream = (member.memberIndex + offset) % leaders.size();
+      StreamLeader leader = leaders.get(stream);
       if (remainingBytes > 0 && isPushed(link, leader)) {
-        int stream = leader.stream.stream;
         Segment segment =
             outbox
                 .cursors
                 .get(stream)
-                .createNextSegment(leader.stream, link.getStreamReport(stream), remainingBytes);
+                .createNextSegment(
+                    leader.stream,
+                    link.getStreamReport(stream),
+                    Math.min(remainingBytes, windowBytes));
         segments.add(segment);
         remainingBytes -= segment.getByteCount();
+        windowBytes -= segment.getByteCount();
+        if (windowBytes <= 0 && segment.getLastIndex() < leader.stream.log.getLastIndex()) {
+          link.window.recordFullWindow(clock.getNowMicros());
+        }
       }
     }
     Frame frame = frames.createFrame(link, shared, false, segments, outbox.requests, List.of());
-    environment.sendFrame(link.peer, codec.encodeFrame(frame));
+    ByteBuffer encoded = codec.encodeFrame(frame);
+    link.window.recordFrame(clock.getNowMicros(), encoded.remaining());
+    environment.sendFrame(link.peer, encoded);
     outbox.requests.clear();
     outbox.voteDeadlineMicros = Long.MAX_VALUE;
     outbox.sentVoteCount = voteCount;

@@ -30,6 +30,7 @@ final class GroupReplicator implements Replicator {
   private final FailureDetector detector;
   private final FenceController fences;
   private final WatermarkLead leads;
+  private final AppendBudget budget;
   private final AppendPolicy appends;
   private final LeadershipPolicy policy;
   private final RelaySelector relays;
@@ -70,7 +71,8 @@ final class GroupReplicator implements Replicator {
     detector = new FailureDetector(member, clock, peers, health, streams);
     fences = new FenceController(member, streams, votes, detector);
     leads = new WatermarkLead(member, clock, peers, health);
-    appends = new AppendPolicy(member, clock, peers, health, ownLeader, writer);
+    budget = new AppendBudget(member, clock, peers);
+    appends = new AppendPolicy(member, clock, peers, health, ownLeader, writer, budget);
     policy = new LeadershipPolicy(member, clock, health, detector, catchUp);
     relays = new RelaySelector(member, peers, health, streams);
     decoder = new FrameCodec(member.memberCount);
@@ -239,10 +241,12 @@ final class GroupReplicator implements Replicator {
     requestEntries();
     policy.startElections(leaders);
     for (StreamLeader leader : leaders) {
-      leader.advanceStream(votes, health.hasMajority() && !writer.isBacklogFull());
+      leader.advanceStream(
+          votes, health.hasMajority() && !writer.isBacklogFull(), health.getExcessSyncMicros());
     }
     writer.writeChanges();
     sender.sendDueFrames();
+    budget.refreshBudget();
     responder.sendNextChunk(clock.getNowMicros());
     retention.dropReleasedEntries();
     events.deliverEvents();
@@ -341,6 +345,7 @@ final class GroupReplicator implements Replicator {
       throw new IllegalArgumentException(
           "payload has " + payload.length + " bytes, limit is " + Replicators.MAX_PAYLOAD_BYTES);
     }
+    budget.chargePayload(payload.length);
     events.deliverSeen(member.memberIndex, ownLeader.appendPayload(position, payload));
   }
 
@@ -370,6 +375,16 @@ final class GroupReplicator implements Replicator {
   @Override
   public boolean isVoting() {
     return member.isVoting;
+  }
+
+  @Override
+  public long getLinkBacklogMicros() {
+    return budget.getBacklogMicros();
+  }
+
+  @Override
+  public boolean hasLimitedLinks() {
+    return budget.isLimited();
   }
 
   @Override
@@ -443,7 +458,7 @@ final class GroupReplicator implements Replicator {
       proxies.recordReport(link);
     }
     for (FetchRequest request : frame.requests()) {
-      responder.addRequest(link.peer, request);
+      responder.addRequest(link.peer, request, clock);
     }
   }
 

@@ -11,6 +11,7 @@ package com.nightjar.skyway.replication;
  * @param appendLeadMicros how far ahead of its clock the sender would stamp an entry, or {@link
  *     #NO_APPEND}
  * @param syncLatencyMicros see {@link MemberState#syncLatencyMicros}
+ * @param isCongested the sender's {@link SendWindow} for the recipient may withhold entries
  */
 record LinkReport(
     long voteDelayMicros,
@@ -18,9 +19,10 @@ record LinkReport(
     long quorumRoundTripMicros,
     long requestedLeadMicros,
     long appendLeadMicros,
-    long syncLatencyMicros) {
+    long syncLatencyMicros,
+    boolean isCongested) {
   /** The append lead of a member that cannot append. It is also the highest value of any field. */
   static final long NO_APPEND = Integer.MAX_VALUE;
 
-  static final LinkReport EMPTY = new LinkReport(0, 0, 0, 0, NO_APPEND, 0);
+  static final LinkReport EMPTY = new LinkReport(0, 0, 0, 0, NO_APPEND, 0, false);
 }

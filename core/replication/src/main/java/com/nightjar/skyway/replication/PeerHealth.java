@@ -40,8 +40,11 @@ final class PeerHealth {
     int voterCount = 0;
     for (PeerLink link : peers.getLinks()) {
       long latenessMicros = link.getLatenessMicros(now);
-      if (latenessMicros
-          <= Timing.RELAY_LATENESS_MICROS + member.flushIntervalMicros + member.deferralMicros) {
+      if (!link.isInboundCongested()
+          && latenessMicros
+              <= Timing.RELAY_LATENESS_MICROS
+                  + member.flushIntervalMicros
+                  + member.deferralMicros) {
         lowLagMask = MemberMasks.addMember(lowLagMask, link.peer);
       }
       if (link.peer != member.memberIndex
@@ -125,6 +128,7 @@ final class PeerHealth {
     long maxDelayMicros = Math.max(ACCEPTED_DELAY_MICROS, quorumRoundTripMicros);
     return Math.min(link.delay.getMinRoundTripMicros() / 2, maxDelayMicros)
         + getSuspicionTimeoutMicros()
+        + (link.isInboundCongested() ? Timing.CONGESTION_ALLOWANCE_MICROS : 0)
         + member.flushIntervalMicros;
   }
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 final class PeerLink {
   final int peer;
   final DelayEstimator delay = new DelayEstimator();
+  final SendWindow window = new SendWindow();
   final LagHistory lags = new LagHistory();
 
   /** The lags by the monotonic clocks, which a step of a position clock does not raise. */
@@ -55,8 +56,14 @@ final class PeerLink {
       echoedMicros = clocks.echoedMicros();
       long roundTripMicros = nowMicros - clocks.echoedMicros() - clocks.echoDelayMicros();
       delay.addSample(nowMicros, Math.max(0, roundTripMicros), clocks.monotonicMicros());
+      window.recordEcho(nowMicros, clocks);
+      long allowanceMicros =
+          frame.report().link().isCongested() || window.isCongested(nowMicros)
+              ? Timing.CONGESTION_ALLOWANCE_MICROS
+              : 0;
       long delayMicros =
-          Math.min(delay.getMinRoundTripMicros(), Timing.MAX_SUSPICION_TIMEOUT_MICROS);
+          Math.min(
+              delay.getMinRoundTripMicros() + allowanceMicros, Timing.MAX_SUSPICION_TIMEOUT_MICROS);
       reachableUntilMicros =
           clocks.echoedMicros() + delayMicros + Timing.REACHABILITY_TIMEOUT_MICROS;
     }
@@ -118,6 +125,11 @@ final class PeerLink {
 
   boolean isReachable(long nowMicros) {
     return nowMicros < reachableUntilMicros;
+  }
+
+  /** Returns whether the peer reports that its link to this member is congested. */
+  boolean isInboundCongested() {
+    return report.link().isCongested();
   }
 
   boolean isReachableVoter(long nowMicros) {

@@ -5,6 +5,9 @@ final class PushCursor {
   /** A peer that starts further behind fetches the rest on the bulk connection. */
   private static final long MAX_BACKLOG_ENTRIES = 2_048;
 
+  /** A horizon or a seal is sent whatever the limit, so that a full window stops no idle stream. */
+  private static final int MAX_EXEMPT_BYTES = 2 * LogEntry.OVERHEAD_BYTES;
+
   private boolean isActive;
   private long sentIndex;
   private long sentBallot;
@@ -21,6 +24,12 @@ final class PushCursor {
         || (isRelay && sentWatermark != stream.getWatermark());
   }
 
+  long getUnsentBytes(StreamLog log) {
+    return isActive && sentIndex >= log.getBase().index() && sentIndex <= log.getLastIndex()
+        ? log.getPackedEntries().getByteCountAfter(sentIndex)
+        : 0;
+  }
+
   Segment createNextSegment(StreamReplica stream, StreamReport peerReport, int maxBytes) {
     StreamLog log = stream.log;
     if (!isActive || !log.containsEntry(sentIndex, sentBallot)) {
@@ -31,7 +40,12 @@ final class PushCursor {
       }
       isActive = true;
     }
-    Segment segment = stream.createSegment(sentIndex, maxBytes);
+    if (peerReport.tail().index() > sentIndex) {
+      sentIndex = Math.max(sentIndex, log.findCommonIndex(peerReport.tail()));
+    }
+    Segment segment =
+        stream.createSegment(
+            sentIndex, getUnsentBytes(log) <= MAX_EXEMPT_BYTES ? MAX_EXEMPT_BYTES : maxBytes);
     sentIndex = segment.getLastIndex();
     sentBallot = log.getBallot(sentIndex);
     sentWatermark = stream.getWatermark();

@@ -168,6 +168,15 @@ public interface Replicator {
   /** Returns whether recovery has finished, so that this member votes. */
   boolean isVoting();
 
+  /**
+   * Returns how long a new entry would wait for congested links, or 0 while the links to a majority
+   * are not congested.
+   */
+  long getLinkBacklogMicros();
+
+  /** Returns whether {@link #canAppend} may be false only until the links have sent a backlog. */
+  boolean hasLimitedLinks();
+
   /** Returns whether {@code peer} votes and was heard from recently, directly. */
   boolean isPeerLive(int peer);
 

@@ -56,6 +56,7 @@ final class ReportCodec {
     writeDuration(output, report.requestedLeadMicros());
     writeDuration(output, report.appendLeadMicros());
     writeDuration(output, report.syncLatencyMicros());
+    output.put((byte) (report.isCongested() ? 1 : 0));
   }
 
   private static void writeDuration(ByteBuffer output, long micros) {
@@ -126,7 +127,8 @@ final class ReportCodec {
         readDuration(input),
         readDuration(input),
         readDuration(input),
-        readDuration(input));
+        readDuration(input),
+        input.get() != 0);
   }
 
   private static long readDuration(ByteBuffer input) {

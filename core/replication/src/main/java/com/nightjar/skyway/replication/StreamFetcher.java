@@ -62,7 +62,9 @@ final class StreamFetcher {
       failureCount++;
       requestedPeer = -1;
     }
-    if (requestedPeer >= 0 || !canRequest || now - behindSinceMicros < getFetchDelayMicros()) {
+    if (requestedPeer >= 0
+        || !canRequest
+        || now - behindSinceMicros < getFetchDelayMicros(aheadMask)) {
       return -1;
     }
     if ((aheadMask & ~failedPeerMask) == 0) {
@@ -75,7 +77,10 @@ final class StreamFetcher {
     long missingCount =
         peers.getLink(requestedPeer).getStreamReport(stream.stream).tail().index()
             - stream.log.getLastIndex();
-    long timeoutMicros = missingCount > BULK_ENTRY_COUNT ? BULK_TIMEOUT_MICROS : MIN_TIMEOUT_MICROS;
+    long timeoutMicros =
+        missingCount > BULK_ENTRY_COUNT || peers.getLink(requestedPeer).isInboundCongested()
+            ? BULK_TIMEOUT_MICROS
+            : MIN_TIMEOUT_MICROS;
     // A first retry usually follows a lost frame, so only every second failure doubles the timeout.
     timeoutAtMicros =
         now
@@ -104,7 +109,14 @@ final class StreamFetcher {
     return new FetchRequest(stream.stream, stream.getCommitIndex(), tails);
   }
 
-  private long getFetchDelayMicros() {
+  private long getFetchDelayMicros(int aheadMask) {
+    // The entries are probably in a queue, and a second copy would lengthen it.
+    if (peers.getLink(stream.getLeader()).isInboundCongested()
+        && health.isLive(stream.getLeader())
+        && !stream.hasGap()) {
+      boolean hasPromptSource = (aheadMask & health.getLowLagMask()) != 0;
+      return hasPromptSource ? BULK_TIMEOUT_MICROS : 3 * BULK_TIMEOUT_MICROS;
+    }
     boolean isPushExpected =
         MemberMasks.containsMember(health.getLowLagMask(), stream.getLeader()) && !stream.hasGap();
     return FETCH_DELAY_MICROS + (isPushExpected ? Timing.MAX_HEARTBEAT_INTERVAL_MICROS : 0);

@@ -32,6 +32,9 @@ final class Timing {
   /** A peer is reachable until this long after the echo of a frame was due. */
   static final long REACHABILITY_TIMEOUT_MICROS = 400_000;
 
+  /** How much later echoes, entries and watermarks may arrive over a congested link. */
+  static final long CONGESTION_ALLOWANCE_MICROS = 600_000;
+
   static final long HORIZON_INTERVAL_MICROS = 100_000;
 
   /** A fence closes a stream at its horizon, so the lead must outlast a takeover. */

@@ -110,7 +110,7 @@ class FrameCodecTest {
             2,
             3,
             4,
-            new LinkReport(7, 8, 9, 10, 11, 12),
+            new LinkReport(7, 8, 9, 10, 11, 12, true),
             new RecoveryReport(
                 true, false, true, 1, 6, 4, 2, true, true, true, new ForcedRecovery(1, 2, 3, 4)),
             reports),

@@ -164,7 +164,7 @@ class LeaderScheduleTest {
     ScriptedMember member = ScriptedMember.createVoter(3, 0);
     long ballot = winElection(member);
     long horizon = member.lastFrame.segments().getFirst().entries().getFirst().position;
-    member.peerLinkReport = new LinkReport(0, 0, 0, WatermarkLead.MAX_LEAD_MICROS, 0, 0);
+    member.peerLinkReport = new LinkReport(0, 0, 0, WatermarkLead.MAX_LEAD_MICROS, 0, 0, false);
     for (int count = 0; count < 10; count++) {
       member.receiveVotes(ballot, 1, 1, 2);
       member.flushAfter(Timing.LAG_REFRESH_INTERVAL_MICROS);

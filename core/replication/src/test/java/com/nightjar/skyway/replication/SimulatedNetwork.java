@@ -2,7 +2,10 @@ package com.nightjar.skyway.replication;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntBinaryOperator;
 import java.util.function.ToLongBiFunction;
 
 /** Directed links that delay, lose, duplicate and reorder frames. */
@@ -16,6 +19,12 @@ final class SimulatedNetwork {
   /** Returns an extra delay for the next frame from one member to another. */
   ToLongBiFunction<Integer, Integer> extraDelayMicros = (_, _) -> 0;
 
+  /** Returns the bottleneck through which one member sends to another, or -1 if there is none. */
+  IntBinaryOperator bottleneckIndex = (_, _) -> -1;
+
+  long bottleneckBytesPerSecond;
+
+  private final Map<Integer, Long> idleAtMicrosByBottleneck = new HashMap<>();
   private final SimulatedGroup group;
 
   /** Places the members on a circle, with round trips of 40 to 120 ms. */
@@ -61,10 +70,24 @@ final class SimulatedNetwork {
     byte[] bytes = new byte[frame.remaining()];
     frame.get(bytes);
     long latencyMicros = delayMicros[from][to] + transferMicros + random.nextLong(jitterMicros + 1);
+    latencyMicros += queueBytes(bottleneckIndex.applyAsInt(from, to), bytes.length);
     deliverFrame(from, to, bytes, latencyMicros + extraDelayMicros.applyAsLong(from, to));
     if (random.nextDouble() < duplicationRate) {
       deliverFrame(from, to, bytes, latencyMicros + random.nextLong(2_000_000));
     }
+  }
+
+  /** Returns the time until the bottleneck, whose queue has no limit, has passed the bytes. */
+  private long queueBytes(int bottleneck, int byteCount) {
+    if (bottleneck < 0) {
+      return 0;
+    }
+    long now = group.getNowMicros();
+    long idleAtMicros =
+        Math.max(now, idleAtMicrosByBottleneck.getOrDefault(bottleneck, now))
+            + byteCount * SimulatedGroup.SECOND_MICROS / bottleneckBytesPerSecond;
+    idleAtMicrosByBottleneck.put(bottleneck, idleAtMicros);
+    return idleAtMicros - now;
   }
 
   private void deliverFrame(int from, int to, byte[] bytes, long latencyMicros) {

@@ -25,6 +25,21 @@ class SlowDiskTest {
     group.verifyConvergence();
   }
 
+  /** A partition whose watermarks lag by 1.5 s refuses plans. */
+  @ParameterizedTest
+  @CsvSource({"1, 2000", "2, 1500", "3, 1500", "3, 2000", "3, 2400", "12, 2000"})
+  void keepsWatermarksCurrentWithOneSlowLogInBareMajority(int memberCount, long syncMillis) {
+    SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
+    int majority = memberCount / 2 + 1;
+    group.members.stream().skip(majority).forEach(SimulatedMember::crashProcess);
+    group.getMember(0).syncMicros = 1000 * syncMillis;
+    group.runFor(12_000 * syncMillis);
+
+    assertThat(group.measureMaxLagMicros(group.members.subList(0, majority), 10 * SECOND_MICROS))
+        .isLessThan(SECOND_MICROS);
+    group.verifyConvergence();
+  }
+
   @Test
   void rejoinsWithCheckpointsThatOutlastTheRetention() {
     SimulatedGroup group = SimulatedGroup.startGroup(3);

@@ -140,7 +140,7 @@ final class PendingSubmissions {
     if (plan == null || !plan.openProposals.remove(proposal) || plan.isAcknowledged()) {
       return;
     }
-    if (plan.openProposals.isEmpty()) {
+    if (plan.openProposals.isEmpty() && !gate.mayAwaitLinks(plan)) {
       counters.incrementCounter(Counter.REFUSED_PLANS);
       failPlan(plan, SubmissionGate.createUnavailableError());
     } else {

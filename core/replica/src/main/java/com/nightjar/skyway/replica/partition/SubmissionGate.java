@@ -28,6 +28,8 @@ final class SubmissionGate {
    */
   private static final long MAX_GROUP_DELAY_MICROS = 400_000;
 
+  private static final long MAX_LINK_WAIT_MICROS = 1_500_000;
+
   private final ShardMap shardMap;
   private final EngineReader engine;
   private final QuotaCheck quotas;
@@ -113,6 +115,15 @@ final class SubmissionGate {
     quotas.chargePlan(plan);
     waitingCount++;
     return plan;
+  }
+
+  /**
+   * Returns whether {@code plan}, which the sequencer has refused, may wait for congested links.
+   */
+  boolean mayAwaitLinks(PendingPlan plan) {
+    return registry.hasLimitedLinks()
+        && health.isHealthy()
+        && health.getMonotonicMicros() - plan.startMicros < MAX_LINK_WAIT_MICROS;
   }
 
   void releasePlan() {

@@ -327,6 +327,7 @@ public final class Sequencer {
     publishRecoveredPosition();
     raiseOrigin();
     registry.publishServiceTimeConfirmation(replicator.isServiceTimeConfirmed());
+    registry.publishLinkBacklog(replicator.getLinkBacklogMicros(), replicator.hasLimitedLinks());
     registry.publishServiceTimeDispute(replicator.isServiceTimeDisputed());
     if (registry.getPredecessorPosition() != Positions.ORIGIN) {
       replicator.followPredecessor(

@@ -62,6 +62,8 @@ public final class StatusRegistry {
   private volatile boolean isServiceTimeDisputed;
   private volatile long lossBound = Positions.ORIGIN;
   private volatile long predecessorPosition;
+  private volatile boolean hasLimitedLinks;
+  private volatile long linkBacklogMicros;
   private final AtomicReference<Configuration> configuration =
       new AtomicReference<>(Configuration.INITIAL);
   private final AtomicLong configurationThrough = new AtomicLong(Positions.ORIGIN);
@@ -240,6 +242,19 @@ public final class StatusRegistry {
     long partitionDelayMicros = -getMinimum(partition -> -partition.queueDelayMicros());
     return Math.max(
         partitionDelayMicros, Math.max(apiDelayMicros, report.getReplicationDelayMicros()));
+  }
+
+  public void publishLinkBacklog(long backlogMicros, boolean areLinksLimited) {
+    hasLimitedLinks = areLinksLimited;
+    linkBacklogMicros = backlogMicros;
+  }
+
+  public boolean hasLimitedLinks() {
+    return hasLimitedLinks;
+  }
+
+  public long getLinkBacklogMicros() {
+    return linkBacklogMicros;
   }
 
   public void publishGroupDelay(long delayMicros) {

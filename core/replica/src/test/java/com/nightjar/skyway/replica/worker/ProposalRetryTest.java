@@ -59,6 +59,7 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
   private final List<WorkerMessage> postedMessages = new ArrayList<>();
   private final List<ErrorCode> errorCodes = new ArrayList<>();
   private final List<PlanId> proposedIds = new ArrayList<>();
+  private final List<SequencerMessage.Propose> proposals = new ArrayList<>();
   private long nowMicros = START_MICROS;
   private final ReplicaConfig config = createConfig();
   private final StatusRegistry registry =
@@ -113,6 +114,21 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
   @Test
   void retriesProposalOnceQueuedEventsAreNewerThanRetryInterval() {
     assertThat(countRetriesAt(1_210_000, 900_000, List.of())).isOne();
+  }
+
+  @Test
+  void proposesRefusedPlanAgainOnlyWhileLinksAreLimited() {
+    registry.publishLinkBacklog(0, /* areLinksLimited= */ true);
+    PlanId id = submitAuthorizedPlan("b", Positions.ORIGIN, 0);
+    worker.handleMessage(new WorkerMessage.ProposalRefused(0, proposals.getLast().proposal()));
+    advanceTime(50_000);
+    assertThat(errorCodes).isEmpty();
+    assertThat(proposedIds).endsWith(id, id);
+
+    registry.publishLinkBacklog(0, /* areLinksLimited= */ false);
+    worker.handleMessage(new WorkerMessage.ProposalRefused(0, proposals.getLast().proposal()));
+    advanceTime(60_000);
+    assertThat(errorCodes).containsExactly(ErrorCode.UNAVAILABLE);
   }
 
   /** A check that fails only for a new plan gives the deadline 0, which any attempt exceeds. */
@@ -279,6 +295,7 @@ final class ProposalRetryTest implements NodeEnvironment, ResponseHandler<Acknow
   @Override
   public void postToSequencer(SequencerMessage message) {
     if (message instanceof SequencerMessage.Propose propose) {
+      proposals.add(propose);
       proposedIds.add(propose.proposal().payload().plan().id());
     }
   }

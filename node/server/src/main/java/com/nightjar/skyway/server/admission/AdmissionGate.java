@@ -30,6 +30,7 @@ public final class AdmissionGate implements AutoCloseable {
   private final long originNanos = System.nanoTime();
   private @Nullable Thread controlThread;
   private long configurationVersion;
+  private volatile long linkBacklogMicros;
   private boolean isPolling;
   private boolean isClosed;
 
@@ -46,6 +47,10 @@ public final class AdmissionGate implements AutoCloseable {
             "skyway.admission.operator.rate",
             () -> readPolicy(state -> state.getRates().operatorRate()))
         .description("Usual plans a second that this node accepts from one operator")
+        .register(registry);
+    Gauge.builder("skyway.admission.link.backlog.seconds", () -> linkBacklogMicros / 1e6)
+        .description(
+            "How long a new plan waits for congested links; 0 while they are not congested")
         .register(registry);
     FunctionCounter.builder(
             "skyway.admission.refusals",
@@ -75,13 +80,22 @@ public final class AdmissionGate implements AutoCloseable {
   }
 
   /** Returns whether the request may start now. Otherwise it needs {@link #queueRequest}. */
-  public synchronized boolean tryStartRequest(Caller caller, int byteCount) {
-    return !isClosed && policy.tryStartRequest(getOperator(caller), byteCount, getNowMicros());
+  public synchronized boolean tryStartRequest(Caller caller, int byteCount, boolean isSubmission) {
+    if (isClosed) {
+      return false;
+    }
+    return isSubmission
+        ? policy.tryStartSubmission(getOperator(caller), byteCount, getNowMicros())
+        : policy.tryStartRequest(getOperator(caller), byteCount, getNowMicros());
   }
 
   /** Calls {@code operation} on {@code executor} in the caller's turn, or fails with a refusal. */
   public synchronized <T> CompletableFuture<T> queueRequest(
-      Caller caller, int byteCount, Executor executor, Supplier<CompletableFuture<T>> operation) {
+      Caller caller,
+      int byteCount,
+      boolean isSubmission,
+      Executor executor,
+      Supplier<CompletableFuture<T>> operation) {
     QueuedCall<T> call =
         new QueuedCall<>(
             executor,
@@ -89,7 +103,11 @@ public final class AdmissionGate implements AutoCloseable {
               caller.accessCheck().run();
               return operation.get();
             });
-    policy.queueRequest(getOperator(caller), byteCount, call, getNowMicros());
+    if (isSubmission) {
+      policy.queueSubmission(getOperator(caller), byteCount, call, getNowMicros());
+    } else {
+      policy.queueRequest(getOperator(caller), byteCount, call, getNowMicros());
+    }
     if (isClosed) {
       policy.refuseAllRequests();
     } else if (!isPolling) {
@@ -128,6 +146,7 @@ public final class AdmissionGate implements AutoCloseable {
         }
         long nowMicros = getNowMicros();
         if (load != null) {
+          linkBacklogMicros = load.linkBacklogMicros();
           policy.recordLoad(load, nowMicros);
           measurementMicros = nowMicros + RateController.INTERVAL_MICROS;
         }

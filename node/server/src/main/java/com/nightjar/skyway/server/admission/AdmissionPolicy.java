@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.admission;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeLoad;
+import com.nightjar.skyway.server.admission.SubmissionThrottle.Submission;
 import java.util.Map;
 
 /** Starts, queues and refuses one node's requests. It is deterministic, and not thread-safe. */
@@ -48,6 +49,7 @@ final class AdmissionPolicy {
 
   private final RateController controller = new RateController();
   private final FairQueue<QueuedRequest> queue;
+  private final SubmissionThrottle throttle;
   private final RefusalPacer<QueuedRequest> pacer;
   private long intervalStartMicros;
   private long groupCongestionEndMicros;
@@ -56,6 +58,7 @@ final class AdmissionPolicy {
   /** Creates a policy whose queued requests take up to {@code maxQueuedBytes}. */
   AdmissionPolicy(long maxQueuedBytes) {
     queue = new FairQueue<>(controller.getRates(), maxQueuedBytes);
+    throttle = new SubmissionThrottle(maxQueuedBytes / 2);
     pacer = new RefusalPacer<>(maxQueuedBytes / 2);
   }
 
@@ -72,6 +75,23 @@ final class AdmissionPolicy {
     }
   }
 
+  /** Like {@link #tryStartRequest}, for a request that adds a plan to the log. */
+  boolean tryStartSubmission(String operator, int byteCount, long nowMicros) {
+    if (throttle.isActive()) {
+      return false;
+    }
+    throttle.recordBypass(byteCount);
+    return tryStartRequest(operator, byteCount, nowMicros);
+  }
+
+  void queueSubmission(String operator, int byteCount, QueuedRequest request, long nowMicros) {
+    if (!throttle.isActive()) {
+      queueRequest(operator, byteCount, request, nowMicros);
+    } else if (!throttle.offerSubmission(new Submission(operator, byteCount, request), nowMicros)) {
+      delayRefusal(request, nowMicros);
+    }
+  }
+
   void chargeOperator(String operator, double cost, boolean isAuthority) {
     queue.chargeOperator(operator, cost, isAuthority);
   }
@@ -82,9 +102,10 @@ final class AdmissionPolicy {
 
   /** Starts and answers the requests that are due, and returns whether any remain. */
   boolean pollRequests(long nowMicros) {
+    throttle.pollSubmissions(nowMicros, submission -> admitSubmission(submission, nowMicros));
     queue.pollRequests(nowMicros, QueuedRequest::startRequest);
     pacer.pollRefusals(nowMicros, QueuedRequest::sendRefusal);
-    return !queue.isEmpty() || pacer.getDelayedCount() > 0;
+    return getQueuedBytes() > 0 || pacer.getDelayedCount() > 0;
   }
 
   /** Is called about once in each {@link RateController#INTERVAL_MICROS}. */
@@ -113,6 +134,8 @@ final class AdmissionPolicy {
               ? this::delayRefusal
               : (request, _) -> refuseNow(request, NODE_BEHIND));
     }
+    throttle.recordBacklog(
+        load.linkBacklogMicros(), nowMicros - intervalStartMicros, nowMicros, this::delayRefusal);
     queue.removeIdleAccounts(nowMicros);
     intervalStartMicros = nowMicros;
   }
@@ -120,6 +143,7 @@ final class AdmissionPolicy {
   /** Answers every request that waits. */
   void refuseAllRequests() {
     queue.expireRequests(Long.MAX_VALUE, (request, _) -> refuseNow(request, SHUTTING_DOWN));
+    throttle.expireSubmissions(Long.MAX_VALUE, (request, _) -> refuseNow(request, SHUTTING_DOWN));
     pacer.flushRefusals(QueuedRequest::sendRefusal);
   }
 
@@ -132,11 +156,19 @@ final class AdmissionPolicy {
   }
 
   long getQueuedBytes() {
-    return queue.getQueuedBytes();
+    return queue.getQueuedBytes() + throttle.getQueuedBytes();
   }
 
   long getRefusalCount() {
     return refusalCount;
+  }
+
+  private void admitSubmission(Submission submission, long nowMicros) {
+    if (tryStartRequest(submission.operator(), submission.byteCount(), nowMicros)) {
+      submission.request().startRequest();
+    } else {
+      queueRequest(submission.operator(), submission.byteCount(), submission.request(), nowMicros);
+    }
   }
 
   private void delayRefusal(QueuedRequest request, long arrivalMicros) {

@@ -43,8 +43,10 @@ final class CallStarter {
    * is in the future.
    */
   <T> CompletableFuture<T> startOperation(
-      Message request, Function<RequestContext, CompletableFuture<T>> operation) {
-    CompletableFuture<T> result = admitOperation(request, operation);
+      Message request,
+      boolean isSubmission,
+      Function<RequestContext, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = admitOperation(request, isSubmission, operation);
     services.openRequests().recordRequest();
     // whenComplete would wrap each refusal in an exception with a stack trace.
     var _ =
@@ -56,7 +58,9 @@ final class CallStarter {
   }
 
   private <T> CompletableFuture<T> admitOperation(
-      Message request, Function<RequestContext, CompletableFuture<T>> operation) {
+      Message request,
+      boolean isSubmission,
+      Function<RequestContext, CompletableFuture<T>> operation) {
     long arrivalNanos = System.nanoTime();
     int byteCount = request.getSerializedSize();
     boolean isInline = byteCount <= ApiServices.MAX_INLINE_REQUEST_BYTES;
@@ -86,9 +90,11 @@ final class CallStarter {
               .runOperation(
                   context,
                   () ->
-                      services.admission().tryStartRequest(caller, byteCount)
+                      services.admission().tryStartRequest(caller, byteCount, isSubmission)
                           ? call.get()
-                          : services.admission().queueRequest(caller, byteCount, executor, call));
+                          : services
+                              .admission()
+                              .queueRequest(caller, byteCount, isSubmission, executor, call));
         };
     if (isInline) {
       return authenticateCaller().thenCompose(admitter);

@@ -68,7 +68,10 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
             services
                 .submissions()
                 .recordOutcome(
-                    starter.startOperation(request, context -> startSubmission(request, context))));
+                    starter.startOperation(
+                        request,
+                        /* isSubmission= */ true,
+                        context -> startSubmission(request, context))));
   }
 
   @Override
@@ -372,7 +375,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
     CallStarter starter = new CallStarter(services, eventLoops.next());
     // With a cancel handler, gRPC drops the answer to a cancelled call instead of raising.
     ((ServerCallStreamObserver<T>) observer).setOnCancelHandler(() -> {});
-    CompletableFuture<T> answer = starter.startOperation(request, operation);
+    CompletableFuture<T> answer = starter.startOperation(request, isSubmission, operation);
     var _ =
         (isSubmission ? services.submissions().recordOutcome(answer) : answer)
             .handle((message, failure) -> {
@@ -392,6 +395,6 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
       Function<RequestContext, CompletableFuture<ResponseSource<T>>> operation) {
     CallStarter starter = new CallStarter(services, eventLoops.next());
     new ResponseWriter<>(observer, starter.getExecutor(), services.config().idleTimeout())
-        .writeResponse(starter.startOperation(request, operation));
+        .writeResponse(starter.startOperation(request, /* isSubmission= */ false, operation));
   }
 }

@@ -250,7 +250,10 @@ final class Router {
     boolean isInline = byteCount <= ApiServices.MAX_INLINE_REQUEST_BYTES;
     boolean requiresAdmission = request.target().route().requiresAdmission();
     boolean isAdmitted =
-        !requiresAdmission || services.admission().tryStartRequest(context.caller(), byteCount);
+        !requiresAdmission
+            || services
+                .admission()
+                .tryStartRequest(context.caller(), byteCount, trace.isSubmission());
     Request retained = isInline && isAdmitted ? request : request.detachBody();
     Supplier<CompletableFuture<Response>> call =
         () -> {
@@ -264,7 +267,10 @@ final class Router {
         };
     return isAdmitted
         ? call.get()
-        : services.admission().queueRequest(context.caller(), byteCount, context.executor(), call);
+        : services
+            .admission()
+            .queueRequest(
+                context.caller(), byteCount, trace.isSubmission(), context.executor(), call);
   }
 
   private static QueryStringDecoder decodeTarget(String uri) {

@@ -118,7 +118,8 @@ final class WorkerThreads implements WorkerLoop.StepListener {
     return new NodeLoad(
         registry.getQueueDelayMicros(),
         registry.getGroupDelayMicros(),
-        Math.max(apiLoad.utilization(), decidingProbe.measureLoad().utilization()));
+        Math.max(apiLoad.utilization(), decidingProbe.measureLoad().utilization()),
+        registry.getLinkBacklogMicros());
   }
 
   /**

@@ -1,0 +1,170 @@
+package com.nightjar.skyway.replication;
+
+import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.util.List;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Each member tries to append 500 KB a second, which is more than its links carry. */
+class NarrowLinkTest {
+  private static final int PAYLOAD_BYTES = 1_000;
+  private static final int APPENDS_PER_SECOND = 500;
+
+  /** A partition whose watermarks lag by this much refuses plans. */
+  private static final long MAX_LAG_MICROS = 1_500_000;
+
+  enum Bottleneck {
+    EACH_LINK,
+    EACH_UPLINK,
+    EACH_DOWNLINK,
+    FIRST_UPLINK,
+    FIRST_DOWNLINK,
+    FIRST_LINK;
+
+    IntBinaryOperator createIndexFunction() {
+      return switch (this) {
+        case EACH_LINK -> (from, to) -> from * Replicators.MAX_MEMBER_COUNT + to;
+        case EACH_UPLINK -> (from, _) -> from;
+        case EACH_DOWNLINK -> (_, to) -> to;
+        case FIRST_UPLINK -> (from, _) -> from == 0 ? 0 : -1;
+        case FIRST_DOWNLINK -> (_, to) -> to == 0 ? 0 : -1;
+        case FIRST_LINK -> (from, to) -> from == 0 && to == 1 ? 0 : -1;
+      };
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 3, EACH_LINK, 150000, 300",
+    "3, 2, EACH_LINK, 150000, 200",
+    "3, 3, EACH_LINK, 60000, 90",
+    "5, 5, EACH_UPLINK, 600000, 500",
+    "5, 5, EACH_DOWNLINK, 600000, 500",
+    "12, 12, EACH_LINK, 200000, 1400"
+  })
+  void keepsCommittingAtTheRateOfTheLinks(
+      int memberCount,
+      int runningCount,
+      Bottleneck bottleneck,
+      long bytesPerSecond,
+      int minCommitsPerSecond) {
+    SimulatedGroup group = startLoadedGroup(memberCount);
+    group.members.stream().skip(runningCount).forEach(SimulatedMember::crashProcess);
+    limitLinks(group, bottleneck, bytesPerSecond);
+    List<SimulatedMember> running = group.members.subList(0, runningCount);
+
+    assertThat(measureCommitRate(group, running)).isGreaterThan(minCommitsPerSecond);
+
+    group.network.bottleneckIndex = (_, _) -> -1;
+    group.runFor(2 * SECOND_MICROS);
+    assertThat(measureCommitRate(group, running))
+        .isGreaterThan(runningCount * APPENDS_PER_SECOND * 95 / 100);
+    group.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FIRST_UPLINK", "FIRST_DOWNLINK", "FIRST_LINK"})
+  void limitsNoOtherMemberForOneNarrowRegion(Bottleneck bottleneck) {
+    SimulatedGroup group = startLoadedGroup(5);
+    limitLinks(group, bottleneck, 200_000);
+
+    assertThat(measureCommitRate(group, group.members.subList(1, 5)))
+        .isGreaterThan(4 * APPENDS_PER_SECOND * 95 / 100);
+    group.network.bottleneckIndex = (_, _) -> -1;
+    group.verifyConvergence();
+  }
+
+  @Test
+  void replacesFailedMemberAndLetsItRejoinOverCongestedLinks() {
+    SimulatedGroup group = startLoadedGroup(3);
+    limitLinks(group, Bottleneck.EACH_LINK, 150_000);
+    group.getMember(2).crashProcess();
+    group.runFor(3 * SECOND_MICROS);
+    assertThat(measureCommitRate(group, group.members.subList(0, 2))).isGreaterThan(200);
+
+    group.getMember(2).startProcess();
+    group.runFor(60 * SECOND_MICROS);
+    assertThat(measureCommitRate(group, group.members)).isGreaterThan(300);
+  }
+
+  @Test
+  void limitsNoLinkForPausesJitterOrLongerRoutes() {
+    SimulatedGroup group = startLoadedGroup(3);
+    group.readsFramesAtPolls = true;
+    group.network.jitterMicros = 20_000;
+    for (int step = 0; step < 24; step++) {
+      if (step == 12) {
+        group.network.extraDelayMicros = (_, _) -> 150_000;
+      }
+      group.getMember(step % 3).pauseProcess(100_000L * (step % 8));
+      group.runFor(SECOND_MICROS);
+      assertThat(group.members).noneMatch(member -> member.replicator.hasLimitedLinks());
+    }
+  }
+
+  /** {@code -Dreplication.seeds=N} multiplies the number of seeds. */
+  @Test
+  void keepsInvariantsUnderFaultsOnCongestedLinks() {
+    LongStream.range(0, 24L * Integer.getInteger("replication.seeds", 1))
+        .parallel()
+        .forEach(seed ->
+            assertThatCode(() -> runFaults(seed)).as("seed %d", seed).doesNotThrowAnyException());
+  }
+
+  /** In this schedule, several fetches of one stream start between two frames to their source. */
+  @Test
+  void sendsOnlyLatestFetchRequestOfEachStream() {
+    assertThatCode(() -> runFaults(259)).doesNotThrowAnyException();
+  }
+
+  private static void runFaults(long seed) {
+    SimulatedGroup group = new SimulatedGroup(2 + (int) (seed % 4), seed);
+    group.payloadBytes = PAYLOAD_BYTES;
+    group.appendIntervalMicros = 2_000;
+    group.network.bottleneckIndex =
+        Bottleneck.values()[group.random.nextInt(Bottleneck.values().length)].createIndexFunction();
+    group.network.bottleneckBytesPerSecond = group.random.nextLong(100_000, 500_000);
+    group.startAllMembers();
+    group.runFor(5 * SECOND_MICROS);
+    FaultSchedule faults = new FaultSchedule(group);
+    faults.applyFaults(20 * SECOND_MICROS);
+    faults.removeFaults();
+    group.network.bottleneckIndex = (_, _) -> -1;
+    group.verifyConvergence();
+  }
+
+  private static SimulatedGroup startLoadedGroup(int memberCount) {
+    SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
+    group.payloadBytes = PAYLOAD_BYTES;
+    group.appendIntervalMicros = SECOND_MICROS / APPENDS_PER_SECOND / memberCount;
+    group.runFor(SECOND_MICROS);
+    return group;
+  }
+
+  /** Also waits until the queues from before the members' first reaction have drained. */
+  private static void limitLinks(SimulatedGroup group, Bottleneck bottleneck, long bytesPerSecond) {
+    group.network.bottleneckIndex = bottleneck.createIndexFunction();
+    group.network.bottleneckBytesPerSecond = bytesPerSecond;
+    group.runFor(15 * SECOND_MICROS);
+  }
+
+  /** Returns the commits per second, and requires that all {@code observers} can always decide. */
+  private static int measureCommitRate(SimulatedGroup group, List<SimulatedMember> observers) {
+    CheckingListener listener = observers.getFirst().listener;
+    int startCount = listener.commitTimesMicros.size();
+    int seconds = 8;
+    for (int step = 0; step < 10 * seconds; step++) {
+      assertThat(group.measureMaxLagMicros(observers, SECOND_MICROS / 10))
+          .isLessThan(MAX_LAG_MICROS);
+      assertThat(observers).allMatch(member -> member.replicator.getStatus().hasMajority());
+    }
+    return (listener.commitTimesMicros.size() - startCount) / seconds;
+  }
+}

@@ -1,0 +1,78 @@
+package com.nightjar.skyway.server.admission;
+
+/**
+ * Limits the node's submissions to what its links to a majority carry, once in each interval of the
+ * {@link RateController}. Unlike a thread's delay, their backlog is caused by this node's own
+ * requests, so its target is fixed and the rate may fall much further.
+ */
+final class BacklogController {
+  private static final double TARGET_SECONDS = 0.15;
+  private static final double MIN_RATE = 20;
+  private static final double SMOOTHING_FACTOR = 0.1;
+  private static final double INTERVAL_SECONDS = RateController.INTERVAL_MICROS / 1e6;
+
+  // The feedback takes a round trip and a queueing delay, so the gains are low.
+  private static final double PROPORTIONAL_GAIN = 2;
+  private static final double DERIVATIVE_GAIN = 2;
+  private static final double MAX_LOG_STEP = 0.2;
+
+  /** The rate's step while the links are not congested. */
+  private static final double RECOVERY_LOG_STEP = 0.05;
+
+  /** Requests only wait, and are not refused, for this many intervals of congestion. */
+  private static final int OVERLOAD_INTERVAL_COUNT = 100;
+
+  /** Limiting ends after this many intervals without congestion or a delayed request. */
+  private static final int END_INTERVAL_COUNT = 20;
+
+  private double rate = Rates.UNLIMITED;
+  private double meanRate;
+  private double backlogSeconds;
+  private int limitedIntervalCount;
+  private int unlimitedIntervalCount;
+
+  double getRate() {
+    return rate;
+  }
+
+  /** Returns whether the demand has exceeded the rate for too long to be queued. */
+  boolean isOverloaded() {
+    return limitedIntervalCount >= OVERLOAD_INTERVAL_COUNT;
+  }
+
+  boolean isBacklogBelowTarget() {
+    return backlogSeconds < TARGET_SECONDS;
+  }
+
+  /** {@code startedRate} is the cost per second that started in the last interval. */
+  void updateRate(long backlogMicros, double startedRate, boolean isNodeLimited) {
+    meanRate += SMOOTHING_FACTOR * (startedRate - meanRate);
+    double previousSeconds = backlogSeconds;
+    backlogSeconds = backlogMicros / 1e6;
+    if (rate == Rates.UNLIMITED) {
+      if (!isBacklogBelowTarget()) {
+        rate = Math.max(MIN_RATE, meanRate / 2);
+        unlimitedIntervalCount = 0;
+      }
+      return;
+    }
+    double logStep =
+        backlogMicros == 0
+            ? RECOVERY_LOG_STEP
+            : PROPORTIONAL_GAIN * (TARGET_SECONDS - backlogSeconds) * INTERVAL_SECONDS
+                + DERIVATIVE_GAIN * (previousSeconds - backlogSeconds);
+    rate =
+        Math.clamp(
+            rate * Math.exp(Math.clamp(logStep, -MAX_LOG_STEP, MAX_LOG_STEP)),
+            MIN_RATE,
+            Math.max(rate, 2 * (meanRate + MIN_RATE)));
+    if (isNodeLimited && backlogSeconds >= TARGET_SECONDS / 2) {
+      limitedIntervalCount = Math.min(limitedIntervalCount + 1, OVERLOAD_INTERVAL_COUNT);
+    }
+    unlimitedIntervalCount = isNodeLimited || backlogMicros > 0 ? 0 : unlimitedIntervalCount + 1;
+    if (unlimitedIntervalCount == END_INTERVAL_COUNT) {
+      rate = Rates.UNLIMITED;
+      limitedIntervalCount = 0;
+    }
+  }
+}

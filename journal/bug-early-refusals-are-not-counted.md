@@ -1,11 +1,13 @@
-# The refusal alert misses plans that are refused early
+# The refusal alert missed plans that were refused early
 
 Reports: t-forced (alerts)
-Status: open
+Status: fixed
 
-An independent tester (a model) of forced recoveries and alerts found it. A submission with an oversized body, a malformed `Skyway-Session` or an unknown query parameter is missing from
-`skyway_api_refused_submissions_total`, and so from `SkywayPlansRefused`. The console's figure counts only the partitions' refusals (read, not run).
+An independent tester (a model) of forced recoveries and alerts found it. A submission with an oversized body, a malformed `Skyway-Session` or an unknown query parameter was missing from
+`skyway_api_refused_submissions_total`, and so from `SkywayPlansRefused`. The console counted only the partitions' refusals.
 
-**Cause.** `RequestTrace` learns the route at authentication, and these refusals precede it. No fix was tried.
+**Cause.** `RequestTrace` learns the route at authentication, and these refusals precede it. So does a gRPC call's refusal before its message has arrived.
 
-**Test.** `lab/known-bugs/run.py early-refusals-are-not-counted`.
+**Fix.** Such a refusal is counted once its token proves valid, so a client without a token still cannot raise the alert. A node's status now has the API's two counters, and the console shows them.
+
+**Test.** `EarlyRefusalMetricsTest` and a case of `GrpcApiTest`. Both failed before.

@@ -47,8 +47,8 @@ function subtractReports(later, earlier) {
   const subtractCounter = (name) => (later.counters[name] ?? 0) - (earlier.counters[name] ?? 0);
   const [latency, earlierLatency] = [later.verdict_latency, earlier.verdict_latency];
   const increase = {
-    submittedCount: subtractCounter("submitted_plans"),
-    refusedCount: subtractCounter("refused_plans"),
+    submittedCount: subtractCounter("api_submissions"),
+    refusedCount: subtractCounter("api_refused_submissions"),
     verdictCount: latency.count - earlierLatency.count,
     totalMillis: latency.total_millis - earlierLatency.total_millis,
     buckets: latency.buckets.map((bucket, index) => ({

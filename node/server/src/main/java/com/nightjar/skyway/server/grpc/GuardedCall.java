@@ -9,6 +9,7 @@ import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.BufferBudget;
 import com.nightjar.skyway.server.service.Failures;
 import com.nightjar.skyway.server.service.RequestContext;
+import com.nightjar.skyway.server.service.SubmissionMetrics;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private static final Set<String> WRITE_METHODS =
       Set.of("SubmitPlan", "SubmitPlans", "SubmitFlight", "ReviewPlan");
+  private static final Set<String> SUBMISSION_METHODS =
+      Set.of("SubmitPlan", "SubmitPlans", "SubmitFlight");
 
   /** The library calls a stream ready while it has fewer unsent bytes than this. */
   private static final int READY_THRESHOLD_BYTES = 32 << 10;
@@ -37,6 +40,8 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
   private final GrpcConnections.Connection connection;
   private final BufferBudget budget;
+  private final SubmissionMetrics submissions;
+  private final CompletableFuture<Caller> verifiedCaller = new CompletableFuture<>();
   private final long timeoutNanos;
   private final int overheadBytes;
   private final BufferBudget.Lease windowLease;
@@ -63,6 +68,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     super(call);
     this.connection = connection;
     budget = services.bufferBudget();
+    submissions = services.submissions();
     this.overheadBytes = overheadBytes;
     timeoutNanos = services.config().idleTimeout().toNanos();
     windowLease = budget.createLease();
@@ -235,6 +241,7 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     accessCheck = caller.accessCheck();
     connection.setAccount(account);
     isAuthenticated = true;
+    verifiedCaller.complete(caller);
     if (!hasOneRequest()) {
       reserveWindow();
     }
@@ -308,6 +315,12 @@ final class GuardedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   /** The earlier plans of a stream may be saved, so its end must not report a refusal. */
   private synchronized void refuseCall(Throwable failure) {
     RequestException refusal = Failures.getRequestException(failure);
+    // The service method counts the requests that it has received.
+    if (!isClosed
+        && !(hasStartedOperation && hasOneRequest())
+        && SUBMISSION_METHODS.contains(getMethodDescriptor().getBareMethodName())) {
+      submissions.recordEarlyRefusal(verifiedCaller, refusal);
+    }
     StatusException status =
         GrpcErrors.createStatus(
             hasStartedOperation && isAuthenticated && isWrite()

@@ -203,6 +203,9 @@ abstract class Exchange {
   final void refuseRequest(RequestException exception) {
     RequestTrace trace =
         new RequestTrace(head == null ? null : head.getHeader(RequestLog.REQUEST_ID_HEADER));
+    if (head != null && tokenRejection == null) {
+      router.recordEarlyRefusal(head, exception);
+    }
     cancelExchange();
     Response response = router.completeResponse(trace, null, exception);
     var _ = writeWithinBudget(response.content().remaining(), () -> writeResponse(response));

@@ -37,7 +37,7 @@ final class RequestTrace {
   }
 
   boolean isSubmission() {
-    return route == Route.SUBMIT_PLAN || route == Route.SUBMIT_FLIGHT;
+    return route != null && route.isSubmission();
   }
 
   @Nullable String getOperator() {

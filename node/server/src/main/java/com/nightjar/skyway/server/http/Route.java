@@ -105,6 +105,10 @@ enum Route {
     return parameterNames;
   }
 
+  boolean isSubmission() {
+    return this == SUBMIT_PLAN || this == SUBMIT_FLIGHT;
+  }
+
   boolean matchesPath(String path) {
     if (suffix == null) {
       return path.equals(template);

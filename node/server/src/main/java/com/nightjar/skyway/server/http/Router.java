@@ -106,6 +106,9 @@ final class Router {
           ? authenticateRequest(new Request(head, target, body), origin)
           : serveWithoutRoute(head);
     } catch (RuntimeException exception) {
+      if (!origin.trace().isAuthenticated()) {
+        recordEarlyRefusal(head, exception);
+      }
       return CompletableFuture.failedFuture(exception);
     }
   }
@@ -133,6 +136,27 @@ final class Router {
     return requestLog.recordResponse(trace, result);
   }
 
+  /**
+   * Counts a submission that is refused before its token is checked. A client without a valid token
+   * must not be able to raise the alert.
+   */
+  void recordEarlyRefusal(RequestHead head, Throwable refusal) {
+    String path = new QueryStringDecoder(head.target()).rawPath();
+    if (findRoute(head.getRouteMethod(), path) instanceof Route route && route.isSubmission()) {
+      String header = head.getHeader(HttpHeaderNames.AUTHORIZATION);
+      services.submissions().recordEarlyRefusal(services.refusals().verifyToken(header), refusal);
+    }
+  }
+
+  private static @Nullable Route findRoute(String method, String path) {
+    for (Route route : Route.ALL) {
+      if (route.getMethod().equals(method) && route.matchesPath(path)) {
+        return route;
+      }
+    }
+    return null;
+  }
+
   private @Nullable Target findTarget(RequestHead head) {
     String method = head.getRouteMethod();
     Target target = recentTargets.get(getTargetIndex(head));
@@ -142,16 +166,15 @@ final class Router {
       return target;
     }
     QueryStringDecoder decoder = decodeTarget(head.target());
-    for (Route route : Route.ALL) {
-      if (route.getMethod().equals(method) && route.matchesPath(decoder.path())) {
-        target = new Target(head.target(), route, decoder.path(), decoder.parameters());
-        if (method.equals(HttpMethod.POST.name())) {
-          recentTargets.set(getTargetIndex(head), target);
-        }
-        return target;
-      }
+    Route route = findRoute(method, decoder.path());
+    if (route == null) {
+      return null;
     }
-    return null;
+    target = new Target(head.target(), route, decoder.path(), decoder.parameters());
+    if (method.equals(HttpMethod.POST.name())) {
+      recentTargets.set(getTargetIndex(head), target);
+    }
+    return target;
   }
 
   private CompletableFuture<Response> serveWithoutRoute(RequestHead head) {

@@ -80,6 +80,7 @@ public record ApiServices(
     PlanService plans =
         new PlanService(airspace, calls, admission, configurations, config.layouts(), registry);
     ListingService listings = new ListingService(airspace, calls);
+    SubmissionMetrics submissions = new SubmissionMetrics(registry);
     return new ApiServices(
         config,
         replica,
@@ -94,7 +95,7 @@ public record ApiServices(
             schedulerThread),
         admission,
         new OpenRequests(),
-        new SubmissionMetrics(registry),
+        submissions,
         plans,
         new ReadService(airspace, config, calls, configurations, analyses),
         new AnalysisService(airspace, calls, configurations, analyses),
@@ -104,7 +105,7 @@ public record ApiServices(
         new FlightService(airspace, calls, scheduler, plans, workers),
         new QuarantineService(airspace, calls, listings, plans),
         new NodeRecoveryService(replica, config.layouts()),
-        new StatusService(config, replica, plans, workers),
+        new StatusService(config, replica, plans, submissions, workers),
         new BufferBudget(responseBudget),
         responseBudget,
         scheduler,

@@ -83,6 +83,11 @@ public final class RefusalGuard {
                         : authenticator.authenticateCaller(header, permitsSuspended)));
   }
 
+  /** Checks {@code header} against the local configuration, and permits a suspended operator. */
+  public CompletableFuture<Caller> verifyToken(@Nullable String header) {
+    return authenticator.authenticateCaller(header, /* permitsSuspended= */ true);
+  }
+
   /** Runs {@code operation}, and confirms its refusal. Every failure is in the future. */
   public <T> CompletableFuture<T> runOperation(
       RequestContext context, Supplier<CompletableFuture<T>> operation) {

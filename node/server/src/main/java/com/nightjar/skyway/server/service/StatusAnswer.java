@@ -42,7 +42,11 @@ public record StatusAnswer(
   public record Bucket(double maxMillis, long count) {}
 
   static StatusAnswer of(
-      Topology.Node node, NodeStatus status, long configurationVersion, Latency verdictLatency) {
+      Topology.Node node,
+      NodeStatus status,
+      long configurationVersion,
+      Map<String, Long> counters,
+      Latency verdictLatency) {
     long lagMicros = status.getLagMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     return new StatusAnswer(
         node.name(),
@@ -58,7 +62,7 @@ public record StatusAnswer(
         status.memory().ownDiskLevel(),
         status.replication(),
         status.engine(),
-        status.counters(),
+        counters,
         verdictLatency);
   }
 }

@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.service;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.server.security.ApiSecurity;
 import java.io.IOException;
@@ -43,6 +44,7 @@ public final class StatusService implements AutoCloseable {
   private final ApiConfig config;
   private final ReplicaService replica;
   private final PlanService plans;
+  private final SubmissionMetrics submissions;
   private final Executor workers;
 
   /** Created at the first collection, because it has threads that most nodes never need. */
@@ -51,18 +53,26 @@ public final class StatusService implements AutoCloseable {
   private @Nullable CompletableFuture<ClusterStatus> collection;
   private long collectionStartNanos;
 
-  StatusService(ApiConfig config, ReplicaService replica, PlanService plans, Executor workers) {
+  StatusService(
+      ApiConfig config,
+      ReplicaService replica,
+      PlanService plans,
+      SubmissionMetrics submissions,
+      Executor workers) {
     this.config = config;
     this.replica = replica;
     this.plans = plans;
+    this.submissions = submissions;
     this.workers = workers;
   }
 
   public StatusAnswer getStatus() {
+    NodeStatus status = replica.getStatus();
     return StatusAnswer.of(
         config.getNode(),
-        replica.getStatus(),
+        status,
         replica.getConfiguration().getVersion(),
+        submissions.addToMap(status.counters()),
         plans.getVerdictLatency());
   }
 

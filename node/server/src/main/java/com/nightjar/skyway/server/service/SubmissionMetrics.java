@@ -4,6 +4,8 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.RequestException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,6 +39,21 @@ public final class SubmissionMetrics {
     } else if (httpStatus >= 400) {
       refusals.increment();
     }
+  }
+
+  /** Records {@code refusal} if and when {@code authentication} succeeds. */
+  public void recordEarlyRefusal(CompletableFuture<?> authentication, Throwable refusal) {
+    var _ =
+        authentication.thenRun(
+            () -> recordStatus(Failures.getRequestException(refusal).getCode().getHttpStatus()));
+  }
+
+  /** Returns {@code counters} with the counts of submissions and refusals. */
+  Map<String, Long> addToMap(Map<String, Long> counters) {
+    Map<String, Long> result = new LinkedHashMap<>(counters);
+    result.put("api_submissions", (long) submissions.count());
+    result.put("api_refused_submissions", (long) refusals.count());
+    return result;
   }
 
   /** Returns {@code submission}, after recording its outcome. */

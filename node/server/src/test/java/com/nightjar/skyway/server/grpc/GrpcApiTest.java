@@ -109,6 +109,29 @@ class GrpcApiTest {
   }
 
   @Test
+  void countsSubmissionThatIsRefusedBeforeItsMessageEnds() throws Exception {
+    SkywayProto.SubmitRequest.Builder request = createSubmission(createFlight("acme", "large", 1));
+    request.getPlanBuilder().setReference("x".repeat(BoundedMarshaller.MAX_WIRE_BYTES + (4 << 20)));
+    assertThatThrownBy(() -> acme.submitPlan(request.build()));
+
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .sslContext(
+                ApiSecurity.createClientContext(server.getSecurityFiles().getCaCertificate()))
+            .build()) {
+      HttpRequest metrics =
+          HttpRequest.newBuilder(
+                  URI.create(
+                      "https://%s:%d/metrics"
+                          .formatted(TestServer.HOST, server.getNode().apiPort())))
+              .header("Authorization", "Bearer " + server.signToken("faa", Scope.values()))
+              .build();
+      assertThat(client.send(metrics, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("skyway_api_refused_submissions_total 1");
+    }
+  }
+
+  @Test
   void countsRefusedSubmissionsOfBothApis() throws Exception {
     acme.submitPlan(createSubmission(createFlight("acme", "valid", 1)).build());
     assertThatThrownBy(

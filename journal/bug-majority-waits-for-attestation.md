@@ -53,4 +53,4 @@ A record that expires would be safe only if every attestation and forced recover
 Dropping only the suspension after 30 s made every process crash beside a silent machine need an operator, so it was not kept until the record existed.
 
 **Tests.** `ResumptionTest`, `RestartScheduleTest`, `RestartRecordFileTest` and `RecoveryCommandsTest.resumesKilledNodeUnlessDiskIsOld`. Four of seven simulator seeds restart nodes within one boot.
-`lab/known-bugs/run.py majority-waits-for-attestation` shows both remainders.
+`lab/known-bugs/run.py majority-waits-for-attestation` shows each remainder.

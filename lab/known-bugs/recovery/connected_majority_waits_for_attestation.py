@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""A connected majority with intact disks refuses every plan until an operator acts.
+"""A connected majority refuses every plan until an operator acts.
 
 Trigger, with 3 regions A, B and C. Without --case=NAME, the first case runs.
   reboot: C is down, and B's machine reboots without a SIGTERM. Control: only B's process restarts.
   suspended: C is down while B is stopped with SIGTERM, and then only C returns. Control: B is killed.
   full-stop: all are killed, and only A and B return. Control: A keeps running.
+  erased: C is down, and B crashes and loses its disk. Control: B keeps it.
 """
 
 import asyncio
+import shutil
 import signal
 
 from harness import IS_CONTROL, TestCluster, create_flight, get_option, run_reproduction
@@ -27,6 +29,8 @@ async def run_scenario(directory):
         await cluster.stop_nodes([second], signal.SIGTERM if trigger == "suspended" else signal.SIGKILL)
         if trigger == "reboot":
             cluster.erase_restart_records()
+        if trigger == "erased":
+            shutil.rmtree(cluster.get_data_directory(second))
         if trigger == "full-stop":
             await cluster.stop_nodes([first])
             cluster.start_nodes([first])

@@ -15,7 +15,7 @@ A new connection used to repeat every early event, because the `id` was a positi
 can be decided below that one, and would then be lost. The `id` now also has 48-bit hashes of the early events and their flights (`FeedCursor`), until the feed has passed them.
 The first version got 400, because the routers parse `after` too, and the script took that for no repetition.
 
-**Open.** An `id` must fit in a request line, so it has the last 200 hashes, and earlier events are repeated. An event with over 32 flights has one hash, and is repeated if
+**Open.** An `id` must fit in a request line, so it has the last 200 hashes, and earlier events are repeated. An event with over 200 flights has one hash, and is repeated if
 its `covered` has shrunk. An exact answer needs an unbounded `id`, or replicated state for each subscriber.
 
 **Test.** `FeedOutageTest.sendsEarlyWithdrawalOnlyOnce` and `sendsProgressDuringSlowReadAndErrorAtStop`, and `ClientOutcomeTest.deliversEarlyWithdrawalOnceAcrossConnections`

@@ -41,7 +41,7 @@ While one shard has no majority, a plan that crosses into it can block cells of 
 
 **Test.** `HealthyShardTest`, `LimitScheduleTest.refusesCrossingPlans*` and `WithdrawalOutageTest` failed before.
 Two of the testers' scripts first needed a crossing plan before the fault to get their deferred attempt, as did several schedule tests.
-`lab/known-bugs/run.py shard-outage-stops-healthy-shards` expects the first three open failures.
+`lab/known-bugs/run.py shard-outage-stops-healthy-shards` expects the first three open failures. Its script of the handover kills the shard just after the verdict.
 
 **Cost.** The first crossing plan after 10 idle seconds waits for one ping within its region. While attempts are deferred, each page of a listing decodes up to 2 MiB of them.
 A default listing of all plans is 503 behind a plan that stays undecided for 9 s. A linked part reads its previous part before it is filed, if another part has its home elsewhere.

@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 public record FeedCursor(long lastPosition, List<String> fingerprints) {
   static final FeedCursor EMPTY = new FeedCursor(Positions.ORIGIN, List.of());
 
-  /** A cursor then has under 2 KB, and fits in a request line. */
+  /**
+   * A cursor then has under 2 KB, and fits in a request line. A notice with more ids has one
+   * fingerprint.
+   */
   private static final int MAX_FINGERPRINT_COUNT = 200;
 
   private static final int FINGERPRINT_LENGTH = 8;
-
-  /** A notice with more ids has one fingerprint for all of them. */
-  private static final int MAX_SEPARATE_ID_COUNT = 32;
 
   private static final Pattern FORMAT =
       Pattern.compile(
@@ -97,7 +97,7 @@ public record FeedCursor(long lastPosition, List<String> fingerprints) {
     long position = notice.record().getPosition();
     List<PlanId> ids =
         Stream.concat(notice.replaced().stream(), notice.covered().stream()).sorted().toList();
-    return ids.isEmpty() || ids.size() > MAX_SEPARATE_ID_COUNT
+    return ids.isEmpty() || ids.size() > MAX_FINGERPRINT_COUNT
         ? List.of(computeFingerprint(position, ids))
         : ids.stream().map(id -> computeFingerprint(position, List.of(id))).toList();
   }

@@ -23,6 +23,7 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.MessageCategory;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.PlanPage;
 import com.nightjar.skyway.replica.Query;
@@ -132,6 +133,36 @@ final class RetentionScheduleTest {
       absent.getDisk().setStoresAside(absent.createEmptyDisk());
     }
     eraseDisk(keepsLog ? script.getNode(0, 0) : absent);
+    checkPromises();
+  }
+
+  /** Its shard is idle meanwhile, so the node's log catches up without a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void nodeWhoseDeferredAttemptIsArchivedDiscardsItsStore(int shard) {
+    SimulatedNode absent = script.getNode(shard, 2);
+    script.connectShards();
+    script.cluster.getNetwork().setFilter((_, _, category) -> category == MessageCategory.WORKER);
+    script.sendPlan(getNode(), script.createFlight(1, script.getCell(0), script.getCell(1)));
+    script.loop.runFor(15 * SECOND_MICROS);
+    assertThat(
+            Objects.requireNonNull(absent.getProcess())
+                .getStatus()
+                .counters()
+                .get("deferred_attempts"))
+        .isPositive();
+    absent.crashNode();
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+    script.loop.runFor(5 * SECOND_MICROS);
+    skipDays(2);
+    archivePlans();
+
+    absent.startNode();
+    script.loop.runFor(20 * SECOND_MICROS);
+
+    assertThat(Objects.requireNonNull(absent.getProcess()).getStatus().detail())
+        .contains("empty store");
+    eraseDisk(absent);
     checkPromises();
   }
 

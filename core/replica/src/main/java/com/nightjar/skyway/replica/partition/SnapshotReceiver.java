@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.partition;
 
 import com.nightjar.skyway.engine.Engine;
+import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
@@ -15,6 +16,7 @@ import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -42,6 +44,8 @@ final class SnapshotReceiver {
   /** The peers are asked for each deferred attempt, so they lack the votes of an older one too. */
   private static final long MAX_DEFERRED_MICROS = 1_000_000;
 
+  private static final long BASE_PROBE_INTERVAL_MICROS = 5_000_000;
+
   private final ReplicaConfig config;
   private final int partition;
   private final Engine engine;
@@ -67,6 +71,7 @@ final class SnapshotReceiver {
   private boolean isRequestOutstanding;
   private long progressMicros;
   private long nextRequestMicros = Long.MIN_VALUE;
+  private long nextBaseProbeMicros = Long.MAX_VALUE;
 
   SnapshotReceiver(
       ReplicaConfig config,
@@ -126,6 +131,24 @@ final class SnapshotReceiver {
         && Positions.getMicros(appendPosition - engine.getAppliedPosition()) < MAX_DEFERRED_MICROS
         && isHeldBackByVotes(appendPosition)) {
       requestFromRegion((sourceRegion + 1) % config.getRegionCount());
+    } else {
+      probePeerBase(nowMicros);
+    }
+  }
+
+  /**
+   * No peer gives the outcome of a deferred attempt that it has archived. So this requests a chunk,
+   * whose base {@link StorePruner#acceptSource} checks, while an attempt is old enough for that.
+   */
+  private void probePeerBase(long nowMicros) {
+    long ageMicros = Positions.getMicros(engine.getAppendPosition() - engine.getAppliedPosition());
+    if (TimeUnit.MICROSECONDS.toSeconds(ageMicros) < ArchivedRange.MIN_AGE_SECONDS) {
+      nextBaseProbeMicros = Long.MAX_VALUE;
+    } else if (nowMicros >= nextBaseProbeMicros) {
+      nextBaseProbeMicros = Long.MAX_VALUE;
+      requestFromRegion((sourceRegion + 1) % config.getRegionCount());
+    } else {
+      nextBaseProbeMicros = Math.min(nextBaseProbeMicros, nowMicros + BASE_PROBE_INTERVAL_MICROS);
     }
   }
 

@@ -6,7 +6,9 @@ import com.nightjar.skyway.cli.user.Withdrawals.FlightState;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.security.Scope;
 import java.io.IOException;
@@ -101,13 +103,26 @@ public final class CloseAreaCommand implements Callable<Integer> {
                   reference, "closure " + Cells.formatCell(cells.getCell(0))),
               cells,
               window);
-      List<PlanId> freezes = closure.freezeArea(reason);
+      UndecidedFreezeFile undecidedFile =
+          new UndecidedFreezeFile(
+              connection.getSessionFile(),
+              List.of(owner, String.valueOf(reference), reason, cells, times.formatOptions()),
+              output);
+      List<PlanId> freezes;
+      try {
+        freezes = closure.freezeArea(reason);
+      } catch (RequestException error) {
+        if (error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+          undecidedFile.addWindow(window);
+        }
+        throw error;
+      }
       try {
         Withdrawals withdrawals = closure.createWithdrawals();
         List<ListedPlan> plans = closure.listActivePlans();
         List<Flight> flights = processFlights(closure, withdrawals, plans);
         List<PlanId> cancelledIds =
-            new RepeatedFreezes(client, times).cancelEarlierFreezes(plans, freezes);
+            new RepeatedFreezes(client, times).cancelEarlierFreezes(plans, freezes, undecidedFile);
         List<Freeze> otherFreezes =
             plans.stream()
                 .filter(plan -> !cancelledIds.contains(plan.id()))

@@ -61,20 +61,30 @@ public final class DeclareCommand implements Callable<Integer> {
               answer.id(),
               freeze);
       int exitCode = ChangeSubmitter.submitChange(client, declaration, output);
+      UndecidedFreezeFile undecidedFile =
+          new UndecidedFreezeFile(
+              connection.getSessionFile(),
+              List.of(answer.id(), reason, freeze.cells(), times.formatOptions()),
+              output);
       if (exitCode == CommandLine.ExitCode.OK) {
-        cancelEarlierDeclarations(client, client.computePlanId(declaration), freeze);
+        cancelEarlierDeclarations(client, client.computePlanId(declaration), freeze, undecidedFile);
+      } else if (exitCode == Output.EXIT_UNDECIDED) {
+        undecidedFile.addWindow(freeze.window());
       }
       return exitCode;
     }
   }
 
   /** The declaration is saved, so no failure is a refusal. */
-  private void cancelEarlierDeclarations(SkywayClient client, PlanId id, Constraint.Freeze freeze) {
+  private void cancelEarlierDeclarations(
+      SkywayClient client, PlanId id, Constraint.Freeze freeze, UndecidedFreezeFile undecidedFile) {
     try {
       var _ =
           new RepeatedFreezes(client, times)
               .cancelEarlierFreezes(
-                  client.listActivePlans(freeze.cells(), freeze.window()), List.of(id));
+                  client.listActivePlans(freeze.cells(), freeze.window()),
+                  List.of(id),
+                  undecidedFile);
     } catch (RequestException error) {
       throw new RequestException(
           ErrorCode.OUTCOME_UNKNOWN,

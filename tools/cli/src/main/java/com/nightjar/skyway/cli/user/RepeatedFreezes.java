@@ -2,12 +2,15 @@ package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,22 +29,59 @@ final class RepeatedFreezes {
     this.times = times;
   }
 
-  /** Cancels and returns those of {@code activePlans} that one with {@code ownIds} repeats. */
-  List<PlanId> cancelEarlierFreezes(List<ListedPlan> activePlans, List<PlanId> ownIds) {
+  /**
+   * Cancels and returns those of {@code activePlans} that one with {@code ownIds} repeats. It also
+   * cancels such freezes of {@code undecidedFile}.
+   */
+  List<PlanId> cancelEarlierFreezes(
+      List<ListedPlan> activePlans, List<PlanId> ownIds, UndecidedFreezeFile undecidedFile) {
     List<PlanId> cancelledIds = new ArrayList<>();
-    for (ListedPlan own :
-        activePlans.stream().filter(plan -> ownIds.contains(plan.id())).toList()) {
+    List<ListedPlan> ownPlans =
+        activePlans.stream().filter(plan -> ownIds.contains(plan.id())).toList();
+    for (ListedPlan own : ownPlans) {
       for (ListedPlan earlier : activePlans) {
         if (earlier.position().compareTo(own.position()) < 0
             && !ownIds.contains(earlier.id())
             && repeatsFreeze(
                 Objects.requireNonNull(own.plan()), Objects.requireNonNull(earlier.plan()))) {
-          cancelFreeze(earlier);
+          cancelFreeze(earlier.id(), Objects.requireNonNull(earlier.plan()));
           cancelledIds.add(earlier.id());
         }
       }
     }
+    undecidedFile.drainWindows(window -> {
+      for (ListedPlan listed : ownPlans) {
+        Plan own = Objects.requireNonNull(listed.plan());
+        Plan earlier = changeWindow(own, window);
+        PlanId id = client.computePlanId(earlier);
+        if (!cancelledIds.contains(id) && repeatsFreeze(own, earlier) && resendFreeze(earlier)) {
+          cancelFreeze(id, earlier);
+          cancelledIds.add(id);
+        }
+      }
+    });
     return cancelledIds;
+  }
+
+  /** Only a saved plan can be cancelled. Returns whether {@code freeze} is active. */
+  private boolean resendFreeze(Plan freeze) {
+    try {
+      Withdrawals.requireAdmitted("freeze", client.submitPlan(freeze));
+      return true;
+    } catch (InactivePlanException _) {
+      return false;
+    } catch (RequestException error) {
+      // The delayed request gets the same refusal.
+      if (error.getCode() == ErrorCode.INVALID_REQUEST || error.getCode() == ErrorCode.ARCHIVED) {
+        return false;
+      }
+      throw error;
+    }
+  }
+
+  private static Plan changeWindow(Plan freeze, Window window) {
+    return freeze.withEffects(
+        List.of(), List.of(freeze.constraints().getFirst().withWindow(window)), freeze.replaces());
   }
 
   /** Only a freeze whose remaining slots all stay frozen counts. */
@@ -53,8 +93,7 @@ final class RepeatedFreezes {
     }
     Constraint freeze = earlier.constraints().getFirst();
     Window window = times.createWindow();
-    Plan moved =
-        earlier.withEffects(List.of(), List.of(freeze.withWindow(window)), earlier.replaces());
+    Plan moved = changeWindow(earlier, window);
     Airspace airspace = client.getAirspace();
     long firstSlot =
         Math.max(
@@ -66,13 +105,13 @@ final class RepeatedFreezes {
   }
 
   /** An exclusion means that another plan has replaced the freeze. */
-  private void cancelFreeze(ListedPlan freeze) {
+  private void cancelFreeze(PlanId id, Plan freeze) {
     SubmitAnswer answer =
         client.submitPlan(
             CancelCommand.createCancellation(
                 freeze.operator(),
                 PlanSplitter.appendSuffix(freeze.reference(), " (cancellation)"),
-                List.of(freeze.id())));
+                List.of(id)));
     if (answer.conflict() == null) {
       Withdrawals.requireAdmitted("cancellation", answer);
     }

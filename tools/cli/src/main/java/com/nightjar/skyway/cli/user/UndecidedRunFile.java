@@ -29,11 +29,20 @@ final class UndecidedRunFile {
 
   /** {@code options} is equal for the repetitions of one command. */
   UndecidedRunFile(Path sessionFile, String options) {
-    path =
-        Path.of(
-            sessionFile.toAbsolutePath()
-                + ".amend-"
-                + UUID.nameUUIDFromBytes(options.getBytes(StandardCharsets.UTF_8)));
+    path = createPath(sessionFile, "amend", options);
+  }
+
+  /**
+   * Returns the file beside {@code sessionFile} for the runs of one {@code kind} with {@code
+   * options}.
+   */
+  static Path createPath(Path sessionFile, String kind, String options) {
+    return Path.of(
+        sessionFile.toAbsolutePath()
+            + "."
+            + kind
+            + "-"
+            + UUID.nameUUIDFromBytes(options.getBytes(StandardCharsets.UTF_8)));
   }
 
   @Nullable Run findRun(Instant now) throws IOException {

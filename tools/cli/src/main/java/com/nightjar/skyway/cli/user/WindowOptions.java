@@ -79,6 +79,11 @@ final class WindowOptions {
     return end == null ? start.resolveTime(time).plus(defaultDuration) : end.resolveTime(time);
   }
 
+  /** Returns a text that is equal for the repetitions of one command. */
+  String formatOptions() {
+    return start.resolveTime(Instant.EPOCH) + " " + resolveEnd(Instant.EPOCH);
+  }
+
   String formatWindow() {
     return "from %s to %s".formatted(getStart(), getEnd());
   }

@@ -1,12 +1,14 @@
 package com.nightjar.skyway.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.cli.CommandResult;
+import com.nightjar.skyway.client.InactivePlanException;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
@@ -181,6 +183,43 @@ class ExitCodeClusterTest {
     assertThat(cluster.runAs("authority", command).exitCode()).isZero();
 
     assertThat(clients.listActiveIds(label)).hasSize(2).contains(otherId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedRequestOfEarlierRunLeavesNoSecondFreeze(
+      boolean isDeclaration, @TempDir Path directory) throws Exception {
+    Plan flight = createAirborneFlight(isDeclaration ? 57 : 58);
+    String operator = isDeclaration ? flight.operator() : "authority";
+    String sessionOption = "--session-file=" + directory.resolve("sessions");
+    String[] command =
+        isDeclaration
+            ? new String[] {
+              "declare", clients.submitPlan(flight).id().toString(), "--at=57,-100", sessionOption
+            }
+            : new String[] {"close-area", "--at=58,-100", "--end=+2h", sessionOption};
+    List<Plan> delayedPlans = new CopyOnWriteArrayList<>();
+    SubmissionProxy proxy =
+        clients.createProxy(
+            operator,
+            plan -> {
+              delayedPlans.add(plan);
+              throw SubmissionProxy.createFailure(ErrorCode.OUTCOME_UNKNOWN);
+            });
+    for (int index = 0; index < 2; index++) {
+      assertThat(proxy.runCommand(command).exitCode()).isEqualTo(Output.EXIT_UNDECIDED);
+      Thread.sleep(Duration.ofMillis(1500));
+    }
+
+    assertThat(clients.createProxy(operator, _ -> {}).runCommand(command).exitCode()).isZero();
+
+    assertThat(delayedPlans)
+        .isNotEmpty()
+        .allSatisfy(plan ->
+            assertThatThrownBy(() -> clients.submitPlan(plan))
+                .isInstanceOf(InactivePlanException.class));
+    assertThat(clients.listActiveIds(delayedPlans.getFirst())).hasSize(1);
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test

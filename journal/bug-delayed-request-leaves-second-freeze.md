@@ -1,0 +1,13 @@
+# A delayed request of an earlier `close-area` or `declare` leaves a second freeze
+
+Reports: third record 10
+Status: fixed
+
+An independent tester (a model) of recorded histories let a gateway deliver the first run's request after the repetition. The printed `cancel` line left the area closed.
+
+**Cause.** The repetition cancelled only the freezes that were saved when it listed the area.
+
+**Fix.** A run with an unknown outcome records its window beside the session file. The repetition resends each such freeze that its own covers, and cancels it, so the delayed request
+finds it inactive. Reusing the first run's window would have ended the closure too early. A repetition with another session file, or after a killed run, has no such record.
+
+**Test.** `ExitCodeClusterTest.delayedRequestOfEarlierRunLeavesNoSecondFreeze` failed before.

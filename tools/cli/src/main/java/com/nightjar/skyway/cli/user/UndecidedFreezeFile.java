@@ -1,0 +1,59 @@
+package com.nightjar.skyway.cli.user;
+
+import com.nightjar.skyway.model.Window;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * Records the windows of a command's freezes whose outcome is unknown, since their requests may
+ * still arrive. A file error is only a warning, so that it never fails a closure.
+ */
+final class UndecidedFreezeFile {
+  private static final Pattern WINDOW_PATTERN = Pattern.compile("\\[(\\d+),(\\d+)]");
+
+  private final Path path;
+  private final Output output;
+
+  /** {@code options} has the same text for the repetitions of one command. */
+  UndecidedFreezeFile(Path sessionFile, List<Object> options, Output output) {
+    path = UndecidedRunFile.createPath(sessionFile, "freeze", options.toString());
+    this.output = output;
+  }
+
+  void addWindow(Window window) {
+    try {
+      Files.createDirectories(Objects.requireNonNull(path.getParent()));
+      Files.writeString(
+          path,
+          "[" + window.startNanos() + "," + window.endNanos() + "]\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    } catch (IOException error) {
+      output.printWarning(
+          "this run is not recorded (%s), so a repetition may miss its freezes".formatted(error));
+    }
+  }
+
+  /** Passes each window to {@code visitor}, and deletes the file unless that fails. */
+  void drainWindows(Consumer<Window> visitor) {
+    try {
+      if (Files.exists(path)) {
+        WINDOW_PATTERN
+            .matcher(Files.readString(path))
+            .results()
+            .map(
+                match -> new Window(Long.parseLong(match.group(1)), Long.parseLong(match.group(2))))
+            .forEach(visitor);
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException error) {
+      output.printWarning("the freezes of earlier runs may become active: " + error);
+    }
+  }
+}

@@ -1,7 +1,7 @@
 # A survivor that missed a layout change deletes the last copy
 
 Reports: recovery retest 3, last 1, later ops 1
-Status: fixed
+Status: partly fixed
 
 An independent tester (a model) of the recovery fixes found it. One node missed a layout change, and the other disks were then lost. The erased nodes knew the new layout from their
 cluster directories, which bug-deleted-generation-starts-again.md introduced. The survivor learned it from them, and deleted its generation.
@@ -23,7 +23,10 @@ That rule also kept the copy on a node that an aborted change had added, as a te
 A rollback count in the layouts outranks the generation, so the other nodes follow. The data of a lost generation is renamed and never deleted, also on a disk that turns up later.
 If the survivor's history contains the handover, the successor starts again and copies it. A node that leaves deletes its data only if a peer reports the successor's history.
 
-`lab/known-bugs/run.py survivor-deletes-old-generation` runs the tester's script and three more cases; they failed before.
+`lab/known-bugs/run.py with-rollback` runs the tester's script and three more cases; they failed before.
 
 **Cost.** The layouts and the peers' summaries have new fields. A node that leaves can take 3 s longer to exit, and keeps its data if no peer answers. Plans that a survivor logged in a successor
 whose stores never reached the switch are not recovered; they stay in the renamed directory.
+
+**Open.** If another shard still has the later generation, a rollback would discard its acknowledged plans, so the survivor's shard waits. Converting the survivor's store to the later layout was not tried.
+`layout/survivor_of_one_shard_waits.py` shows it.

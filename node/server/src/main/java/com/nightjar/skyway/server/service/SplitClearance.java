@@ -44,6 +44,7 @@ final class SplitClearance {
   CompletableFuture<ClearanceAnswer> confirmParts(DecidedPlan requested) {
     return finder
         .readLineage(requested)
+        .thenCompose(finder::addInactivePredecessor)
         .thenCompose(finder::confirmFlight)
         .thenCompose(this::confirmFlight);
   }

@@ -103,6 +103,29 @@ final class SplitFlightFinder {
     return new LineageReader(flight).readVersions();
   }
 
+  /** Adds the reference of a flight without links whose preceding part is no longer active. */
+  CompletableFuture<Lineage> addInactivePredecessor(Lineage lineage) {
+    if (!lineage.references().isEmpty()) {
+      return CompletableFuture.completedFuture(lineage);
+    }
+    DecidedPlan original = lineage.versions().getLast();
+    CompletableFuture<Boolean> search =
+        new PredecessorFinder(replica, context, airspace, original).findPredecessor();
+    // A flight that was rerouted out of a failed shard must not depend on it.
+    return (lineage.versions().size() == 1
+            ? search
+            : RemovedPlans.recoverFrom(
+                ErrorCode.UNAVAILABLE, search, _ -> CompletableFuture.completedFuture(false)))
+        .thenApply(isFound ->
+            isFound
+                ? new Lineage(
+                    lineage.versions(),
+                    Set.of(PlanCodec.decodeHeader(original.plan().content()).reference()),
+                    lineage.statedStartNanos(),
+                    true)
+                : lineage);
+  }
+
   CompletableFuture<PartIndex.Flight> findFlight(Lineage lineage) {
     return findFlight(lineage, /* needsEveryShard= */ true);
   }

@@ -184,10 +184,7 @@ public final class AmendCommand implements Callable<Integer> {
     List<PartReader.Part> parts =
         new PartReader(client, flights, includesUnlinkedParts, Instant.EPOCH.until(start).toNanos())
             .readParts(versions);
-    if (flights.isListingUnavailable() && flights.mayBeSplit(versions)) {
-      output.printWarning(
-          "a shard cannot be read, so only the parts in this plan's flight_parts are changed; amend any others by id");
-    } else if (!includesUnlinkedParts
+    if (!includesUnlinkedParts
         && parts.size() == 1
         && versions.values().stream().noneMatch(SavedFlights::hasLinks)
         && flights.mayBeSplit(versions)) {

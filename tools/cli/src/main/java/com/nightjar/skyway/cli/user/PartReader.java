@@ -5,10 +5,12 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.PartIndex;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +58,8 @@ final class PartReader {
   private final long latestReadStartNanos;
   private final PartIndex index;
   private final Set<String> listedReferences = new HashSet<>();
+  private final Set<Map.Entry<String, Integer>> listedZones = new HashSet<>();
+  private final List<Part> parts = new ArrayList<>();
   private final List<List<PlanId>> unlinkedRoutes = new ArrayList<>();
 
   /**
@@ -78,8 +82,7 @@ final class PartReader {
 
   /** Returns the part with {@code versions}, and then the other parts of its flight. */
   List<Part> readParts(Map<PlanId, Plan> versions) {
-    List<Part> parts =
-        new ArrayList<>(List.of(new Part(versions.keySet().iterator().next(), versions, 0)));
+    parts.add(new Part(versions.keySet().iterator().next(), versions, 0));
     Set<PlanId> visitedIds = new HashSet<>(versions.keySet());
     for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
       Part part = parts.get(partIndex);
@@ -114,10 +117,10 @@ final class PartReader {
     return routes.stream().filter(route -> route.contains(id)).flatMap(List::stream).toList();
   }
 
-  /** Only a listing finds an extension. The stated parts need no other shard than their own. */
+  /** Only a listing finds an extension. In an outage, that of the shard of each part suffices. */
   private List<List<PlanId>> listRoutes(Part part) {
     if (includesUnlinkedParts || flights.mayBeSplit(part.versions())) {
-      part.versions().values().forEach(this::indexReference);
+      part.versions().forEach((id, plan) -> indexReference(part, id, plan));
     }
     return Stream.of(
             index.listRoutes(part.versions().keySet()).stream(),
@@ -128,16 +131,36 @@ final class PartReader {
         .toList();
   }
 
-  private void indexReference(Plan plan) {
-    if (listedReferences.add(plan.reference())
-        && flights.listPlansIfAvailable(plan.operator(), plan.reference())
+  private void indexReference(Part part, PlanId versionId, Plan version) {
+    if (!listedReferences.contains(version.reference())
+        && flights.listPlansIfAvailable(version.operator(), version.reference())
             instanceof List<ListedPlan> plans) {
-      plans.forEach(listed -> index.addPlan(listed.toRecord(client.getAirspace())));
-      if (includesUnlinkedParts) {
-        SavedFlights.groupParts(plans, client.getAirspace()).stream()
-            .filter(group -> group.size() > 1)
-            .forEach(group -> unlinkedRoutes.add(group.stream().map(ListedPlan::id).toList()));
+      listedReferences.add(version.reference());
+      indexPlans(plans);
+    }
+    // The shard of a part that has ended may be the one that has failed.
+    if (!listedReferences.contains(version.reference())
+        && (part.equals(parts.getFirst())
+            || PartAmendments.holdsAirspace(part.getPlan(), client.readServiceTime()))
+        && listedZones.add(Map.entry(version.reference(), versionId.getHomeZone()))) {
+      try {
+        indexPlans(client.findPlansNear(version.operator(), version.reference(), versionId));
+      } catch (RequestException error) {
+        // Only a full plan is extended.
+        if (error.getCode() != ErrorCode.UNAVAILABLE
+            || FlightParts.isFull(version, client.getAirspace())) {
+          throw error;
+        }
       }
+    }
+  }
+
+  private void indexPlans(List<ListedPlan> plans) {
+    plans.forEach(listed -> index.addPlan(listed.toRecord(client.getAirspace())));
+    if (includesUnlinkedParts) {
+      SavedFlights.groupParts(plans, client.getAirspace()).stream()
+          .filter(group -> group.size() > 1)
+          .forEach(group -> unlinkedRoutes.add(group.stream().map(ListedPlan::id).toList()));
     }
   }
 

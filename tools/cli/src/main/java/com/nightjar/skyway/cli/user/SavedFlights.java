@@ -167,9 +167,13 @@ final class SavedFlights {
     return versions;
   }
 
-  /** Returns the active plans of a flight whose {@code versions} state its parts. */
+  /** Returns the active plans of a flight, or none if {@link #findSplitFlights} can find them. */
   private List<PlanAnswer> readLinkedParts(Map<PlanId, Plan> versions) {
-    if (versions.values().stream().noneMatch(SavedFlights::hasLinks)) {
+    if (versions.values().stream()
+        .noneMatch(plan ->
+            hasLinks(plan)
+                || (FlightParts.isFull(plan, client.getAirspace())
+                    && listPlansIfAvailable(plan.operator(), plan.reference()) == null))) {
       return List.of();
     }
     return new PartReader(client, this, /* includesUnlinkedParts= */ true, Long.MAX_VALUE)
@@ -184,10 +188,6 @@ final class SavedFlights {
   boolean mayBeSplit(Map<PlanId, Plan> versions) {
     return versions.values().stream()
         .anyMatch(plan -> hasLinks(plan) || FlightParts.isFull(plan, client.getAirspace()));
-  }
-
-  boolean isListingUnavailable() {
-    return isListingUnavailable;
   }
 
   static boolean hasLinks(Plan plan) {

@@ -3,6 +3,7 @@ package com.nightjar.skyway.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.ClearanceAnswer;
+import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitClearanceClusterTest extends AbstractSplitFlightTest {
@@ -117,6 +119,30 @@ class SplitClearanceClusterTest extends AbstractSplitFlightTest {
     freezeLastSlot(parts.get(1));
 
     assertThat(parts).allMatch(part -> findDenial(part) == ClearanceAnswer.Denial.CLOSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70, 0, false", "71, 0, true", "72, 300, false"})
+  void lastUnlinkedPartIsNotClearedAfterWithdrawalOfOthers(
+      int latitude, int otherFlightCount, boolean isAmended) {
+    SkywayClient client = clients.getClient("operator-" + latitude);
+    for (int index = 0; index < otherFlightCount; index++) {
+      client.submitPlan(
+          shortenPart(createParts(latitude, 86_400 + 300L * index, 1, false).getFirst()));
+    }
+    List<PlanId> ids =
+        createUnlinkedParts(latitude, 1800).stream()
+            .map(part -> client.submitPlan(part).id())
+            .toList();
+    PlanId lastId = isAmended ? delayFlight(ids.getLast()) : ids.getLast();
+    PlanId laterId =
+        client.submitPlan(shortenPart(createParts(latitude, 7200, 1, false).getFirst())).id();
+
+    ids.subList(0, 2).forEach(clients::cancelPlan);
+
+    assertThat(authority.confirmClearance(lastId).denial())
+        .isEqualTo(ClearanceAnswer.Denial.REPLACED);
+    assertThat(authority.confirmClearance(laterId).cleared()).isTrue();
   }
 
   @Test

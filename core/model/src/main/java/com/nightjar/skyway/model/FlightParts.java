@@ -78,7 +78,7 @@ public final class FlightParts {
    */
   public static @Nullable PlanId findLinkedId(PlanId id, Plan plan, Airspace airspace) {
     List<PlanId> statedIds = plan.options().annotations().flightParts();
-    if (statedIds.isEmpty()) {
+    if (statedIds.isEmpty() || plan.reservations().isEmpty()) {
       return null;
     }
     if (statedIds.contains(id)) {

@@ -296,6 +296,12 @@ public final class SkywayClient implements AutoCloseable {
         Consistency.LATEST);
   }
 
+  /** Like {@link #findPlansNear}, but from a node's own state, as {@link #findLocalPlans} reads. */
+  public List<ListedPlan> findLocalPlansNear(String operator, String reference, PlanId partId) {
+    return listings.readLocalPages(
+        ApiRequest.createTarget(createLabelTarget(operator, reference), "near", partId.toString()));
+  }
+
   private static String createLabelTarget(String operator, String reference) {
     return ApiRequest.createTarget(
         "/v1/plans?include=plan", "operator", operator, "reference", reference);

@@ -5,12 +5,10 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.PartIndex;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -143,15 +141,11 @@ final class PartReader {
         && (part.equals(parts.getFirst())
             || PartAmendments.holdsAirspace(part.getPlan(), client.readServiceTime()))
         && listedZones.add(Map.entry(version.reference(), versionId.getHomeZone()))) {
-      try {
-        indexPlans(client.findPlansNear(version.operator(), version.reference(), versionId));
-      } catch (RequestException error) {
-        // Only a full plan is extended.
-        if (error.getCode() != ErrorCode.UNAVAILABLE
-            || FlightParts.isFull(version, client.getAirspace())) {
-          throw error;
-        }
-      }
+      // Only a full plan is extended, and so must wait for the undecided plans with its reference.
+      indexPlans(
+          FlightParts.isFull(version, client.getAirspace())
+              ? client.findPlansNear(version.operator(), version.reference(), versionId)
+              : client.findLocalPlansNear(version.operator(), version.reference(), versionId));
     }
   }
 

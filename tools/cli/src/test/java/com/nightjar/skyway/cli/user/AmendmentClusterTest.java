@@ -134,6 +134,19 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
   }
 
   @Test
+  void releaseCancelsPartInAnotherZone() throws IOException {
+    Plan first = createParts(55, 1800, 1, false).getFirst();
+    Plan last =
+        first.withEffects(
+            createParts(56, 1800, 2, false).getLast().reservations(), List.of(), List.of());
+    assertThat(runSubmit(List.of(first, last)).exitCode()).isZero();
+
+    amendCurrentVersion(first, formatReleaseOption(first, 600));
+
+    assertThat(listActiveWindows(first)).hasSize(1);
+  }
+
+  @Test
   void partWithExitIsShiftedWithItsFlight() throws IOException {
     List<Plan> parts = createParts(28, -60, 2, false);
     assertThat(runSubmit(parts).exitCode()).isZero();

@@ -27,3 +27,6 @@ and a full backup waits until 5 s after an archive's change. None of that was me
 
 Two limits remain. The plans that 0.2.0 removed are only in its archive files, so they get stubs only from a restore with those files (`MaintainedFixtureTest`).
 And, by reading the code: if one plan withdrew archived flights of several operators, and a layout change or restore then gives them different partitions, a feed that is replayed across that withdrawal can lack it.
+
+No node can mend the first limit. Of the plans that 0.2.0 removed, it has only counts and a digest, which is a sum of hashes. Those tell neither whether an id was among them, nor its status or position.
+So an answer needs the archive files, which only the administrator has, and the restore is the command that reads them. Importing them into a running cluster would save that downtime, but not the manual step; we have not built it.

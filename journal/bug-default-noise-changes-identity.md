@@ -26,3 +26,7 @@ A default that 0.2.0 lowered left no record. On such a cluster, a plan that was 
 still a new plan.
 No fix is possible: a cluster whose default fell from 70 to 65 stores the same plans and airspace as one whose default fell from 75. The resend
 with 70 dB must be the same plan in the first, and another plan in the second.
+
+We checked that on a cluster that 0.2.0 had reconfigured. Neither the successor's history nor its identity files nor its cluster directory have the old level; only the predecessor's `airspace.json` does, and nothing
+refers to that directory. Taking every higher stated level for the old default would give a flight of 75 dB the admission of one that counted as 70. Adding `earlier_noise_defaults` to the file by hand
+did not help either: a node refuses an edited airspace.

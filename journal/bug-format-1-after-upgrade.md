@@ -23,3 +23,6 @@ If a node is missing, the first start after the upgrade waits 30 s for it.
 **A verdict that no running node has stored can still become a quarantine.** That needs a kill of 0.1.0 within seconds of the verdict, or the absence of each node that stored it.
 The disks are then the same as those of a cluster whose search never finished. 0.1.0 had no limit on a search, so only a search without a limit would repeat every verdict. That would leave the
 unfinished plan pending for ever, and with it the listings and backups. A higher limit would only move the border, and would change 0.2.0's quarantines at replay. A stop with SIGTERM stores every reported verdict.
+
+We then tried a build with practically no limit. It kept the verdict in `long_search_changes_verdict_in_upgrade.py`. But with "exactly 10 of 20" on 30 sets of 60 corridors, which 0.1.0 had left undecided, the upgraded node
+reported a stalled partition and did not serve before the script gave up. With the limit, it served after 5 s. We kept the limit: the attempt exchanged one changed verdict for an outage that every restart repeats.

@@ -21,9 +21,29 @@ skipped a part. And a closure failed the dry run even if the shift avoided it.
 
 Test: `AmendmentClusterTest`. Cost: one read for each earlier plan, and for a split flight one listing and up to two dry runs for each part, and a clearance for each if the flight is not cleared.
 
-**Open.** While no node of some shard answers, the listing fails, so the commands miss the parts of an extension. `amend` then warns; refusing would keep a drone
-from delaying. Of a flight without `flight_parts`, only the named part is changed: nothing stored distinguishes its next part from the next flight with its reference.
-By the code, a second concurrent plan can exclude an undo, which the command reports; and a `--route` that moves a part's end by N seconds counts as a shift by N, unless it keeps a future start.
+## Recorded totals
 
-**Also open.** A further independent tester (a model) of `amend` moved the parts of a flight in the air by different totals, with exit code 0: by shifts of -600 and 600 s (a regression of the last fix),
-of 60, 240 and 300 s, or after a release. `amend` infers a part's earlier shifts from its windows. No fix was tried; a plan would have to record its total shift.
+A further independent tester (a model) of `amend` moved the parts of a flight in the air by different totals, with exit code 0: by shifts of -600 and 600 s,
+of 60, 240 and 300 s, or after a release. The cause of all was that `amend` inferred a part's earlier shifts from its windows. That code is deleted.
+
+Each amendment now records `total_shift_ns`, which the id omits, and a shift gives every part the same total (`FlightChange`). So it also completes an interrupted one.
+Totals count from the route that links two parts, so an extension of a shifted flight stays aligned, and routes are followed transitively (`PartReader`).
+Java's `shiftFlight` records nothing: it moves one part on purpose. A part that moves wholly into the past becomes a placeholder of one triple, because a cancelled part cannot return with a delay.
+A shift that names an ended part and equals the flight's last one is refused, since a script that amends each part by id would otherwise shift twice.
+
+Three smaller mistakes are fixed with it. The shift read closures through clearances, which failed in an unrelated shard's outage; it now reads the occupancy.
+While all nodes of a shard were down, `amend` and the withdrawals missed an extension; they now list the reference in each part's own shard.
+And a shift left the plan's own constraints behind. They now move, and one that is in force stays so until its shifted end.
+
+A shift again includes parts without `flight_parts`, now by the [node's narrow rule](bug-withdrawal-guesses-parts.md), and the test case that 918e62e2 had removed is back.
+
+Tests: `AmendmentModelTest` compares random shifts, releases, reroutes, extensions, refusals, interruptions and repetitions with a list of legs. Before the fix, 10 of 12 seeds failed, as did four
+cases of `AmendmentClusterTest`. With 60 seeds it found two mistakes of the fix, which are fixed: a release cancelled the placeholder that it named, and a repeated shift by 0 failed.
+Two scripts cover the outages.
+
+Costs: a new optional field in format 3 and the API. Every shift lists its reference, and reads each part that has not ended from a majority. With all nodes of another shard paused,
+the shift of an unsplit flight took 2 to 6 s instead of 1. A placeholder can exclude the shift of its own flight if that needs the triple twice.
+
+**Open.** `--release-after` frees only the named part of a flight without `flight_parts`. Another flight with the reference can have exactly the bytes of its next part, and a cancellation is
+permanent. Both choices are wrong for one of the two, so we keep the airspace. A shift moves such a flight too; the clearance also counts it as a part.
+By the code, a second concurrent plan can still exclude an undo, which the command reports; the next shift aligns the parts.

@@ -27,9 +27,13 @@ clearance now gets 503.
 Tests: `SplitClearanceClusterTest`, `WithdrawalOutageTest` and `AmendmentClusterTest`.
 
 Cost (unmeasured): every clearance reads the flight's earlier plans and the active plans in its first slot. That of a split flight also lists 30
-days of its reference, which needs a majority in every shard, and does the work of all its parts.
+days of its reference, which for parts without links needs a majority in every shard, and does the work of all its parts.
 
-**Open.** The last part of a flight without links looks like any flight, so the node finds the others only through an active part before it. If
-that one is withdrawn, the last part is cleared. A listing by reference for every clearance would fix that, and make every clearance depend on
-every shard; we have not tried it. By the code, a flight that consists exactly of the leading parts of an incomplete one is denied, because
+The last part of a flight without links looks like any flight, and the node found the others only through an active part before it. If that was withdrawn, the last
+part was cleared. `PredecessorFinder` now lists the reference in the flight's own partitions, without waiting for undecided plans, and looks for a full plan that ends where the flight begins.
+The tester's script failed before and passed afterwards; `SplitClearanceClusterTest.lastUnlinkedPartIsNotClearedAfterWithdrawalOfOthers` has the case.
+The cost, unmeasured, is one listing for each clearance.
+
+**Open.** Of a reference with 256 or more plans there, only those filed within 60 s of the flight are searched. Otherwise every clearance of an operator with a constant reference would read
+30 days of its plans. The history of the area is no cheaper: its index has a zone's whole day. By the code, a flight that consists exactly of the leading parts of an incomplete one is denied, because
 submitting it saves nothing.

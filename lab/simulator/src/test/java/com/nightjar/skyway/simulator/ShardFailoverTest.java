@@ -59,6 +59,24 @@ final class ShardFailoverTest {
   }
 
   @Test
+  void failsOverFromNodeThatSendsButDoesNotReceive() {
+    script.connectShards();
+    SimulatedNode neighbor = script.getNode(1, 0);
+    script
+        .cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, _) -> sender == node.getIndex() && receiver == neighbor.getIndex());
+    script.loop.runFor(3 * ScriptedCluster.SECOND_MICROS);
+
+    var exchange = script.sendPlan(node, script.createFlight(1, remoteCell));
+
+    assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
+    assertThat(exchange.receiveMicros - exchange.sendMicros).isLessThan(600_000);
+    script.checkPromises();
+  }
+
+  @Test
   void endsRequestInFlightOnceItsShardIsUnreachable() {
     crashNearestNodes(REGION_COUNT);
 

@@ -34,6 +34,12 @@ public final class ShardDirectory {
   /** It allows for a new TLS connection to the farthest region. */
   private static final int MAX_REMOTE_UNANSWERED_COUNT = 12;
 
+  /** Only a pong shows that messages reach a node, so one that keeps sending is pinged too. */
+  private static final int INTERVALS_PER_FORCED_PING = 10;
+
+  /** A node that has sent no pong for this many ping intervals is not responsive. */
+  private static final int MAX_INTERVALS_WITHOUT_PONG = 40;
+
   private static final class Peer {
     final int maxUnansweredCount;
     long lastUseMicros;
@@ -43,13 +49,15 @@ public final class ShardDirectory {
     boolean hasUrgentPing;
     boolean isHealthy = true;
     int unansweredCount;
+    long intervalsWithoutPong;
 
     Peer(int maxUnansweredCount) {
       this.maxUnansweredCount = maxUnansweredCount;
     }
 
     boolean isResponsive() {
-      return unansweredCount <= maxUnansweredCount;
+      return unansweredCount <= maxUnansweredCount
+          && intervalsWithoutPong <= MAX_INTERVALS_WITHOUT_PONG;
     }
 
     boolean isUsable() {
@@ -57,7 +65,7 @@ public final class ShardDirectory {
     }
 
     boolean isConfirmed() {
-      return isHealthy && hasAnswered && unansweredCount <= MAX_CONFIRMED_UNANSWERED_COUNT;
+      return isUsable() && hasAnswered && unansweredCount <= MAX_CONFIRMED_UNANSWERED_COUNT;
     }
   }
 
@@ -157,6 +165,12 @@ public final class ShardDirectory {
     }
   }
 
+  public void recordPong(int node) {
+    if (peersByNode.get(node) instanceof Peer peer) {
+      peer.intervalsWithoutPong = 0;
+    }
+  }
+
   public void runTimers(long newNowMicros) {
     nowMicros = newNowMicros;
     if (peersByNode.isEmpty() || !pingTimer.pollExpiry(nowMicros)) {
@@ -180,8 +194,12 @@ public final class ShardDirectory {
           peer.isHealthy
               && nowMicros - peer.lastUseMicros > IDLE_INTERVAL_MICROS
               && nowMicros - peer.lastAnswerMicros < IDLE_INTERVAL_MICROS;
-      if (!peer.hasAnsweredInInterval && !isIdle) {
+      boolean isSilent = !peer.hasAnsweredInInterval && !isIdle;
+      if (isSilent) {
         peer.unansweredCount++;
+      }
+      peer.intervalsWithoutPong++;
+      if (isSilent || peer.intervalsWithoutPong % INTERVALS_PER_FORCED_PING == 0) {
         outbox.sendToNode(node, new PeerMessage.Ping(worker));
       }
       peer.hasAnsweredInInterval = false;

@@ -258,7 +258,7 @@ public final class Worker {
         case PeerMessage.Response response -> coordinator.receiveResponse(senderNode, response);
         case PeerMessage.Ping(int callerWorker) ->
             outbox.sendToNode(senderNode, new PeerMessage.Pong(callerWorker));
-        case PeerMessage.Pong _ -> {}
+        case PeerMessage.Pong _ -> directory.recordPong(senderNode);
         case PeerMessage.ShardProbe probe ->
             directory.getPeerProbes().answerProbe(senderNode, probe);
         case PeerMessage.ShardConfirmation confirmation ->

@@ -141,6 +141,31 @@ final class ClockScheduleTest {
     assertThat(plan.evidence().decisionDelayMillis()).isBetween(2L, 500L);
   }
 
+  /** The 503 shows the known issue positions-lead-after-clock-error: the flight is valid. */
+  @Test
+  void doesNotCallFlightEndedWhileOnlyPositionsHavePassedIt() {
+    movePositionsAhead(script.cluster.getNodes());
+
+    assertThat(readRefusal(createWindowAfter(0))).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(readRefusal(createWindowAfter(-62 * SECOND_MICROS)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  /** Expects the known issue positions-lead-after-clock-error. */
+  @Test
+  void crossingPlanWaitsAfterClocksOfOneShardWereAhead() {
+    movePositionsAhead(script.cluster.listGroup(node));
+
+    var submission = script.sendPlan(node, script.createFlight(1, script.getCell(0), cell));
+    script.loop.runUntil(submission::isAnswered, 15 * SECOND_MICROS);
+    assertThat(submission.result == null ? null : submission.result.verdict()).isNull();
+
+    script.cluster.skipTime(480 * SECOND_MICROS);
+    script.loop.runFor(3 * SECOND_MICROS);
+    assertThat(fileFlightInBothShards(createWindowAfter(HOUR_MICROS))).isEqualTo(Status.ADMITTED);
+    script.checkPromises();
+  }
+
   @Test
   void doesNotRefuseUnseenAcknowledgedPlanAsEndedRightAfterStep() {
     Plan flight = script.createFlight(1, script.getCell(0));
@@ -206,6 +231,20 @@ final class ClockScheduleTest {
 
     assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, script.getCell(0)))))
         .isEqualTo(Status.ADMITTED);
+  }
+
+  /** Sets the clocks 4 minutes ahead until the service time follows, and then corrects them. */
+  private void movePositionsAhead(List<SimulatedNode> nodes) {
+    script.cluster.setClocksAhead(nodes, 240 * SECOND_MICROS);
+    script.loop.runFor(11 * SECOND_MICROS);
+    nodes.forEach(other -> other.setLargeClockError(0));
+    script.loop.runFor(11 * SECOND_MICROS);
+  }
+
+  private ErrorCode readRefusal(Window window) {
+    Reservation reservation = new Reservation(CellSet.of(cell), 1, window);
+    return script.awaitError(
+        script.sendPlan(node, script.createPlan(1, List.of(reservation), List.of())));
   }
 
   private PlanRecord findPlanFiledAt(SimulatedNode reader, long unixMicros) {

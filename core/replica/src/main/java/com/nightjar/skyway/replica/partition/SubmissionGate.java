@@ -73,6 +73,11 @@ final class SubmissionGate {
           "the plan may be pending under an earlier id; this attempt is not saved");
     }
     boolean isExpired = health.isExpired(submit.expiryMicros());
+    if (isExpired && health.getServiceMicros() <= submit.expiryMicros()) {
+      throw new RequestException(
+          ErrorCode.UNAVAILABLE,
+          "the position clock leads the time, and has passed the plan's filing deadline; this attempt is not saved");
+    }
     // An expired plan is invalid only if no attempt of it can still be decided.
     if (isExpired
         && health.coversAllAttempts(appliedPosition, submit.expiryMicros())

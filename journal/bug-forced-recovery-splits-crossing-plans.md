@@ -41,5 +41,7 @@ first, and a replica that is down during the recovery may be the only one that d
 That tester also saw that a layout change which a forced recovery interrupts must be aborted. That was not followed up.
 
 **Lost cores.** An independent tester (a model) of forced recoveries showed that the explanation of a kept exclusion got 503 for ever if its core was lost, because `Explainer` took a missing member for an undecided one.
-It now explains the exclusion without figures (`ExplainerTest.explainsExclusionWithLostCoreMember`, which failed before). `skyway verify` still reports `wrong_verdict` for such a plan, since the remaining history
-does not imply its verdict. No fix was tried; `lab/known-bugs/run.py lost_core` shows it.
+It now explains the exclusion without figures (`ExplainerTest.explainsExclusionWithLostCoreMember`, which failed before). `skyway verify` reported `wrong_verdict` for a plan whose core or target was lost, and judged later plans by its own verdict.
+It now reports `lost_plan` with the missing id, and continues from the listed verdict (`HistoryVerifierTest.reportsLostCoreMemberAsLostPlan` and `judgesLaterPlansByAmendmentOfLostTarget`).
+
+It still exits with 1. The lost plan's content and position are gone, so nothing tells it from a plan that a defect lost, or from an id that a wrong exclusion invented. `lab/known-bugs/run.py lost_core` shows it.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Checks every promise that histories and a listing can witness. It uses no engine code. */
@@ -29,9 +30,11 @@ public final class HistoryVerifier {
 
   private final List<HistoryEntry.Submission> submissions = new ArrayList<>();
   private final List<HistoryEntry.Read> answeredReads = new ArrayList<>();
+  private final IntPredicate isListedZone;
   private final Findings findings = new Findings();
 
-  private HistoryVerifier(Airspace airspace, List<DecidedPlan> plans) {
+  private HistoryVerifier(Airspace airspace, List<DecidedPlan> plans, IntPredicate isListedZone) {
+    this.isListedZone = isListedZone;
     this.airspace = airspace;
     this.plans = plans;
     admittedChanges = plans.stream().filter(DecidedPlan::isAdmittedChange).toList();
@@ -44,17 +47,21 @@ public final class HistoryVerifier {
    */
   public static Findings verifyHistory(
       Airspace airspace, List<HistoryEntry> history, ClusterRecord record, Duration clockSkew) {
-    return verifyHistory(airspace, history, record, clockSkew, new SessionChecker());
+    return verifyHistory(airspace, history, record, clockSkew, new SessionChecker(), _ -> true);
   }
 
-  /** {@code sessionChecker} holds the acknowledgements of plans outside {@code record}. */
+  /**
+   * {@code sessionChecker} holds the acknowledgements of plans outside {@code record}, which has
+   * the home zones of {@code isListedZone}.
+   */
   static Findings verifyHistory(
       Airspace airspace,
       List<HistoryEntry> history,
       ClusterRecord record,
       Duration clockSkew,
-      SessionChecker sessionChecker) {
-    HistoryVerifier verifier = new HistoryVerifier(airspace, record.plans());
+      SessionChecker sessionChecker,
+      IntPredicate isListedZone) {
+    HistoryVerifier verifier = new HistoryVerifier(airspace, record.plans(), isListedZone);
     // The other checks presume distinct plans in position order.
     if (verifier.indexListing()) {
       history.forEach(verifier::indexEntry);
@@ -77,6 +84,10 @@ public final class HistoryVerifier {
     }
     findings.addCoverage("listed plans", plans.size());
     return findings.getViolations().isEmpty();
+  }
+
+  private boolean isMissing(PlanId id) {
+    return !planById.containsKey(id) && isListedZone.test(id.getHomeZone());
   }
 
   private void indexEntry(HistoryEntry entry) {
@@ -267,7 +278,9 @@ public final class HistoryVerifier {
         new RealTimeChecker(airspace, planById, submissionById, clockSkew, findings)
             .checkPlans(component.plans()));
     for (ComponentSplitter.Component period : PeriodSplitter.splitPeriods(airspace, component)) {
-      checks.add(() -> new RuleChecker(airspace, findings).checkComponent(period, admittedChanges));
+      checks.add(() ->
+          new RuleChecker(airspace, this::isMissing, findings)
+              .checkComponent(period, admittedChanges));
     }
     return checks;
   }

@@ -60,7 +60,8 @@ public final class PartVerifier {
             selectRecords(history, entry -> isOwnZone.test(ComponentSplitter.getHomeZone(entry))),
             new ClusterRecord(ownPlans, Map.of()),
             clockSkew,
-            verifier.sessionChecker);
+            verifier.sessionChecker,
+            isOwnZone);
     StateSummary total = Objects.requireNonNull(verifier.summary.get());
     findings.addCoverage(
         "plans of all parts, with digest " + total.formatDigest(),

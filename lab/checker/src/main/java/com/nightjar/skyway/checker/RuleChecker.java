@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
@@ -16,17 +17,20 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replays one component, and checks its ids, verdicts, conflicts, certificates and reads. */
 final class RuleChecker {
   private final Airspace airspace;
+  private final Predicate<PlanId> isMissing;
   private final Findings findings;
   private final SerialRule rule;
   private final CertificateChecker certificateChecker;
 
-  RuleChecker(Airspace airspace, Findings findings) {
+  RuleChecker(Airspace airspace, Predicate<PlanId> isMissing, Findings findings) {
+    this.isMissing = isMissing;
     this.airspace = airspace;
     this.findings = findings;
     rule = new SerialRule(airspace);
@@ -58,6 +62,18 @@ final class RuleChecker {
       reportDefect(Violation.WRONG_LISTING, listed, "the id is not that of the listed content");
     }
     Conflict conflict = listed.verdict().conflict();
+    for (PlanId dependency : conflict == null ? plan.replaces() : conflict.core()) {
+      if (isMissing.test(dependency)) {
+        reportDefect(
+            Violation.LOST_PLAN,
+            listed,
+            "its verdict cannot be checked, because it rests on the unlisted plan " + dependency);
+        if (listed.verdict().status() == Status.ADMITTED) {
+          rule.assumeAdmitted(listed.getId(), plan, listed.position());
+        }
+        return;
+      }
+    }
     String conflictDefect =
         conflict == null ? null : findConflictDefect(plan, listed.position(), conflict);
     String certificateDefect =

@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** The ways in which a promise can break. */
 public enum Violation {
-  /** An acknowledged plan is not listed. */
+  /** An acknowledged plan, or one on which a listed verdict rests, is not listed. */
   LOST_PLAN,
   /** A plan is listed although every attempt was refused. */
   REFUSED_BUT_SAVED,

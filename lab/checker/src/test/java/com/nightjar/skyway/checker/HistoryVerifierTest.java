@@ -176,6 +176,30 @@ final class HistoryVerifierTest {
   }
 
   @Test
+  void reportsLostCoreMemberAsLostPlan() {
+    history.clear();
+    listing.remove(SECOND);
+    assertViolations(Violation.LOST_PLAN);
+  }
+
+  @Test
+  void judgesLaterPlansByAmendmentOfLostTarget() {
+    addPlan(
+        "amendment",
+        List.of(new Reservation(CellSet.of(CELL), 1, WINDOW)),
+        List.of(),
+        List.of(listing.get(DISTANT).getId()));
+    addFlight("excluded-by-amendment", CELL);
+    history.clear();
+    listing.remove(DISTANT);
+    assertViolations(Violation.LOST_PLAN);
+
+    DecidedPlan last = listing.removeLast();
+    listing.add(new DecidedPlan(last.plan(), last.position(), Verdict.ADMITTED, last.evidence()));
+    assertViolations(Violation.LOST_PLAN, Violation.WRONG_VERDICT);
+  }
+
+  @Test
   void allowsUnknownOutcomeToBeListedOrNot() {
     setOutcome(DISTANT, Outcome.UNKNOWN);
     setOutcome(SECOND, Outcome.UNKNOWN);

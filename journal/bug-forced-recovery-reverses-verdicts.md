@@ -6,7 +6,7 @@ Status: open
 An independent tester (a model) of recovery found it. One shard's survivor missed a crossing plan, and the other's crashed before the checkpoint with its verdict. After both were forced, the plan was gone,
 and two later plans that had depended on it had each other's verdicts.
 
-In one of ten further runs, a node that had started empty reported another digest than its peers, and stopped serving. That cause was not traced.
+In one of ten further runs, a node that had started empty reported another digest than its peers, and stopped serving. That is [another bug](bug-forced-recovery-diverges-replicas.md).
 
 **Cause.** A log holds entries, not verdicts. The replay asks the other shard, which has no part, so the attempt counts as void.
 

@@ -143,6 +143,78 @@ final class ForcedShardScheduleTest {
   }
 
   @Test
+  void takesCrossingPlanThatReplicaOfOwnRegionHasDeferred() {
+    stopSurvivor();
+    withholdVotes(script.getNode(0, 2));
+    long position =
+        submitPlan(script.createFlight(3, script.getCell(0), script.getCell(1))).position();
+    script.loop.runFor(5 * SECOND_MICROS);
+    eraseMajority(1);
+    forceRecovery(1);
+
+    assertThat(countStoresWithPlan(1, position)).isEqualTo(REGION_COUNT);
+  }
+
+  @Test
+  void doesNotTakePlanWhoseTargetIsStoredOnlyForItsOwnTarget() {
+    PlanId first = submitPlan(script.createFlight(1, script.getCell(1))).id();
+    PlanId moved = submitPlan(createAmendmentInShard0(first)).id();
+    stopSurvivor();
+    long position = submitPlan(createAmendmentInShard0(moved)).position();
+    eraseMajority(1);
+    forceRecovery(1);
+
+    assertThat(countStoresWithPlan(1, position)).isZero();
+    script.checkPromises();
+  }
+
+  /** With two partitions, it expects the known issue forced-recovery-splits-crossing-plans. */
+  @ParameterizedTest
+  @CsvSource({"1, 3", "2, 2"})
+  void lateReplicaLearnsVerdictOfAmendmentOfLostFlight(int partitionsPerShard, int expectedCount) {
+    script = new ScriptedCluster(REGION_COUNT, 2, partitionsPerShard, PlantedBug.NONE);
+    SmallAirspace airspace = script.cluster.getAirspace();
+    ShardMap shardMap = airspace.getShardMap();
+    // The flight starts in the last partition, which is thus its home.
+    List<Reservation> route =
+        IntStream.range(0, SmallAirspace.METRO_COUNT)
+            .mapToObj(metro -> airspace.getCell(metro, 0))
+            .filter(cell -> shardMap.getShard(Zones.getCellZone(cell)) == 1)
+            .map(cell -> {
+              long endSeconds =
+                  ScriptedCluster.WINDOW.getEndSeconds()
+                      - 60L * shardMap.getPartition(Zones.getCellZone(cell));
+              return new Reservation(
+                  CellSet.of(cell), 1, Window.ofSeconds(endSeconds - 1, endSeconds));
+            })
+            .toList();
+    stopSurvivor();
+    PlanId target = submitPlan(script.createPlan(1, route, List.of())).id();
+    withholdVotes(script.getNode(0, 2));
+    long position = submitPlan(createAmendmentInShard0(target)).position();
+    script.loop.runFor(5 * SECOND_MICROS);
+    eraseMajority(1);
+    forceRecovery(1);
+    if (partitionsPerShard > 1) {
+      // The thread of the home partition answers last.
+      listNodes(1).forEach(node -> node.getProcess().listThreads().get(3).stallFor(SECOND_MICROS));
+    }
+    Topology topology = script.cluster.getTopology();
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, category) ->
+            !category.isForSequencer()
+                && topology.getShard(sender) == 0
+                && topology.getShard(receiver) == 0);
+    script.loop.runFor(3 * SECOND_MICROS);
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+    script.loop.runFor(3 * SECOND_MICROS);
+
+    assertThat(countStoresWithPlan(0, position)).isEqualTo(expectedCount);
+  }
+
+  @Test
   void waitsForOtherShard() {
     stopSurvivor();
     submitPlan(script.createFlight(3, script.getCell(0), script.getCell(1)));
@@ -260,6 +332,32 @@ final class ForcedShardScheduleTest {
     return IntStream.range(0, REGION_COUNT)
         .mapToObj(region -> script.getNode(shard, region))
         .toList();
+  }
+
+  /** Lets {@code node} replicate and answer a forced shard, but learn no vote or verdict. */
+  private void withholdVotes(SimulatedNode node) {
+    Topology topology = script.cluster.getTopology();
+    script
+        .cluster
+        .getNetwork()
+        .setFilter((sender, receiver, category) ->
+            receiver == node.getIndex()
+                && !category.isForSequencer()
+                && (category != MessageCategory.SNAPSHOT || topology.getShard(sender) == 0));
+  }
+
+  private Plan createAmendmentInShard0(PlanId target) {
+    return script.createPlan(
+        1, script.createFlight(1, script.getCell(0)).reservations(), List.of(target));
+  }
+
+  private long countStoresWithPlan(int shard, long position) {
+    return IntStream.of(script.cluster.getAirspace().getShardMap().listShardPartitions(shard))
+        .boxed()
+        .flatMap(
+            partition -> listNodes(shard).stream().map(node -> node.getDisk().getStore(partition)))
+        .filter(store -> store.findPlanAtPosition(position) != null)
+        .count();
   }
 
   private String readSurvivorDetail() {

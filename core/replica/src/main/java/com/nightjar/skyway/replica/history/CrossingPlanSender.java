@@ -58,7 +58,8 @@ final class CrossingPlanSender {
           new PeerMessage.Reconciliation(
               partition,
               receiverPartition,
-              new ReconciliationMessage.Page(request.after(), page.through, page.plans)));
+              new ReconciliationMessage.Page(
+                  config.getRegion(), request.after(), page.through, page.plans)));
     }
   }
 

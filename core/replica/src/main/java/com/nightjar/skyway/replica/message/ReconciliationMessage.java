@@ -17,6 +17,7 @@ public sealed interface ReconciliationMessage extends WireMessage {
                   Page.class,
                   reader ->
                       new Page(
+                          reader.readInt(),
                           reader.readLong(),
                           reader.readLong(),
                           reader.readList(DecidedPlan::readFrom)))));
@@ -38,10 +39,15 @@ public sealed interface ReconciliationMessage extends WireMessage {
   }
 
   /** The sender's decided plans in (after, through] that may touch the receiver. */
-  record Page(long after, long through, List<DecidedPlan> plans) implements ReconciliationMessage {
+  record Page(int senderRegion, long after, long through, List<DecidedPlan> plans)
+      implements ReconciliationMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
-      writer.writeLong(after).writeLong(through).writeList(plans, DecidedPlan::writeTo);
+      writer
+          .writeVarint(senderRegion)
+          .writeLong(after)
+          .writeLong(through)
+          .writeList(plans, DecidedPlan::writeTo);
     }
   }
 }

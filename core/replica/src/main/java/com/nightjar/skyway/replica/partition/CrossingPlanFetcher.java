@@ -6,20 +6,33 @@ import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.ReconciliationMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import java.util.ArrayDeque;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the pages of all other shards' partitions in position order, with one page of each. */
+/**
+ * Merges the pages of all other shards' partitions in position order, with one page of each
+ * replica. All replicas are asked, because one may have decided an attempt that the others defer.
+ */
 final class CrossingPlanFetcher {
   private static final long RESPONSE_TIMEOUT_MICROS = 500_000;
 
+  /** A replica is passed over after this many unanswered requests for a range that a peer sent. */
+  private static final int MAX_TIMEOUT_COUNT = 8;
+
   private static final class Source {
+    final int partition;
+    final int region;
     final ArrayDeque<DecidedPlan> plans = new ArrayDeque<>();
     long fetchedPosition;
-    int region;
     boolean isRequested;
     long requestedAtMicros;
+    int timeoutCount;
+
+    Source(int partition, int region) {
+      this.partition = partition;
+      this.region = region;
+    }
 
     /** Returns the position through which the source has no further plan. */
     long getCompletePosition() {
@@ -31,7 +44,7 @@ final class CrossingPlanFetcher {
   private final int partition;
   private final Outbox outbox;
   private final long lossBound;
-  private final Map<Integer, Source> sourcesByPartition = new TreeMap<>();
+  private final List<Source> sources = new ArrayList<>();
 
   CrossingPlanFetcher(ReplicaConfig config, int partition, Outbox outbox, long lossBound) {
     this.config = config;
@@ -40,16 +53,17 @@ final class CrossingPlanFetcher {
     this.lossBound = lossBound;
     for (int other = 0; other < config.shardMap().getPartitionCount(); other++) {
       if (config.shardMap().getPartitionShard(other) != config.getShard()) {
-        Source source = new Source();
-        source.region = config.getRegion();
-        sourcesByPartition.put(other, source);
+        for (int region = 0; region < config.getRegionCount(); region++) {
+          sources.add(new Source(other, region));
+        }
       }
     }
   }
 
   /** Returns the position through which no source has a further plan. */
   long getCompletePosition() {
-    return sourcesByPartition.values().stream()
+    return sources.stream()
+        .filter(source -> source.timeoutCount < MAX_TIMEOUT_COUNT)
         .mapToLong(Source::getCompletePosition)
         .min()
         .orElse(lossBound);
@@ -58,7 +72,7 @@ final class CrossingPlanFetcher {
   /** Returns the plan that directly follows {@link #getCompletePosition}, if there is one. */
   @Nullable DecidedPlan findNextPlan() {
     long completePosition = getCompletePosition();
-    for (Source source : sourcesByPartition.values()) {
+    for (Source source : sources) {
       if (!source.plans.isEmpty() && source.getCompletePosition() == completePosition) {
         return source.plans.getFirst();
       }
@@ -67,7 +81,7 @@ final class CrossingPlanFetcher {
   }
 
   void skipThrough(long position) {
-    for (Source source : sourcesByPartition.values()) {
+    for (Source source : sources) {
       source.fetchedPosition = Math.max(source.fetchedPosition, position);
       while (!source.plans.isEmpty() && source.plans.getFirst().position() <= position) {
         source.plans.removeFirst();
@@ -76,7 +90,12 @@ final class CrossingPlanFetcher {
   }
 
   void receivePage(int senderPartition, ReconciliationMessage.Page page) {
-    Source source = sourcesByPartition.get(senderPartition);
+    Source source =
+        sources.stream()
+            .filter(
+                other -> other.partition == senderPartition && other.region == page.senderRegion())
+            .findFirst()
+            .orElse(null);
     if (source != null
         && page.after() <= source.fetchedPosition
         && source.fetchedPosition < page.through()) {
@@ -85,41 +104,44 @@ final class CrossingPlanFetcher {
           .forEach(source.plans::add);
       source.fetchedPosition = page.through();
       source.isRequested = false;
+      source.timeoutCount = 0;
     }
   }
 
-  /** Asks each source whose page is used up, in the next region if the last one did not answer. */
+  /** Asks each source whose page is used up, and repeats the unanswered requests. */
   void requestPages(long nowMicros) {
-    sourcesByPartition.forEach((other, source) -> {
+    for (Source source : sources) {
       if (source.plans.isEmpty()
           && source.fetchedPosition < lossBound
           && (!source.isRequested
               || nowMicros - source.requestedAtMicros >= RESPONSE_TIMEOUT_MICROS)) {
-        if (source.isRequested) {
-          source.region = (source.region + 1) % config.getRegionCount();
+        if (source.isRequested && isBehindPeer(source)) {
+          source.timeoutCount++;
         }
         source.isRequested = true;
         source.requestedAtMicros = nowMicros;
         sendMessage(
-            other,
-            source.region,
-            new ReconciliationMessage.PageRequest(source.fetchedPosition, lossBound));
-      }
-    });
-  }
-
-  /** Keeps every replica of every source from deciding a further plan by a lost vote. */
-  void sendVoteResets() {
-    for (int other : sourcesByPartition.keySet()) {
-      for (int region = 0; region < config.getRegionCount(); region++) {
-        sendMessage(other, region, new ReconciliationMessage.VoteReset(lossBound));
+            source, new ReconciliationMessage.PageRequest(source.fetchedPosition, lossBound));
       }
     }
   }
 
-  private void sendMessage(int other, int region, ReconciliationMessage message) {
+  /** Keeps every source from deciding a further plan by a lost vote. */
+  void sendVoteResets() {
+    sources.forEach(source -> sendMessage(source, new ReconciliationMessage.VoteReset(lossBound)));
+  }
+
+  private boolean isBehindPeer(Source source) {
+    return sources.stream()
+        .anyMatch(peer ->
+            peer.partition == source.partition && peer.fetchedPosition > source.fetchedPosition);
+  }
+
+  private void sendMessage(Source source, ReconciliationMessage message) {
     outbox.sendSnapshotMessage(
-        config.topology().getNodeIndex(config.shardMap().getPartitionShard(other), region),
-        new PeerMessage.Reconciliation(partition, other, message));
+        config
+            .topology()
+            .getNodeIndex(config.shardMap().getPartitionShard(source.partition), source.region),
+        new PeerMessage.Reconciliation(partition, source.partition, message));
   }
 }

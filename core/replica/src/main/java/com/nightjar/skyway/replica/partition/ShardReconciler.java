@@ -3,6 +3,7 @@ package com.nightjar.skyway.replica.partition;
 import com.nightjar.skyway.engine.DryRun;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
@@ -16,6 +17,7 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,11 +144,22 @@ final class ShardReconciler {
             && engine.restorePlans(List.of(decided)));
   }
 
+  /**
+   * A target that is stored here only for the zones of its own targets does not count. Of a lost
+   * target, only the home zone is known.
+   */
   private boolean touchesPartition(DecidedPlan decided) {
     Plan plan = decided.plan().decodePlan();
-    int[] zones = Zones.listPlanZones(decided.getId(), plan, List.of(), config.airspace());
+    List<EncodedPlan> targets =
+        plan.replaces().stream()
+            .map(store::findPlanById)
+            .filter(Objects::nonNull)
+            .map(DecidedPlan::plan)
+            .toList();
+    int[] zones = Zones.listPlanZones(decided.getId(), plan, targets, config.airspace());
     return Arrays.binarySearch(config.shardMap().listPartitions(zones), partition) >= 0
-        || plan.replaces().stream().anyMatch(target -> store.findPlanById(target) != null);
+        || plan.replaces().stream()
+            .anyMatch(id -> config.shardMap().getHomePartition(id) == partition);
   }
 
   /** Runs one slice of the check. An admission may rest on a plan that only this shard had. */

@@ -19,7 +19,7 @@ it refuses is proposed again for up to 1.5 s. `SubmissionThrottle` shares the re
 | Lower the node's one admission rate, by the worst link's backlog | It refused reads too, and most plans of a small operator. |
 | Forward plans over any link that is not yet limited | About 300 forwarded plans blocked one link for 10 s. |
 
-**Test.** `NarrowLinkTest`, `SubmissionThrottleTest` and a case of `ProposalRetryTest`. Random faults on congested links found a bug of the first version: a delayed frame held two fetch requests for one stream.
+**Test.** `NarrowLinkTest`, `SubmissionThrottleTest` and a case of `ProposalRetryTest` fail with their step turned off. Random faults on congested links found a bug of the first version: a delayed frame held two fetch requests for one stream.
 Twelve real nodes, with the tester's harness at 3,000 operations/s on a saturated host, in one run of 25 s for each fault:
 
 | fault | plans saved each second, of 2,800 | a small operator's plans decided | health checks passed |
@@ -28,6 +28,10 @@ Twelve real nodes, with the tester's harness at 3,000 operations/s on a saturate
 | 2% loss | 2,150 to 2,730 | over 99% | all |
 | 5% loss | 650 to 1,190 | 54% | all |
 | each region policed at 8 Mbit/s, from 28; after the first 6 s | 1,330 to 2,110 | 91% | all |
+
+**Snapshots** had the same fault, which the tester had suspected. A chunk took longer than its timeout of 1.5 s, and each repeated request queued up to 6 MiB of duplicates.
+At 3% loss, a node had copied 2,280 of 4,500 large plans after 240 s and 48 MiB. `ChunkTimeout` now follows the chunks' arrival, and a transfer starts with two chunks.
+The same copy took 160 s and 16 MiB. `SlowSnapshotTest` shows it.
 
 **Cost.** What was sent before the first reaction must still drain. A sudden drop to between a third and a sixth of the load stopped verdicts for up to 10 s, and a larger drop takes longer.
 On congested links a verdict takes 0.3 to 1 s. A sudden increase of all delays by 300 ms can count as congestion for some seconds.

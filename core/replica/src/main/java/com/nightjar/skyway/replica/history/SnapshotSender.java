@@ -26,11 +26,17 @@ public final class SnapshotSender {
   /** The chunks that may be unacknowledged. They cover the longest round trip. */
   private static final int WINDOW_CHUNK_COUNT = 24;
 
+  /**
+   * The window doubles in each round trip, so an abandoned request leaves few chunks in a queue.
+   */
+  private static final int INITIAL_CHUNK_COUNT = 2;
+
   private static final long MAX_QUEUE_DELAY_MICROS = 30_000;
 
   private static final class Cursor {
     long position;
-    int creditCount = WINDOW_CHUNK_COUNT;
+    int windowCount = INITIAL_CHUNK_COUNT;
+    int creditCount = INITIAL_CHUNK_COUNT;
     boolean hasSentChunk;
 
     Cursor(long position) {
@@ -58,7 +64,9 @@ public final class SnapshotSender {
   public void acknowledgeChunk(int node) {
     Cursor cursor = cursorsByNode.get(node);
     if (cursor != null) {
-      cursor.creditCount = Math.min(WINDOW_CHUNK_COUNT, cursor.creditCount + 1);
+      int increment = cursor.windowCount < WINDOW_CHUNK_COUNT ? 1 : 0;
+      cursor.windowCount += increment;
+      cursor.creditCount = Math.min(cursor.windowCount, cursor.creditCount + 1 + increment);
     }
   }
 

@@ -27,8 +27,6 @@ import java.util.stream.IntStream;
  */
 final class SnapshotReceiver {
 
-  private static final long CHUNK_TIMEOUT_MICROS = 1_500_000;
-
   private static final long MIN_REQUEST_INTERVAL_MICROS = 50_000;
   private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
 
@@ -57,6 +55,7 @@ final class SnapshotReceiver {
   private final ShardDirectory directory;
   private final Outbox outbox;
   private final Counters counters;
+  private final ChunkTimeout chunkTimeout = new ChunkTimeout();
 
   /** The position that the log needs the store to cover. */
   private long requiredPosition = Positions.ORIGIN;
@@ -110,7 +109,7 @@ final class SnapshotReceiver {
 
     if (nowMicros < nextRequestMicros
         || (isRequestOutstanding
-            && nowMicros - progressMicros <= CHUNK_TIMEOUT_MICROS
+            && !chunkTimeout.hasExpired(nowMicros, progressMicros)
             && !copyFallback.delaysHandover(nowMicros - progressMicros))) {
       return;
     }
@@ -231,6 +230,11 @@ final class SnapshotReceiver {
     if (after > engine.getAppendPosition()) {
       return;
     }
+    chunkTimeout.recordChunk(
+        health.getMonotonicMicros(),
+        progressMicros,
+        chunk.plans().length
+            + chunk.stubs().stream().mapToLong(stub -> stub.decided().estimateBytes()).sum());
     if (isRequestOutstanding && senderNode == config.getPeerNode(sourceRegion)) {
       progressMicros = health.getMonotonicMicros();
       isRequestOutstanding = hasMore && lastPosition > after;

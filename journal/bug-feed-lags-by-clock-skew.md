@@ -14,3 +14,6 @@ once a second. At 7 s of difference, withdrawals and closures are sent early bes
 **Test.** `UnorderedReadTest` and `FeedOutageTest.sendsWithdrawalAbovePartitionWhoseClocksAreBehind` fail without their half of the fix. With the tester's script the event now takes 0.2 s.
 
 **Cost** (unmeasured). One probe of every partition each second on a node with subscribers.
+
+**Retest.** An independent tester (a model) of this fix got a flight's early withdrawal before its verdict, so that the feed's last word was `"active": true`. An outage could give the same order.
+Such an event is now repeated in position order, also on a new connection and by the Java client. `repeatsEarlyWithdrawalAfterVerdictOfItsFlight` failed before, in `FeedOutageTest` and `ClientOutcomeTest`.

@@ -12,3 +12,6 @@ An independent tester (a model), area clients, repeated `close-area` while a dro
 **Test.** `AirborneClusterTest.exitPassesLaterFreezeOnlyIfItCoversTheAircraft`, which failed before.
 
 **Cost.** One more read of the targets for a plan with an exit.
+
+**Retest.** An independent tester (a model) of this fix used a second amendment to enter an older freeze of which the flight held one cell. Only a freeze that was not in force at the exit's time now counts.
+`AirborneClusterTest.repeatedExitPassesNoOlderFreezeBesideItsPosition` failed before.

@@ -149,6 +149,10 @@ public final class Feed implements AutoCloseable {
     boolean advances = isAbovePosition(event.position());
     boolean isNew =
         plan == null ? advances : isAbovePosition(plan.position()) && recordIds(event, plan);
+    if (isNew && plan != null) {
+      // An event that preceded the verdict of one of its flights is repeated after it.
+      earlyIdsByEvent.values().forEach(ids -> ids.remove(plan.id()));
+    }
     if (advances || Objects.requireNonNull(position).startsWith(event.position())) {
       position = event.getId();
     }

@@ -228,6 +228,33 @@ class ClientOutcomeTest {
   }
 
   @Test
+  void repeatsEarlyWithdrawalAfterVerdictOfItsFlight() throws InterruptedException {
+    String events =
+        """
+        data: {"type":"replacement","position":"%1$s","plan":{"position":"%3$s"},"replaced":["%5$s"]}
+
+        data: {"type":"verdict","position":"%2$s","plan":{"id":"%5$s","position":"%2$s"}}
+
+        data: {"type":"replacement","position":"%3$s","plan":{"position":"%3$s"},"replaced":["%5$s"]}
+
+        data: {"type":"progress","position":"%4$s"}
+        """
+            .formatted(
+                POSITION,
+                Positions.formatPosition(7),
+                Positions.formatPosition(8),
+                Positions.formatPosition(9),
+                new PlanId(1, 2, 3));
+    cluster.responder = (_, exchange) -> writeEvent(exchange, events);
+    try (Feed feed = client.openFeed(POSITION)) {
+      assertThat(List.of(feed.takeEvent(), feed.takeEvent(), feed.takeEvent()))
+          .extracting(FeedEvent::type)
+          .containsExactly(
+              FeedEvent.Type.REPLACEMENT, FeedEvent.Type.VERDICT, FeedEvent.Type.REPLACEMENT);
+    }
+  }
+
+  @Test
   void readsServiceTimeOnlyFromNodeThatVotes() {
     cluster.responder =
         (request, exchange) -> {

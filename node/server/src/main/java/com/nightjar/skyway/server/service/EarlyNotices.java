@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
@@ -30,6 +32,7 @@ final class EarlyNotices {
   private final FeedCursor initialCursor;
   private final LongFunction<CompletableFuture<FeedPage>> readPageAfter;
   private final NavigableMap<Long, Set<PlanId>> sentIdsByPosition = new TreeMap<>();
+  private final NavigableSet<Long> prematurePositions = new TreeSet<>();
   private long endCursor;
   private long rescanCursor;
   private long rescanDueNanos = System.nanoTime();
@@ -58,7 +61,7 @@ final class EarlyNotices {
           endCursor = page.getEnd();
           pollDueNanos = System.nanoTime() + (page.hasMore() ? 0 : POLL_INTERVAL_NANOS);
           lacksPartition = page.isStale();
-          addNotices(page, notices);
+          addNotices(page, position, notices);
           return System.nanoTime() - rescanDueNanos < 0
               ? CompletableFuture.allOf()
               : continueRescan(position, notices);
@@ -84,7 +87,16 @@ final class EarlyNotices {
             && ids.containsAll(notice.covered()));
   }
 
+  /**
+   * Returns whether the notice preceded the verdict of a plan that it names, and must follow it
+   * too.
+   */
+  boolean needsRepetition(FeedPage.Notice notice) {
+    return prematurePositions.contains(notice.record().getPosition());
+  }
+
   void forgetThrough(long position) {
+    prematurePositions.headSet(position, true).clear();
     sentIdsByPosition.headMap(position, true).clear();
   }
 
@@ -93,7 +105,7 @@ final class EarlyNotices {
     return readPageAfter
         .apply(Math.max(position, rescanCursor))
         .thenAccept(page -> {
-          addNotices(page, notices);
+          addNotices(page, position, notices);
           pollDueNanos = page.hasMore() ? System.nanoTime() : pollDueNanos;
           rescanCursor = page.hasMore() ? page.getEnd() : position;
           rescanCostNanos += System.nanoTime() - startNanos;
@@ -106,7 +118,7 @@ final class EarlyNotices {
         });
   }
 
-  private void addNotices(FeedPage page, List<FeedPage.Notice> notices) {
+  private void addNotices(FeedPage page, long position, List<FeedPage.Notice> notices) {
     for (FeedPage.Notice notice : page.listNotices(caller, page.getStart())) {
       if (isUrgent(page, notice) && !wasSent(notice)) {
         Set<PlanId> ids =
@@ -114,6 +126,9 @@ final class EarlyNotices {
         ids.addAll(notice.replaced());
         ids.addAll(notice.covered());
         notices.add(notice);
+        if (page.namesPlanAbove(notice, position)) {
+          prematurePositions.add(notice.record().getPosition());
+        }
       }
     }
   }

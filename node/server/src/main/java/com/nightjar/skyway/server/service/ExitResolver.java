@@ -127,8 +127,9 @@ final class ExitResolver {
         if (exit.startsUnder(freeze, airspace)) {
           closuresOverPosition.add(closure);
         } else {
-          // The aircraft cannot state a new exit yet.
-          if (Closures.coversFlight(freeze, presence, airspace)) {
+          // The aircraft cannot state a new exit yet for a freeze that has started since.
+          if (!freeze.coversSlot(airspace.getStartSlot(exit.getWindow()), airspace)
+              && Closures.coversFlight(freeze, presence, airspace)) {
             closuresOverPosition.add(closure);
           }
           freezesOnRoute.add(

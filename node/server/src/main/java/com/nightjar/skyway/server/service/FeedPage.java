@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Consecutive decided plans, and their effects. Subscribers share a page, so each step runs once.
@@ -46,6 +47,7 @@ final class FeedPage {
   private final ReadResult<PlanPage> result;
   private final ReadBound bound;
   private final Set<Long> withdrawalPositions = new HashSet<>();
+  private final Map<PlanId, Long> positionByNamedPlan = new ConcurrentHashMap<>();
   private final SortedMap<Long, Notice> allNotices = new TreeMap<>();
   private final Map<String, SortedMap<Long, Notice>> noticesByOperator = new HashMap<>();
 
@@ -93,7 +95,10 @@ final class FeedPage {
             targetIds,
             bound,
             /* isContinuation= */ true,
-            target -> ownerByTarget.put(target.getId(), getOwner(target)))
+            target -> {
+              ownerByTarget.put(target.getId(), getOwner(target));
+              positionByNamedPlan.put(target.getId(), target.position());
+            })
         .thenCompose(_ ->
             RemovedPlans.readStubs(
                 replica,
@@ -109,9 +114,11 @@ final class FeedPage {
                     closures.visitCoveredFlights(
                         context,
                         record.decided(),
-                        flight ->
-                            getNotices(record, getOwner(flight))
-                                .forEach(notice -> notice.covered().add(flight.getId())))))
+                        flight -> {
+                          positionByNamedPlan.put(flight.getId(), flight.position());
+                          getNotices(record, getOwner(flight))
+                              .forEach(notice -> notice.covered().add(flight.getId()));
+                        })))
         .thenApply(_ -> this);
   }
 
@@ -128,6 +135,11 @@ final class FeedPage {
   boolean isUrgent(Notice notice) {
     return !notice.covered().isEmpty()
         || withdrawalPositions.contains(notice.record().getPosition());
+  }
+
+  boolean namesPlanAbove(Notice notice, long position) {
+    return Stream.concat(notice.replaced().stream(), notice.covered().stream())
+        .anyMatch(id -> positionByNamedPlan.getOrDefault(id, position) > position);
   }
 
   private void addVerdict(PlanRecord record, Map<PlanId, String> ownerByTarget) {

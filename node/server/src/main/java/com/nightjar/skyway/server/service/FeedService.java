@@ -339,7 +339,9 @@ public final class FeedService {
       List<FeedPage.Notice> notices =
           page.listNotices(caller, position).stream()
               .filter(notice ->
-                  caller.mayRead(notice.record().decided()) || !earlyNotices.wasSent(notice))
+                  caller.mayRead(notice.record().decided())
+                      || !earlyNotices.wasSent(notice)
+                      || earlyNotices.needsRepetition(notice))
               .toList();
       position = Math.max(position, page.getEnd());
       earlyNotices.forgetThrough(position);
@@ -376,7 +378,9 @@ public final class FeedService {
       List<FeedCursor> cursors = new ArrayList<>(notices.size());
       for (FeedPage.Notice notice : notices) {
         cursor =
-            notice.record().getPosition() > position ? cursor.withNotice(notice, position) : cursor;
+            notice.record().getPosition() > position && !earlyNotices.needsRepetition(notice)
+                ? cursor.withNotice(notice, position)
+                : cursor;
         cursors.add(cursor);
       }
       return disclosure

@@ -105,6 +105,29 @@ class FeedOutageTest {
     assertThat(readPlanEvent(openFeed(Scope.PLANS, id)).replaced()).containsExactly(second);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsEarlyWithdrawalAfterVerdictOfItsFlight(boolean reconnects) {
+    FeedService.Subscription first = openFeed(Scope.PLANS);
+    replica.stallListings(/* hasStableMajority= */ true);
+    PlanId later = savePlan("acme", "\"reservations\": [{\"layers\": [2], " + formatArea() + "}]");
+    savePlan("faa", "\"replaces\": [\"" + later + "\"]");
+    FeedEvent early = readPlanEvent(first);
+    assertThat(early.replaced()).containsExactly(later);
+    FeedService.Subscription feed = reconnects ? openFeed(Scope.PLANS, early.getId()) : first;
+
+    replica.resumeListings();
+
+    assertThat(
+            Stream.generate(() -> feed.readEvents(List::copyOf, _ -> 0).join())
+                .limit(MAX_PROGRESS_COUNT)
+                .flatMap(List::stream)
+                .map(FeedEvent::type)
+                .filter(type -> type != FeedEvent.Type.PROGRESS)
+                .limit(2))
+        .containsExactly(FeedEvent.Type.VERDICT, FeedEvent.Type.REPLACEMENT);
+  }
+
   @Test
   void sendsWithdrawalAbovePartitionWhoseClocksAreBehind() {
     long skew = Positions.createPosition(120_000_000, 0);

@@ -187,6 +187,35 @@ class AirborneClusterTest {
   }
 
   @Test
+  void repeatedExitPassesNoOlderFreezeBesideItsPosition() {
+    long origin = getCells(37.6).getCell(0);
+    long neighbor = getCells(37.61).getCell(0);
+    long target = getCells(37.62).getCell(0);
+    Window window = createWindow(-120, 300);
+    List<Reservation> held = List.of(new Reservation(CellSet.of(origin, neighbor), 0b10, window));
+    Plan flight = createFlight("acme", "a", 37.6, 0, 1).withEffects(held, List.of(), List.of());
+    PlanId id = submitAdmitted(acme, flight);
+    submitAdmitted(
+        authority,
+        createFlight("authority", "older", 37.6, 0, 1)
+            .withEffects(
+                List.of(),
+                List.of(new Constraint.Freeze(window, CellSet.of(neighbor, target))),
+                List.of()));
+    FreezeExit exit = new FreezeExit(origin, 1, createWindow(0, 1).startNanos());
+    Plan leaving = createAmendments(id, flight).leaveFreeze("exit", exit, held);
+
+    Plan diversion =
+        createAmendments(submitAdmitted(acme, leaving), leaving)
+            .leaveFreeze(
+                "diversion",
+                exit,
+                List.of(new Reservation(CellSet.of(origin, target), 0b10, createWindow(0, 300))));
+
+    assertThat(acme.submitPlan(diversion).status()).isEqualTo(PlanStatus.EXCLUDED);
+  }
+
+  @Test
   void contingencyKeepsNewPlansOutOfFullCell() {
     PlanId flight = submitAdmitted(acme, createFlight("acme", "a", 31, -120, 100));
     PlanId rivalFlight = submitAdmitted(rival, createFlight("rival", "b", 31.005, -60, 120));

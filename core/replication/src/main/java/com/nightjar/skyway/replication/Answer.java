@@ -42,6 +42,11 @@ final class Answer {
     return member.selectCurrentMembers(report.recovery().proxyMask(), incarnations);
   }
 
+  /** Returns the members whose latest known incarnation the sender has found absent. */
+  int getAbsentMask(MemberState member) {
+    return member.selectCurrentMembers(report.absentMask(), incarnations);
+  }
+
   /** Returns the members whose latest known incarnation answered the sender's forced recovery. */
   int getForcedMask(MemberState member) {
     return member.selectCurrentMembers(report.recovery().forcedMask(), incarnations);

@@ -66,6 +66,8 @@ final class FrameFactory {
             member.isVoting,
             member.isLeaving,
             member.isResumed,
+            member.longSilentMask,
+            member.absentMask,
             member.durableIncarnations[link.peer],
             member.originPosition,
             member.releasedPosition,

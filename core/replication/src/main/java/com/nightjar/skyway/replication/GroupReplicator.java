@@ -315,6 +315,12 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public void handleRefusedConnection(int peer) {
+    clock.updateNow();
+    suspensions.recordRefusedConnection(peer);
+  }
+
+  @Override
   public boolean canAppend() {
     clock.updateNow();
     return appends.canAppend();
@@ -425,7 +431,7 @@ final class GroupReplicator implements Replicator {
         member.getIncarnationCounter(),
         recovery.describeProgress(health),
         List.copyOf(statuses),
-        recovery.createStatus(suspensions.areProxiesNeeded() && proxies.isAwaitingProxies()),
+        recovery.createStatus(proxies.isAwaitingProxies()),
         clock.getServiceMicros(),
         synchronizer.getLagMicros(),
         member.watermarkLeadMicros,

@@ -96,6 +96,12 @@ final class MemberState {
   /** See {@link RecoveryReport#silentMask}. */
   int silentMask;
 
+  /** See {@link PeerReport#longSilentMask}. */
+  int longSilentMask;
+
+  /** See {@link PeerReport#absentMask}. It is never stored. */
+  int absentMask;
+
   /** See {@link RecoveryReport#proxyMask}. Proxies are never stored. */
   int proxyMask;
 
@@ -141,6 +147,8 @@ final class MemberState {
     isVoting = false;
     isAttested = false;
     silentMask = 0;
+    longSilentMask = 0;
+    absentMask = 0;
     proxyMask = 0;
     forcedMask = 0;
     changeCount++;

@@ -40,6 +40,8 @@ final class PeerGroup {
       member.proxyMask = MemberMasks.removeMember(member.proxyMask, peer);
       member.forcedMask = MemberMasks.removeMember(member.forcedMask, peer);
       member.silentMask = MemberMasks.removeMember(member.silentMask, peer);
+      member.longSilentMask = MemberMasks.removeMember(member.longSilentMask, peer);
+      member.absentMask = MemberMasks.removeMember(member.absentMask, peer);
       links.set(peer, new PeerLink(peer, member.memberCount));
     }
   }

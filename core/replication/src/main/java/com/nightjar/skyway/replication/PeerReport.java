@@ -7,6 +7,8 @@ import java.util.List;
  * What a member tells one peer about itself in every frame.
  *
  * @param isResumed the sender's incarnation is a {@link Resumption}
+ * @param longSilentMask the members that the sender is ready to find absent
+ * @param absentMask the members that a majority has found silent for long. See {@link Suspensions}
  * @param storedIncarnation the recipient's incarnation in the sender's durable log
  * @param lowLagMask the members whose frames arrive on schedule, so that the sender can relay them
  * @param livePeerMask the members that the sender finds fit to lead
@@ -17,6 +19,8 @@ record PeerReport(
     boolean isVoting,
     boolean isLeaving,
     boolean isResumed,
+    int longSilentMask,
+    int absentMask,
     long storedIncarnation,
     long originPosition,
     long releasedPosition,
@@ -32,6 +36,20 @@ record PeerReport(
   static PeerReport createEmptyReport(int memberCount) {
     List<StreamReport> streams = Collections.nCopies(memberCount, StreamReport.EMPTY);
     return new PeerReport(
-        false, false, false, 0, 0, 0, 0, 0, 0, 0, LinkReport.EMPTY, RecoveryReport.EMPTY, streams);
+        false,
+        false,
+        false,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        LinkReport.EMPTY,
+        RecoveryReport.EMPTY,
+        streams);
   }
 }

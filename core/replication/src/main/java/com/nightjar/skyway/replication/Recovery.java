@@ -239,6 +239,7 @@ final class Recovery {
         && first.report.recovery().hasLostData() == second.report.recovery().hasLostData()
         && first.report.recovery().isFirstStartBlocked()
             == second.report.recovery().isFirstStartBlocked()
+        && first.getAbsentMask(member) == second.getAbsentMask(member)
         && first.getProxyMask(member) == second.getProxyMask(member);
   }
 

@@ -16,6 +16,7 @@ final class RecoveryQuorum {
   private int lostDataMask;
   private int proxyMask;
   private int resumedMask;
+  private int absentMask;
   private boolean hasForcedVoter;
   private boolean isFirstStartBlocked;
 
@@ -25,6 +26,7 @@ final class RecoveryQuorum {
     for (Answer answer : answers) {
       addMember(answer.link.peer, answer.report.isVoting(), answer.report.recovery());
       proxyMask |= answer.getProxyMask(member);
+      absentMask |= answer.getAbsentMask(member);
       if (answer.report.isResumed()) {
         resumedMask = MemberMasks.addMember(resumedMask, answer.link.peer);
       }
@@ -55,13 +57,14 @@ final class RecoveryQuorum {
   }
 
   /**
-   * Returns whether this member has resumed, and forms a majority with voting or resumed peers. One
-   * must vote, because stopped machines cannot know whether an attestation or a forced recovery has
-   * replaced some of them.
+   * Returns whether this member has resumed, and forms a majority with voting or resumed peers. A
+   * voter must account for each missing member, because that one may know of an attestation or a
+   * forced recovery that has replaced some of these machines.
    */
   boolean hasResumedQuorum() {
     return member.isResumed
         && voterMask != 0
+        && (getMissingMask() & ~(absentMask | proxyMask)) == 0
         && 1 + Integer.bitCount(voterMask | resumedMask) >= member.majority;
   }
 

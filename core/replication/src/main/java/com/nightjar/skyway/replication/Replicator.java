@@ -126,6 +126,9 @@ public interface Replicator {
   /** Takes an operator's statement, and returns false if this member's state contradicts it. */
   boolean submitStatement(OperatorStatement statement);
 
+  /** Reports that no process listens at the address of {@code peer}. */
+  void handleRefusedConnection(int peer);
+
   /** Returns whether this member leads its own stream and hears from a majority. */
   boolean canAppend();
 

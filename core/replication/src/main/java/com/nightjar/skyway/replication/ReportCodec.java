@@ -9,6 +9,7 @@ final class ReportCodec {
   private static final int VOTING_FLAG = 1;
   private static final int LEAVING_FLAG = 2;
   private static final int RESUMED_FLAG = 4;
+  private static final int ABSENCES_FLAG = 8;
 
   // The flags of a recovery report. Its masks are usually empty, and then omitted.
   private static final int WITNESS_FLAG = 1;
@@ -33,11 +34,16 @@ final class ReportCodec {
   }
 
   static void writeReport(ByteBuffer output, PeerReport report) {
+    boolean hasAbsences = (report.longSilentMask() | report.absentMask()) != 0;
     output.put(
         (byte)
             ((report.isVoting() ? VOTING_FLAG : 0)
                 | (report.isLeaving() ? LEAVING_FLAG : 0)
-                | (report.isResumed() ? RESUMED_FLAG : 0)));
+                | (report.isResumed() ? RESUMED_FLAG : 0)
+                | (hasAbsences ? ABSENCES_FLAG : 0)));
+    if (hasAbsences) {
+      output.putInt(report.longSilentMask()).putInt(report.absentMask());
+    }
     output.putLong(report.storedIncarnation());
     output.putLong(report.originPosition()).putLong(report.releasedPosition());
     output.putInt(report.lowLagMask()).putInt(report.livePeerMask());
@@ -104,10 +110,13 @@ final class ReportCodec {
 
   PeerReport readReport(ByteBuffer input) {
     int flags = input.get();
+    boolean hasAbsences = (flags & ABSENCES_FLAG) != 0;
     return new PeerReport(
         (flags & VOTING_FLAG) != 0,
         (flags & LEAVING_FLAG) != 0,
         (flags & RESUMED_FLAG) != 0,
+        hasAbsences ? input.getInt() : 0,
+        hasAbsences ? input.getInt() : 0,
         FieldCodec.readUnsigned(input, "storedIncarnation"),
         FieldCodec.readUnsigned(input, "originPosition"),
         FieldCodec.readUnsigned(input, "releasedPosition"),

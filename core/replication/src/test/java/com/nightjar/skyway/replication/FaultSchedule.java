@@ -16,7 +16,7 @@ final class FaultSchedule {
     POWER_LOSS,
     DISK_LOSS,
     MAJORITY_DISK_LOSS,
-    SUSPENSION,
+    REFUSED_CONNECTIONS,
     RESTART_WITH_MINORITY_DOWN,
     ATTESTATION,
     BACKUP,
@@ -96,13 +96,13 @@ final class FaultSchedule {
       }
       case DISK_LOSS -> damageDisk(member);
       case MAJORITY_DISK_LOSS -> unmountMajorityOfDisks();
-      case SUSPENSION -> handOverTo(member);
+      case REFUSED_CONNECTIONS -> reportRefusedConnections();
       case RESTART_WITH_MINORITY_DOWN -> {
         for (int count = (memberCount - 1) / 2; count > 0; count--) {
           pickMember().crashProcess();
         }
         group.runFor(random.nextLong(SimulatedGroup.SECOND_MICROS));
-        handOverTo(group.getMember((member.index + 1) % memberCount));
+        reportRefusedConnections();
         group.runFor(random.nextLong(2 * SimulatedGroup.SECOND_MICROS));
         damageDisk(member);
       }
@@ -196,14 +196,11 @@ final class FaultSchedule {
     member.clockErrorMicros = random.nextLong(-rangeMicros, rangeMicros);
   }
 
-  /** All others leave and restart, so those that are cut off or paused are suspended soon. */
-  private void handOverTo(SimulatedMember staying) {
+  /** Reports running peers too, so that those that are cut off or paused are suspended soon. */
+  private void reportRefusedConnections() {
     for (SimulatedMember member : group.members) {
-      if (member.index != staying.index && staying.replicator.isPeerLive(member.index)) {
-        member.runTask(() -> member.replicator.startHandover());
-        member.scheduleTask(
-            2 * SimulatedGroup.SECOND_MICROS, () -> group.scheduleEvent(0, member::restartProcess));
-      }
+      group.members.forEach(
+          peer -> member.runTask(() -> member.replicator.handleRefusedConnection(peer.index)));
     }
   }
 

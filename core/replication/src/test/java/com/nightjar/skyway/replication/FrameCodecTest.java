@@ -103,6 +103,8 @@ class FrameCodecTest {
             true,
             false,
             true,
+            3,
+            2,
             6,
             7,
             8,

@@ -28,19 +28,21 @@ final class RecoverySteps {
     return entry;
   }
 
-  /** Crashes {@code stopped}, and waits until every other member holds their proxies. */
+  /** Crashes {@code stopped}, whose ports then refuse connections, and waits for their proxies. */
   static void crashAndSuspend(SimulatedGroup group, List<SimulatedMember> stopped) {
     stopped.forEach(SimulatedMember::crashProcess);
-    handOverAndRestart(
-        group, group.members.stream().filter(SimulatedMember::isRunning).skip(1).toList());
+    group.runFor(SECOND_MICROS / 2);
+    reportRefusedConnections(group);
+    group.runFor(2 * SECOND_MICROS);
   }
 
-  /** Restarts {@code leaving} as SIGTERM does, which suspends silent members if few voters stay. */
-  static void handOverAndRestart(SimulatedGroup group, List<SimulatedMember> leaving) {
-    leaving.forEach(member -> member.runTask(() -> member.replicator.startHandover()));
-    group.runFor(2 * SECOND_MICROS);
-    leaving.forEach(SimulatedMember::restartProcess);
-    group.runFor(2 * SECOND_MICROS);
+  static void reportRefusedConnections(SimulatedGroup group) {
+    for (SimulatedMember member : group.members) {
+      group.members.stream()
+          .filter(peer -> !peer.isRunning())
+          .forEach(
+              peer -> member.runTask(() -> member.replicator.handleRefusedConnection(peer.index)));
+    }
   }
 
   static void attestMembers(

@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions, and restarts within one boot. All times are simulated. */
 class ResumptionTest {
+  private static final long ABSENCE_MICROS = 31 * SECOND_MICROS;
+
   private final SimulatedGroup group = startGroup(3);
   private final SimulatedMember first = group.getMember(0);
   private final SimulatedMember second = group.getMember(1);
@@ -31,33 +33,26 @@ class ResumptionTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 5, 12})
-  void resumesMajorityOfWhichMostMissedLastEntries(int memberCount) {
+  void resumesEachMemberBesideAbsentMinority(int memberCount) {
     SimulatedGroup sized = startGroup(memberCount);
-    sized.network.isolateMember(0, true, true);
-    sized.members.subList(1, (memberCount - 1) / 2).forEach(SimulatedMember::crashProcess);
-    commitEntry(sized, sized.members.getLast());
-    sized.members.subList(1, memberCount).forEach(SimulatedMember::crashProcess);
-    sized.network.healLinks();
-    sized.members.subList(1, memberCount / 2 + 1).forEach(SimulatedMember::startProcess);
+    int majority = memberCount / 2 + 1;
+    sized.members.subList(majority, memberCount).forEach(SimulatedMember::crashProcess);
+    sized.runFor(ABSENCE_MICROS);
+    sized.members.subList(1, majority).forEach(SimulatedMember::restartProcess);
+    sized.verifyConvergence();
+    sized.getMember(0).restartProcess();
     sized.verifyConvergence();
   }
 
   @Test
   void resumesAfterCrashesAtEachStepOfResumption() {
     third.crashProcess();
+    group.runFor(ABSENCE_MICROS);
     for (long delayMicros = 100; delayMicros < 4 * SECOND_MICROS; delayMicros += delayMicros / 4) {
       first.restartProcess();
       group.runFor(delayMicros);
     }
     group.verifyConvergence();
-  }
-
-  @Test
-  void resumesAllMembersWithOneBrokenLink() {
-    group.network.isBlocked[0][2] = true;
-    group.network.isBlocked[2][0] = true;
-    group.members.forEach(SimulatedMember::restartProcess);
-    commitEntry(group, second);
   }
 
   @Test
@@ -86,7 +81,7 @@ class ResumptionTest {
   @ValueSource(booleans = {false, true})
   void waitsWithOldOrEmptyDiskHoweverOftenItRestarts(boolean isEmpty) {
     SimulatedDisk disk = isEmpty ? new SimulatedDisk() : copyDisk(first);
-    commitEntryThatOnlyFirstCanReport();
+    crashFirstBesideAbsentMember();
     for (int count = 0; count < 3; count++) {
       first.restartProcess(disk);
       requireWaiting(group, List.of(first), "missing: m1");
@@ -98,11 +93,11 @@ class ResumptionTest {
   @Test
   void waitsWithLongerLogOfEarlierProcess() {
     SimulatedDisk oldDisk = copyDisk(first);
-    group.runFor(20 * SECOND_MICROS);
+    group.runFor(3 * ABSENCE_MICROS);
     SimulatedDisk longerDisk = first.disk;
     first.restartProcess(oldDisk);
     group.waitUntilAllCanAppend();
-    commitEntryThatOnlyFirstCanReport();
+    crashFirstBesideAbsentMember();
     assertThat(longerDisk.getLastSequence()).isGreaterThan(first.disk.getLastSequence());
     first.restartProcess(longerDisk);
     requireWaiting(group, List.of(first), "missing: m1");
@@ -118,12 +113,25 @@ class ResumptionTest {
     first.restartRecord = hasMovedToOtherMachine ? RestartRecord.NONE : oldRecord;
     first.startProcess();
     group.verifyConvergence();
-    commitEntryThatOnlyFirstCanReport();
+    crashFirstBesideAbsentMember();
     first.restartRecord = oldRecord;
     first.restartProcess(oldDisk);
     requireWaiting(group, List.of(first), "missing: m1");
     group.startAllMembers();
     group.verifyConvergence();
+  }
+
+  /** The same frames would arrive if the third member had continued with a copy of the second. */
+  @Test
+  void waitsWithVoterThatHadNoMajorityWhileMemberWasMissing() {
+    first.crashProcess();
+    group.runFor(SECOND_MICROS);
+    group.network.isolateMember(2, true, true);
+    second.pauseProcess(ABSENCE_MICROS);
+    group.runFor(ABSENCE_MICROS);
+    first.startProcess();
+    group.runFor(ABSENCE_MICROS);
+    requireWaiting(group, List.of(first), "missing: m2");
   }
 
   @Test
@@ -157,14 +165,13 @@ class ResumptionTest {
     requireWaiting(group, List.of(first), "skyway cluster attest");
   }
 
-  /** Leaves only the third member running, which lacks a committed entry. */
-  private void commitEntryThatOnlyFirstCanReport() {
-    group.network.isolateMember(2, true, true);
+  /** Leaves only the third member running, for which the second is absent. */
+  private void crashFirstBesideAbsentMember() {
+    second.crashProcess();
+    group.runFor(ABSENCE_MICROS);
     commitEntry(group, first);
     first.crashProcess();
-    second.crashProcess();
     group.runFor(SECOND_MICROS);
-    group.network.healLinks();
   }
 
   private static SimulatedGroup startGroup(int memberCount) {

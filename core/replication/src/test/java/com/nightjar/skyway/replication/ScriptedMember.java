@@ -160,6 +160,8 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
             isVoting,
             false,
             false,
+            0,
+            0,
             incarnations[0],
             peerOriginPosition,
             0,

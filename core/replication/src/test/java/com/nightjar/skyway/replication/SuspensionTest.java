@@ -3,7 +3,6 @@ package com.nightjar.skyway.replication;
 import static com.nightjar.skyway.replication.RecoverySteps.attestMembers;
 import static com.nightjar.skyway.replication.RecoverySteps.commitEntry;
 import static com.nightjar.skyway.replication.RecoverySteps.crashAndSuspend;
-import static com.nightjar.skyway.replication.RecoverySteps.handOverAndRestart;
 import static com.nightjar.skyway.replication.RecoverySteps.requireWaiting;
 import static com.nightjar.skyway.replication.SimulatedGroup.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,15 +44,14 @@ class SuspensionTest {
   }
 
   @Test
-  void suspendsSilentMemberOnlyForHandoverAndLetsItRecoverWithoutRestart() {
+  void suspendsSilentMemberOnceItRefusesConnectionsAndLetsItRecoverWithoutRestart() {
     SimulatedGroup group = SimulatedGroup.startGroup(3);
     SimulatedMember isolated = group.getMember(2);
     long incarnation = isolated.replicator.getStatus().incarnation();
     group.network.isolateMember(2, true, true);
     group.runFor(60 * SECOND_MICROS);
     assertThat(listSuspended(group.getMember(0))).isEmpty();
-    group.getMember(1).replicator.startHandover();
-    group.runFor(2 * SECOND_MICROS);
+    reportRefusals(group, 2);
     assertThat(listSuspended(group.getMember(0))).containsExactly("m2");
     assertThat(listSuspended(isolated)).isEmpty();
     group.getMember(1).restartProcess();
@@ -87,18 +85,6 @@ class SuspensionTest {
         () -> !leaving.replicator.getStatus().recovery().isAwaitingProxies());
     leaving.restartProcess();
     group.verifyConvergence();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"3, 1, 2", "5, 1, 1", "12, 5, 1"})
-  void suspendsNobodyIfEnoughVotersOrNoneStay(int memberCount, int missingCount, int leavingCount) {
-    SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
-    group.members.subList(0, missingCount).forEach(SimulatedMember::crashProcess);
-    List<SimulatedMember> leaving = group.members.subList(memberCount - leavingCount, memberCount);
-    leaving.forEach(member -> member.replicator.startHandover());
-    group.runFor(3 * SECOND_MICROS);
-    assertThat(listSuspended(leaving.getFirst())).isEmpty();
-    assertThat(leaving.getFirst().replicator.getStatus().recovery().isAwaitingProxies()).isFalse();
   }
 
   @Test
@@ -149,12 +135,18 @@ class SuspensionTest {
   void doesNotLetSuspendedMemberCompleteSideOfTooFewVoters() {
     SimulatedGroup group = SimulatedGroup.startGroup(3);
     group.network.isolateMember(2, true, true);
-    handOverAndRestart(group, List.of(group.getMember(1)));
+    group.runFor(30 * SECOND_MICROS);
+    reportRefusals(group, 2);
     group.getMember(1).crashProcess();
     group.network.healLinks();
     requireWaiting(group, List.of(group.getMember(2)), "voting: m0", "skyway cluster attest");
     attestMembers(List.of(group.getMember(2)), OperatorStatement.CurrentDisk::new);
     group.verifyConvergence();
+  }
+
+  private static void reportRefusals(SimulatedGroup group, int peer) {
+    group.members.forEach(member -> member.replicator.handleRefusedConnection(peer));
+    group.runFor(2 * SECOND_MICROS);
   }
 
   private static List<String> listSuspended(SimulatedMember member) {

@@ -1,12 +1,10 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.checker.Violation;
-import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replication.OperatorStatement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 
 /**
@@ -61,18 +59,40 @@ final class RecoveryScenarios {
     }
   }
 
-  /** Kills up to all nodes of a group but one, and lets only a majority run. None may reboot. */
+  /** Kills and starts all but one node beside an absent minority. None may reboot. */
   void restartMajorityWithinOneBoot() {
     List<SimulatedNode> group = new ArrayList<>(cluster.listGroup(cluster.pickNode()));
     Collections.shuffle(group, random);
-    for (SimulatedNode node : group.subList(1, 1 + random.nextInt(regionCount))) {
+    List<SimulatedNode> absent = group.subList(majority, regionCount);
+    // An absence takes longer than the rest of a seed.
+    if (absent.isEmpty() || random.nextInt(cluster.getNodes().size()) >= 3) {
+      return;
+    }
+    changeCuts(absent, 1);
+    loop.runFor(SECOND_MICROS);
+    absent.forEach(SimulatedNode::crashNode);
+    loop.runFor(32 * SECOND_MICROS);
+    List<SimulatedNode> restarted = group.subList(0, random.nextInt(1, majority));
+    for (SimulatedNode node : restarted) {
       node.crashNode();
       loop.runFor(random.nextLong(2 * SECOND_MICROS >> random.nextInt(8)));
     }
-    Collections.shuffle(group.subList(1, regionCount), random);
-    group.subList(majority, regionCount).forEach(SimulatedNode::crashNode);
-    group.subList(0, majority).forEach(SimulatedNode::startNode);
+    restarted.forEach(SimulatedNode::startNode);
     requireVerdicts.run();
+    changeCuts(absent, -1);
+  }
+
+  private void changeCuts(List<SimulatedNode> isolated, int difference) {
+    for (SimulatedNode node : isolated) {
+      for (SimulatedMachine machine : cluster.getMachines()) {
+        cluster
+            .getNetwork()
+            .changeCut(node.getMachine().getIndex(), machine.getIndex(), difference);
+        cluster
+            .getNetwork()
+            .changeCut(machine.getIndex(), node.getMachine().getIndex(), difference);
+      }
+    }
   }
 
   /** Returns the disks at the end, so that every acknowledged plan must still be there. */
@@ -101,18 +121,13 @@ final class RecoveryScenarios {
 
   private void restartWithMinorityDown(List<SimulatedNode> running, List<SimulatedNode> stopped) {
     stopped.forEach(SimulatedNode::crashNode);
-    List<SimulatedNode> restarted = running.subList(0, random.nextInt(regionCount - majority + 1));
-    for (SimulatedNode node : restarted) {
-      Objects.requireNonNull(node.getProcess())
-          .postToSequencer(new SequencerMessage.StartHandover());
-    }
     loop.runFor(SECOND_MICROS);
     cluster.requireProgress(
         "the proxies of the stopped nodes",
         3 * SECOND_MICROS,
         () -> running.stream().noneMatch(node -> node.getRecoveryStatus().isAwaitingProxies()));
     loop.runFor(SECOND_MICROS);
-    for (SimulatedNode node : restarted) {
+    for (SimulatedNode node : running.subList(0, random.nextInt(regionCount - majority + 1))) {
       switch (random.nextInt(3)) {
         case 0 -> node.replaceDisk(node.createEmptyDisk());
         case 1 -> node.replaceDisk(oldDisks.get(node.getIndex()));

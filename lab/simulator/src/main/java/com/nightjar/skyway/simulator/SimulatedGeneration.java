@@ -96,6 +96,8 @@ final class SimulatedGeneration {
     SimulatedProcess process = nodes.get(receiver).getProcess();
     if (process != null) {
       process.deliverMessage(sender, category, message);
+    } else if (category == MessageCategory.LIVE) {
+      nodes.get(sender).reportRefusedConnection(receiver);
     }
   }
 

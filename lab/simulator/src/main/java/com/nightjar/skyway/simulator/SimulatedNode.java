@@ -1,6 +1,7 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.replica.ReplicaService;
+import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.replication.RecoveryStatus;
 import com.nightjar.skyway.replication.RestartRecord;
@@ -105,6 +106,12 @@ final class SimulatedNode {
   void submitStatement(OperatorStatement statement) {
     if (process != null) {
       process.getService().submitStatement(statement);
+    }
+  }
+
+  void reportRefusedConnection(int peerNode) {
+    if (process != null) {
+      process.postToSequencer(new SequencerMessage.ConnectionRefused(peerNode));
     }
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.replica.message.SequencerMessage;
 import org.junit.jupiter.api.Test;
 
 /** A serving node whose group suspends it. */
@@ -25,11 +24,10 @@ final class SuspensionScheduleTest {
         .setFilter(
             (sender, receiver, _) -> sender == node.getIndex() || receiver == node.getIndex());
     script.loop.runFor(SECOND_MICROS / 4);
-    script.getNode(0, 2).getProcess().postToSequencer(new SequencerMessage.StartHandover());
+    script.cluster.getNodes().forEach(peer -> peer.reportRefusedConnection(node.getIndex()));
     script.loop.runFor(SECOND_MICROS);
     assertThat(script.getNode(0, 1).getRecoveryStatus().suspendedMembers())
         .containsExactly("region-0-0");
-    script.getNode(0, 2).restartNode();
     script.cluster.getNetwork().setFilter((_, _, _) -> false);
     script.loop.runFor(3 * SECOND_MICROS);
 

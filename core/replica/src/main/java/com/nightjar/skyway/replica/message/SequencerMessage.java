@@ -21,6 +21,9 @@ public sealed interface SequencerMessage {
 
   record SubmitStatement(OperatorStatement statement) implements SequencerMessage {}
 
+  /** No process listens at the address of {@code node}. */
+  record ConnectionRefused(int node) implements SequencerMessage {}
+
   /** A worker's encoded batch, which is to share the sequencer's next packet to {@code node}. */
   @SuppressWarnings("ArrayRecordComponent") // Nobody modifies or compares the array.
   record RelayBatch(int node, byte[] batch) implements SequencerMessage {}

@@ -175,6 +175,11 @@ public final class Sequencer {
         }
         replicator.setFirstStartBlocked(false);
       }
+      case SequencerMessage.ConnectionRefused(int node) -> {
+        if (config.topology().getShard(node) == config.getShard()) {
+          replicator.handleRefusedConnection(config.topology().getRegion(node));
+        }
+      }
       case SequencerMessage.RelayBatch(int node, byte[] batch) ->
           batcher.addMessage(node, new ProposalMessage.Relay(batch));
       case SequencerMessage.MarkUnused _ -> replicator.markUnused();

@@ -46,6 +46,8 @@ final class SystemEnvironment implements SequencerEnvironment {
             .toList();
     this.transport = transport;
     this.restartFile = restartFile;
+    transport.setRefusalListener(
+        node -> postToSequencer(new SequencerMessage.ConnectionRefused(node)));
   }
 
   /** Sets the log, which opens only after it was replayed into the sequencer. */

@@ -5,7 +5,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.epoll.EpollSocketChannel;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -87,6 +89,9 @@ final class PeerConnector {
       channel.eventLoop().execute(() -> initializeOpenChannel(channel));
     } else {
       Throwable error = attempt.cause();
+      if (error instanceof ConnectException && !(error instanceof ConnectTimeoutException)) {
+        endpoint.getContext().reportRefusal(request.targetNode());
+      }
       reportFailure(String.valueOf(error.getMessage()));
     }
   }

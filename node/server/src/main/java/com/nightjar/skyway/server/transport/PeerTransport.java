@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -39,6 +40,11 @@ public final class PeerTransport {
   /** Starts to take this transport's connections from the listener. */
   public void startAccepting() {
     listener.addTransport(context.getConfig().transportId(), this);
+  }
+
+  /** Sets what receives, on any thread, each node at whose address no process listens. */
+  public void setRefusalListener(IntConsumer listener) {
+    context.setRefusalListener(listener);
   }
 
   /** Sets what tells the live thread whether replication finds a node's messages late. */

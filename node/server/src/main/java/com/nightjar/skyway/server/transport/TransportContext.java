@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /** The state that all traffic classes share. Thread-safe. */
@@ -17,6 +18,7 @@ final class TransportContext {
   private final ReachabilityLogger reachability;
   private final TransportMonitor monitor;
   private final Map<Integer, ChannelGroup> channelsByPeer = new ConcurrentHashMap<>();
+  private volatile IntConsumer refusalListener = _ -> {};
   private volatile IntPredicate latePeerPredicate = _ -> false;
 
   TransportContext(TransportConfig config, TransportMonitor monitor) {
@@ -59,12 +61,20 @@ final class TransportContext {
     reachability.reportFailure(config.peers().get(peerNode), reason, System.nanoTime());
   }
 
+  void setRefusalListener(IntConsumer listener) {
+    refusalListener = listener;
+  }
+
   void setLatePeerPredicate(IntPredicate predicate) {
     latePeerPredicate = predicate;
   }
 
   boolean isPeerLate(int peerNode) {
     return latePeerPredicate.test(peerNode);
+  }
+
+  void reportRefusal(int peerNode) {
+    refusalListener.accept(peerNode);
   }
 
   void reportConnectionError(Channel channel, Throwable error) {

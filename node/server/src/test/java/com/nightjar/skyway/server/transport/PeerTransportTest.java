@@ -239,6 +239,15 @@ final class PeerTransportTest {
   }
 
   @Test
+  void reportsPeerWhosePortIsClosed() throws Exception {
+    TestNode sender = startNode(0, null);
+    CompletableFuture<Integer> refusingNode = new CompletableFuture<>();
+    sender.transport.setRefusalListener(refusingNode::complete);
+    sender.sendText(MessageCategory.LIVE, 1, "probe");
+    assertThat(refusingNode.get()).isEqualTo(1);
+  }
+
+  @Test
   void namesOwnHostThatDoesNotResolve() {
     peers.set(0, new PeerAddress("node-0", "[no address]", peers.getFirst().port(), 0));
     assertThatThrownBy(() -> startNode(0, null))

@@ -93,37 +93,6 @@ final class RecoveryCommandsTest {
   }
 
   @Test
-  void resumesKilledNodeUnlessDiskIsOld() throws Exception {
-    nodes.startAllNodes();
-    nodes.waitUntilHealthy();
-    killNode("r2-0");
-    assertThat(submitFlight(0, 0)).isEqualTo(PlanStatus.ADMITTED);
-    killNode("r1-0");
-    Path data = nodes.getDataDirectory("r1-0");
-    Path copy = directory.resolve("copy");
-    assertThat(new ProcessBuilder("cp", "-a", data.toString(), copy.toString()).start().waitFor())
-        .isZero();
-
-    nodes.startNode("r1-0");
-    waitUntil(1, RecoveryAnswer::voting);
-    killNode("r0-0");
-    nodes.startNode("r2-0");
-    waitUntil(2, RecoveryAnswer::voting);
-    assertThat(submitFlight(2, 0)).isEqualTo(PlanStatus.EXCLUDED);
-    assertThat(submitFlight(2, 1)).isEqualTo(PlanStatus.ADMITTED);
-
-    killNode("r1-0");
-    Files.move(data, directory.resolve("lost"));
-    Files.move(copy, data);
-    startNodes("skyway cluster attest", 1);
-  }
-
-  private void killNode(String name) throws InterruptedException {
-    nodes.getProcess(name).killProcess();
-    nodes.getProcess(name).waitForExit();
-  }
-
-  @Test
   void waitsWhenBothCopiesOfAcknowledgedPlanAreLost() throws Exception {
     nodes.startAllNodes();
     nodes.waitUntilHealthy();

@@ -18,7 +18,7 @@ An old copy of a disk looks intact. So in each row the running members see the s
 | goal | the history that looks the same |
 |---|---|
 | Resume when the missing and the restarted members could be a majority, and nothing was recorded | They committed a plan without the others, and then the restarted ones got old disks. |
-| Resume because of a record, and still let a cut-off member join any majority at once | It joined the restarted members. So a silent member was suspended only after 30 s, and [now](bug-majority-waits-for-attestation.md) only for a leaving one. |
+| Resume because of a record, and still let a cut-off member join any majority at once | It joined the restarted members. So a silent member was suspended only after 30 s, and [now](bug-majority-waits-for-attestation.md) not for silence alone. |
 | Resume by itself when all holders of the record restart, and also let an operator resume any majority | An operator resumed the missing members with some holders, whose disks are now old. |
 | Start a new cluster by itself without every region | The empty majority was erased. |
 

@@ -121,6 +121,11 @@ final class FetchResponder {
     long storedPosition = peers.getLink(peer).getReport().releasedPosition();
     long commonIndex = findCommonIndex(stream.log, response.request());
     long previousIndex = findStoredIndex(stream, commonIndex, storedPosition);
+    if (commonIndex < previousIndex
+        && stream.log.createBase(previousIndex).maxPayloadPosition() > storedPosition) {
+      // That base would also replace earlier payloads, which the peer's store does not cover.
+      previousIndex = Math.max(commonIndex, stream.log.getBase().index());
+    }
     List<BaseOffer> offers =
         commonIndex < previousIndex
             ? List.of(new BaseOffer(stream.stream, stream.log.createBase(previousIndex)))

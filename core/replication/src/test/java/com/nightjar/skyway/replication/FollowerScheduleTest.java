@@ -174,9 +174,22 @@ class FollowerScheduleTest {
     assertThat(member.watermark).isEqualTo(getPosition(10));
   }
 
+  @Test
+  void offersNoBaseThatReplacesPayloadAbovePeersStore() {
+    LogEntry coveredHorizon = new LogEntry(ENTRY.ballot, EntryKind.HORIZON, 0, HORIZON.payload);
+    member.receiveLog(1, 3, 0, HORIZON, ENTRY, coveredHorizon);
+
+    assertThat(fetchSegment(2).entries()).hasSize(1);
+    assertThat(member.lastFrame.offers()).isEmpty();
+  }
+
   private Segment fetchSegment() {
+    return fetchSegment(0);
+  }
+
+  private Segment fetchSegment(long commitIndex) {
     Frame frame = member.createFrame(true, StreamReport.EMPTY, List.of());
-    List<FetchRequest> requests = List.of(new FetchRequest(1, 0, List.of()));
+    List<FetchRequest> requests = List.of(new FetchRequest(1, commitIndex, List.of()));
     member.receiveFrame(
         5,
         new Frame(

@@ -1,0 +1,28 @@
+# Lasting faults in the simulator
+
+The simulator had three gaps. A majority's clocks were wrong by seconds or hours, but never by minutes. After such an error it no longer judged a 400. And it required progress only once every fault was repaired.
+
+Each seed now has a second run, `LastingFaultRun`, in a new cluster with its own random stream. The network draws from the stream of the faults, so one added message would have changed the first run of every seed.
+
+1. In one run of four, most clocks of one group or of all are wrong by 0.5 to 32 minutes, in either direction. The usual faults follow, and then stay.
+2. Only a majority of each group is started and connected. The other machines keep their faults, and may also crash or lose their input or output. Message loss and clock errors continue.
+3. Each repaired node must decide a new plan across all shards within 40 s.
+4. If a majority's clocks were wrong, all are corrected. After at most 21 s, 400s are judged by the true time again. Flights near both limits must not get one, and an ended flight must.
+
+The check does what the README tells an operator, and only where a known issue applies. It then still requires the verdicts.
+
+| known issue | condition | step |
+|---|---|---|
+| majority-waits-for-attestation | At most 2f nodes are repaired. None votes, or at most f do and the majority needs a node that was rebooted, or suspended after a SIGTERM. | Stops the others, and attests. |
+| minority-clock-sets-time | The same, without a voter. | Corrects those clocks. |
+| positions-lead-after-clock-error | After a majority's error, position clocks differ by over 5 s. | Corrects the clocks, and skips twice the difference. |
+
+It found a [400 for a valid flight](bug-positions-lead-after-clock-error.md), a [failover that never happened](bug-one-way-link-blocks-shard-failover.md) and a [catch-up that never ended](bug-catch-up-waits-for-missing-snapshot.md).
+
+| planted or reverted defect | second runs that failed |
+|---|---|
+| a 400 by the position clock alone | 5 of 50 |
+| a service time that never steps back by minutes | 3 of 30 |
+| a suspension for 1 s of silence | 2 of 50 |
+
+`ProgressCheckerTest` plants a lost restart record.

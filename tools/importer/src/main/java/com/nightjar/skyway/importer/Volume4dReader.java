@@ -10,11 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Coordinate;
 
 /** Reads the operational intents and constraints of an ASTM F3548 document, at any depth. */
 final class Volume4dReader {
+  private static final Pattern INTENT_PATH = Pattern.compile("(?i)intents?(\\[\\d+])?$");
+
   private static final AllowList VOLUME_4D_FIELDS =
       AllowList.parseNames("volume time_start time_end");
   private static final AllowList VOLUME_3D_FIELDS =
@@ -98,7 +102,8 @@ final class Volume4dReader {
           element.node().propertyStream().map(field -> element.getField(field.getKey())).toList();
       List<JsonField> volumes = fields.stream().filter(field -> field.hasField("volume")).toList();
       if (volumes.size() == 1
-          && !element.hasField("operational_intent")
+          && Stream.concat(Stream.of(element), fields.stream())
+              .noneMatch(field -> INTENT_PATH.matcher(field.path()).find())
           && isInConstraint(volumes.getFirst()) == isInConstraint(element)) {
         elementPathByVolumePath.put(volumes.getFirst().path(), element.path());
       }

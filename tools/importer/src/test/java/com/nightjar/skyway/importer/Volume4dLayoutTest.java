@@ -74,6 +74,18 @@ class Volume4dLayoutTest {
   }
 
   @Test
+  void keepsNumberedIntentsSeparateInOtherSpellings() throws IOException {
+    for (String layout :
+        List.of(
+            "[{'ordinal':0,'operationalIntent':%s},{'ordinal':1,'operationalIntent':%s}]",
+            "{'operational_intents':[{'ordinal':0,'extent':%s},{'ordinal':1,'extent':%s}]}")) {
+      assertThat(importJson(layout.formatted(FIRST_VOLUME, SECOND_VOLUME))).hasSize(2);
+    }
+    String segments = "{'intent_volumes':[{'ordinal':0,'extent':%s},{'ordinal':1,'extent':%s}]}";
+    assertThat(importJson(segments.formatted(FIRST_VOLUME, SECOND_VOLUME))).hasSize(1);
+  }
+
+  @Test
   void refusesALineInAFileWithConstraints() {
     String line = "{'type':'LineString','coordinates':[[7,46],[7.001,46],[7,46.001],[7,46]]}";
     assertThatThrownBy(() ->

@@ -18,10 +18,14 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -155,13 +159,13 @@ class ReviewClusterTest {
     clients.submitPlan(SecureCluster.createFlight("reuser", "entry", 38, 1, false));
     assertThat(
             cluster
-                .runWithToken(clients.signToken("reuser"), "cancel", "--reference=entry")
+                .runWithToken(signOwnerToken("reuser"), "cancel", "--reference=entry")
                 .exitCode())
         .isZero();
     quarantinePlan("reuser");
 
     CommandResult dismissal =
-        cluster.runWithToken(clients.signToken("reuser"), "cancel", "--reference=entry");
+        cluster.runWithToken(signOwnerToken("reuser"), "cancel", "--reference=entry");
 
     assertThat(
             clients
@@ -170,7 +174,7 @@ class ReviewClusterTest {
                 .plans())
         .extracting(ListedPlan::operator)
         .doesNotContain("reuser");
-    assertThat(cluster.runWithToken(clients.signToken("reuser"), "cancel", "--reference=entry"))
+    assertThat(cluster.runWithToken(signOwnerToken("reuser"), "cancel", "--reference=entry"))
         .isEqualTo(dismissal);
   }
 
@@ -179,10 +183,10 @@ class ReviewClusterTest {
     clients.submitPlan(SecureCluster.createFlight("repeater", "entry", 39, 1, false));
     quarantinePlan("repeater");
     CommandResult first =
-        cluster.runWithToken(clients.signToken("repeater"), "cancel", "--reference=entry");
+        cluster.runWithToken(signOwnerToken("repeater"), "cancel", "--reference=entry");
 
     assertThat(first.exitCode()).isZero();
-    assertThat(cluster.runWithToken(clients.signToken("repeater"), "cancel", "--reference=entry"))
+    assertThat(cluster.runWithToken(signOwnerToken("repeater"), "cancel", "--reference=entry"))
         .isEqualTo(first);
   }
 
@@ -202,5 +206,11 @@ class ReviewClusterTest {
                 List.of()));
     assertThat(answer.status()).isEqualTo(PlanStatus.QUARANTINED);
     return answer.id();
+  }
+
+  private static String signOwnerToken(String operator) throws IOException {
+    return new TokenSigner(cluster.cluster.getSecurityFiles().getTokenSigningKey())
+        .signToken(
+            operator, Set.of(Scope.PLANS, Scope.CONSTRAINTS), Instant.now().plusSeconds(600));
   }
 }

@@ -11,3 +11,6 @@ An independent tester (a model) of recorded histories let a gateway deliver the 
 finds it inactive. Reusing the first run's window would have ended the closure too early. A repetition with another session file, or after a killed run, has no such record.
 
 **Test.** `ExitCodeClusterTest.delayedRequestOfEarlierRunLeavesNoSecondFreeze` failed before.
+
+**Retest.** A further tester showed that the fix missed a relative future `--start`, whose earlier freeze has a slot of its own. An overlapping freeze that is not yet in force is now cancelled too.
+`lab/known-bugs/run.py delayed-request-leaves-second-freeze` failed before.

@@ -20,4 +20,6 @@ An independent tester (a model), area imports, checked those fixes. They had cau
 they wind against the outline, lie inside it without touching it, and each have at most 80% of its area, which tells them from a second lap. Any other ring is closed whole.
 `CompleteClosureTest.omitsOnlyHoleOfOppositeWindingBehindCutLine` failed before.
 
+A third tester merged numbered intents again, with other spellings of their field (`Volume4dLayoutTest.keepsNumberedIntentsSeparateInOtherSpellings`, which failed before).
+
 **Cost.** The cells of the cut line are closed too.

@@ -54,7 +54,14 @@ final class RepeatedFreezes {
         Plan own = Objects.requireNonNull(listed.plan());
         Plan earlier = changeWindow(own, window);
         PlanId id = client.computePlanId(earlier);
-        if (!cancelledIds.contains(id) && repeatsFreeze(own, earlier) && resendFreeze(earlier)) {
+        // The cancellation of a freeze that has not been in force opens nothing.
+        boolean isInTransit =
+            times.matchesEarlierRun(window)
+                && window.overlapsWindow(own.constraints().getFirst().window())
+                && activePlans.stream().noneMatch(plan -> plan.id().equals(id));
+        if (!cancelledIds.contains(id)
+            && (isInTransit || repeatsFreeze(own, earlier))
+            && resendFreeze(earlier)) {
           cancelFreeze(id, earlier);
           cancelledIds.add(id);
         }

@@ -90,7 +90,7 @@ final class ExtensionResolver {
         _ -> CompletableFuture.completedFuture(hasSameLinks));
   }
 
-  private static Plan setExtendedParts(Plan plan, List<PlanId> ids) {
+  static Plan setExtendedParts(Plan plan, List<PlanId> ids) {
     return plan.withAnnotations(plan.options().annotations().withExtendedParts(ids));
   }
 }

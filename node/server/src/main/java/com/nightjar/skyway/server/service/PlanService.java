@@ -110,6 +110,9 @@ public final class PlanService {
         needsAnnotations(plan)
             ? resolveAnnotations(context, context.caller(), plan)
                 .thenCompose(resolved ->
+                    new ExtensionResolver(replica, context, resolved)
+                        .resolveExtension(airspace.get()))
+                .thenCompose(resolved ->
                     flushAfter(submitResolvedPlan(context, resolved, waitMillis, until, formatter)))
             : submitResolvedPlan(context, plan, waitMillis, until, formatter);
     return RemovedPlans.recoverFrom(
@@ -135,9 +138,7 @@ public final class PlanService {
             resolved.options().exit() instanceof FreezeExit exit
                 ? flushAfter(
                     new ExitResolver(resolved, exit, airspace.get()).resolveExit(replica, context))
-                : CompletableFuture.completedFuture(resolved))
-        .thenCompose(resolved ->
-            new ExtensionResolver(replica, context, resolved).resolveExtension(airspace.get()));
+                : CompletableFuture.completedFuture(resolved));
   }
 
   private <T> CompletableFuture<T> flushAfter(CompletableFuture<T> call) {
@@ -217,6 +218,8 @@ public final class PlanService {
   public CompletableFuture<CheckAnswer> checkPlan(RequestContext context, Plan plan) {
     return needsAnnotations(plan)
         ? resolveAnnotations(context, context.caller().withDryRunScopes(), plan)
+            // No rule reads them, so a dry run does not need their shards.
+            .thenApply(resolved -> ExtensionResolver.setExtendedParts(resolved, List.of()))
             .thenCompose(resolved -> flushAfter(checkResolvedPlan(context, resolved)))
         : checkResolvedPlan(context, plan);
   }

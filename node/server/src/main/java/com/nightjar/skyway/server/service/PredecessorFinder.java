@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.PlanFilter;
@@ -20,8 +21,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
- * Finds whether a flight without links continues a full plan with its reference, active or not. It
- * reads only the flight's own shards.
+ * Finds whether a flight without links continues a full, admitted plan with its reference, active
+ * or not. It reads only the flight's own shards.
  */
 final class PredecessorFinder {
   /** Of a reference with more plans, only those that were filed with the flight are read. */
@@ -83,7 +84,8 @@ final class PredecessorFinder {
         airspace.getEndSlot(
                 Window.ofSeconds(0, PlanCodec.decodeLatestEndSeconds(other.plan().content())))
             - airspace.getStartSlot(Objects.requireNonNull(flight.findFlightWindow()));
-    return FlightParts.isSplitPoint(
+    return other.verdict().status() == Status.ADMITTED
+        && FlightParts.isSplitPoint(
             overlapSlotCount,
             /* isFiledNext= */ true,
             () ->

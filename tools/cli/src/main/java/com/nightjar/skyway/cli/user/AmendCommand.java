@@ -149,12 +149,15 @@ public final class AmendCommand implements Callable<Integer> {
         && (routePlan != null
             || (!saved.reservations().isEmpty()
                 && !Objects.equals(flight.current(), flight.replacedBy())))) {
-      return List.of(new PartAmendments.Step(flight, saved, 0, true));
+      return List.of(
+          new PartAmendments.Step(
+              flight, resolveRecordedShift(client, flight, saved, now), 0, true));
     }
     if (change.shiftSeconds != null) {
       Duration shift = Duration.ofSeconds(change.shiftSeconds);
       return saved == null
-          ? prepareChange(client, flight.id(), plan, now, now).listShiftSteps(shift)
+          ? prepareChange(client, flight.id(), plan, now, now)
+              .listShiftSteps(shift, /* isNamedShifted= */ false)
           : prepareChange(client, Objects.requireNonNull(flight.replacedBy()), saved, now, now)
               .listRepeatedShiftSteps(shift);
     }
@@ -165,9 +168,10 @@ public final class AmendCommand implements Callable<Integer> {
     }
     Plan amendment = createAmendment(flight, client, runTime);
     if (!PartAmendments.holdsAirspace(plan, now)) {
-      amendment =
-          Amendments.annotateTotalShift(
-              amendment, prepareChange(client, flight.id(), plan, now, now).readFlightShiftNanos());
+      long totalNanos = prepareChange(client, flight.id(), plan, now, now).readFlightShiftNanos();
+      if (totalNanos != 0 || plan.options().annotations().totalShiftNanos() != null) {
+        amendment = Amendments.annotateTotalShift(amendment, totalNanos);
+      }
     }
     return List.of(new PartAmendments.Step(flight, amendment, 0, false));
   }
@@ -192,6 +196,29 @@ public final class AmendCommand implements Callable<Integer> {
           "this plan has no flight_parts, so only it is changed; if its flight is split, amend the other parts by id");
     }
     return new FlightChange(client, parts, now, newReference);
+  }
+
+  /**
+   * Returns the amendment that only adds its total to another client's shift, or else {@code
+   * saved}.
+   */
+  private Plan resolveRecordedShift(
+      SkywayClient client, PlanAnswer flight, Plan saved, Instant now) {
+    Window remainder = Window.createOpenEnded(Instant.EPOCH.until(now).toNanos());
+    return change.shiftSeconds != null
+            && saved.options().annotations().totalShiftNanos() == null
+            && flight.current() instanceof PlanId currentId
+            && SavedFlights.findOwnFlight(currentId, saved.operator(), client::readPlan)
+                instanceof PlanAnswer answer
+            && answer.plan() instanceof Plan current
+            && hashRemainder(
+                    current.withEffects(
+                        current.reservations(), current.constraints(), saved.replaces()),
+                    remainder,
+                    client.getAirspace())
+                .equals(hashRemainder(saved, remainder, client.getAirspace()))
+        ? current
+        : saved;
   }
 
   private int submitRun(

@@ -8,6 +8,7 @@ import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,10 @@ final class FlightChange {
     named = parts.getFirst();
   }
 
-  List<Step> listShiftSteps(Duration shift) {
+  /**
+   * {@code isNamedShifted} if the named plan is the result of {@code shift}, without its record.
+   */
+  List<Step> listShiftSteps(Duration shift, boolean isNamedShifted) {
     long currentNanos = readFlightShiftNanos();
     requireNewShift(currentNanos, shift);
     long targetNanos = currentNanos + shift.toNanos();
@@ -52,17 +57,64 @@ final class FlightChange {
       throw Amendments.createEndedError(named.id(), shift);
     }
     List<Step> steps = new ArrayList<>();
+    List<Step> lastSteps = new ArrayList<>();
+    PlanId originalId = isNamedShifted ? named.getPlan().replaces().getFirst() : named.id();
     for (Part part : sortParts(targetNanos, shift)) {
-      if (part.equals(named) && hasEnded(part, targetNanos, now)) {
+      if (part.equals(named) ? isNamedShifted : hasUnrecordedShift(part, shift, originalId)) {
+        // Each other part has its record before the named one, which a repetition finds active.
+        (part.equals(named) ? lastSteps : steps)
+            .addFirst(
+                createStep(
+                    part,
+                    prepareAmendments(part)
+                        .shiftPart(getReference(part), 0, targetNanos - part.offsetNanos())));
+      } else if (part.equals(named) && hasEnded(part, targetNanos, now)) {
         // Otherwise a repetition would count the interrupted shift as one that this part missed.
         steps.addFirst(createShiftStep(part, targetNanos));
       } else if (part.equals(named) || needsShift(part, targetNanos)) {
         steps.add(createShiftStep(part, targetNanos));
-      } else if (isLastShift(part, targetNanos, shift, named.id())) {
+      } else if (isLastShift(part, targetNanos, shift, originalId)) {
         steps.add(readLastStep(part));
       }
     }
+    steps.addAll(lastSteps);
     return steps;
+  }
+
+  /**
+   * Returns whether another client has begun {@code shift} with this part, but not with {@code
+   * originalId}.
+   */
+  private boolean hasUnrecordedShift(Part part, Duration shift, PlanId originalId) {
+    return !shift.isZero()
+        && part.getFlightShiftNanos(part.id()) == named.getFlightShiftNanos(originalId)
+        && readPosition(part.id()).compareTo(readPosition(originalId)) > 0
+        && countUnrecordedShifts(part, part.id(), shift)
+            > countUnrecordedShifts(named, originalId, shift);
+  }
+
+  /**
+   * Counts the successive versions, back from {@code id}, that are exactly {@code shift} and state
+   * no total.
+   */
+  private int countUnrecordedShifts(Part part, PlanId id, Duration shift) {
+    Plan plan = Objects.requireNonNull(part.versions().get(id));
+    if (plan.options().annotations().totalShiftNanos() != null
+        || plan.replaces().size() != 1
+        || !part.versions().containsKey(plan.replaces().getFirst())) {
+      return 0;
+    }
+    PlanId targetId = plan.replaces().getFirst();
+    Instant filedAt = Objects.requireNonNull(readAnswer(id).filedAt());
+    Window remainder = Window.createOpenEnded(getUnixNanos(filedAt.plusSeconds(1)));
+    Plan expected =
+        client
+            .prepareAmendments(readAnswer(targetId), filedAt)
+            .shiftPart(plan.reference(), shift.toNanos(), 0);
+    return Set.copyOf(Amendments.clipReservations(plan.reservations(), remainder))
+            .equals(Set.copyOf(Amendments.clipReservations(expected.reservations(), remainder)))
+        ? 1 + countUnrecordedShifts(part, targetId, shift)
+        : 0;
   }
 
   /**
@@ -81,6 +133,11 @@ final class FlightChange {
 
   /** Returns the steps of the {@code shift} whose result the named plan is. */
   List<Step> listRepeatedShiftSteps(Duration shift) {
+    if (parts.size() > 1
+        && !shift.isZero()
+        && named.getPlan().options().annotations().totalShiftNanos() == null) {
+      return listShiftSteps(shift, /* isNamedShifted= */ true);
+    }
     long targetNanos = named.getFlightShiftNanos(named.id());
     if (readFlightShiftNanos() != targetNanos) {
       return List.of(readLastStep(named));
@@ -210,8 +267,14 @@ final class FlightChange {
                 targetNanos - part.offsetNanos()));
   }
 
+  /** An unsplit flight needs no total, which the clients of 0.2.0 cannot read. */
   private Step createStep(Part part, Plan amendment) {
-    return new Step(readAnswer(part.id()), amendment, part.getTotalShiftNanos(part.id()), false);
+    boolean needsTotal = parts.size() > 1 || new SavedFlights(client).mayBeSplit(part.versions());
+    return new Step(
+        readAnswer(part.id()),
+        needsTotal ? amendment : Amendments.annotateTotalShift(amendment, null),
+        part.getTotalShiftNanos(part.id()),
+        false);
   }
 
   private static long getMissingNanos(Part part, long targetNanos) {

@@ -82,7 +82,9 @@ final class PartAmendments {
     output.printWarning(
         "%d parts of the flight are changed, by the plans %s".formatted(steps.size(), admittedIds));
     return steps.stream()
-        .filter(step -> step.part().id().equals(namedId))
+        .filter(step ->
+            step.part().id().equals(namedId)
+                || Objects.requireNonNull(step.part().plan()).replaces().contains(namedId))
         .findFirst()
         .orElseThrow();
   }

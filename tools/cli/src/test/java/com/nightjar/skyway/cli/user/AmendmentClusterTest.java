@@ -200,17 +200,29 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
 
   /** No file records the run that has shifted the last part. */
   @ParameterizedTest
-  @CsvSource({"40, 0, true", "41, 1, true", "42, 0, false", "51, 1, false"})
-  void repetitionCompletesInterruptedShift(int latitude, int namedIndex, boolean isLinked)
-      throws IOException {
+  @CsvSource({
+    "40, 0, true, false",
+    "41, 1, true, false",
+    "42, 0, false, false",
+    "51, 1, false, false",
+    "60, 0, true, true",
+    "61, 1, true, true",
+    "62, 0, false, true",
+    "63, 1, false, true"
+  })
+  void repetitionCompletesInterruptedShift(
+      int latitude, int namedIndex, boolean isLinked, boolean statesTotal) throws IOException {
     List<Plan> parts = createParts(latitude, 1800, 2, false);
     (isLinked ? FlightParts.linkParts(parts, authority.getAirspace()) : parts)
         .forEach(clients::submitPlan);
-    long shiftNanos = 300 * Window.NANOS_PER_SECOND;
-    clients.submitPlan(
-        authority
-            .prepareAmendments(authority.computePlanId(parts.getLast()))
-            .shiftPart("survey", shiftNanos, shiftNanos));
+    PlanId lastId = authority.computePlanId(parts.getLast());
+    if (statesTotal) {
+      long shiftNanos = 300 * Window.NANOS_PER_SECOND;
+      clients.submitPlan(
+          authority.prepareAmendments(lastId).shiftPart("survey", shiftNanos, shiftNanos));
+    } else {
+      delayFlight(lastId);
+    }
     Plan named = parts.get(namedIndex);
     PlanId id = authority.computePlanId(named);
 
@@ -235,7 +247,54 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
     assertThat(runSubmit(parts).exitCode()).isZero();
     delayFlight(authority.computePlanId(parts.getLast()));
 
+    assertShiftMovesEveryPart(parts.getFirst(), 120);
+  }
+
+  @Test
+  void shiftAfterCompleteShiftByAnotherClientMovesEveryPart() throws IOException {
+    List<Plan> parts = createParts(64, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    parts.forEach(part -> delayFlight(authority.computePlanId(part)));
+
     assertShiftMovesEveryPart(parts.getFirst(), 300);
+  }
+
+  @Test
+  void completionOfAnotherClientsShiftCanBeRepeated() throws IOException {
+    List<Plan> parts = createParts(65, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    delayFlight(authority.computePlanId(parts.getLast()));
+
+    for (Plan part : List.of(parts.getLast(), parts.getFirst(), parts.getLast())) {
+      CommandResult result =
+          cluster.runAs(
+              part.operator(), "amend", authority.computePlanId(part).toString(), "--shift-s=300");
+      assertThat(result.exitCode()).as("%s", result).isZero();
+    }
+
+    assertThat(listActiveWindows(parts.getFirst()))
+        .containsExactlyInAnyOrderElementsOf(
+            parts.stream()
+                .map(part -> part.findFlightWindow().shiftWindow(300 * Window.NANOS_PER_SECOND))
+                .toList());
+  }
+
+  @Test
+  void unsplitFlightRecordsNoTotal() throws IOException {
+    Plan flight = createRoute(66, 1800, 5);
+    clients.submitPlan(flight);
+
+    for (String option : List.of("--shift-s=60", formatReleaseOption(flight, 60))) {
+      amendCurrentVersion(flight, option);
+      assertThat(
+              authority
+                  .readPlan(readCurrentId(flight))
+                  .plan()
+                  .options()
+                  .annotations()
+                  .totalShiftNanos())
+          .isNull();
+    }
   }
 
   @Test

@@ -146,6 +146,18 @@ class SplitClearanceClusterTest extends AbstractSplitFlightTest {
   }
 
   @Test
+  void excludedFullPlanIsNoPartOfNextFlight() {
+    List<Plan> plans = createParts(73, 1800, 2, false);
+    clients.submitPlan(createObstacle(plans.getFirst(), false));
+    assertThat(clients.submitPlan(plans.getFirst()).conflict()).isNotNull();
+    Plan flight = shortenPart(plans.getLast());
+
+    clients.submitPlan(flight);
+
+    assertThat(findDenial(flight)).isNull();
+  }
+
+  @Test
   void clearanceCoversUnlinkedPartsAndNoOtherFlightWithTheirReference() {
     List<Plan> parts = createUnlinkedParts(49, 1800);
     List<Plan> laterFlight = createUnlinkedParts(49, 86_400);

@@ -46,3 +46,7 @@ Two of the testers' scripts first needed a crossing plan before the fault to get
 **Cost.** The first crossing plan after 10 idle seconds waits for one ping within its region. While attempts are deferred, each page of a listing decodes up to 2 MiB of them.
 A default listing of all plans is 503 behind a plan that stays undecided for 9 s. A linked part reads its previous part before it is filed, if another part has its home elsewhere.
 A part with `extended_parts` needs their shards too, also for its cancellation. None was measured.
+
+An independent tester (a model) of split flights found that a part also gets `extended_parts` if an earlier part is unsaved or unreadable. Its dry run then got 503; dry runs now omit the annotation.
+Its cancellation still needs that shard if the parts arrived in reverse order. That stays: the earlier part may yet be saved with another list, and without the annotation its clearance would miss this route.
+`clients/reordered_part_needs_other_shard.py` has both cases.

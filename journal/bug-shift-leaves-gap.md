@@ -41,6 +41,10 @@ Tests: `AmendmentModelTest` compares random shifts, releases, reroutes, extensio
 cases of `AmendmentClusterTest`. With 60 seeds it found two mistakes of the fix, which are fixed: a release cancelled the placeholder that it named, and a repeated shift by 0 failed.
 Two scripts cover the outages.
 
+An independent tester (a model) of this fix found two regressions, which are fixed. A shift that another client had begun, without a total, was not completed; we had changed the setup of
+`repetitionCompletesInterruptedShift`, which now has both. A part whose newest amendment is exactly the requested shift, and newer than the named part, now gets only its total recorded.
+And the total of an unsplit flight made it unreadable for the commands of 0.2.0, so it has none.
+
 Costs: a new optional field in format 3 and the API. Every shift lists its reference, and reads each part that has not ended from a majority. With all nodes of another shard paused,
 the shift of an unsplit flight took 2 to 6 s instead of 1. A placeholder can exclude the shift of its own flight if that needs the triple twice.
 

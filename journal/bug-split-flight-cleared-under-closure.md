@@ -32,7 +32,8 @@ days of its reference, which for parts without links needs a majority in every s
 The last part of a flight without links looks like any flight, and the node found the others only through an active part before it. If that was withdrawn, the last
 part was cleared. `PredecessorFinder` now lists the reference in the flight's own partitions, without waiting for undecided plans, and looks for a full plan that ends where the flight begins.
 The tester's script failed before and passed afterwards; `SplitClearanceClusterTest.lastUnlinkedPartIsNotClearedAfterWithdrawalOfOthers` has the case.
-The cost, unmeasured, is one listing for each clearance.
+The cost, unmeasured, is one listing for each clearance. A separate flight that continues a withdrawn full plan with its reference is denied too.
+An independent tester (a model) found that an excluded plan also denied the next flight, so only an admitted one counts (`excludedFullPlanIsNoPartOfNextFlight`).
 
 **Open.** Of a reference with 256 or more plans there, only those filed within 60 s of the flight are searched. Otherwise every clearance of an operator with a constant reference would read
 30 days of its plans. The history of the area is no cheaper: its index has a zone's whole day. By the code, a flight that consists exactly of the leading parts of an incomplete one is denied, because

@@ -5,7 +5,8 @@ import java.util.Arrays;
 /**
  * Limits this member's appends to what its links carry, while every majority includes a link whose
  * {@link SendWindow} is limited. A peer decides only with every stream, so the budget then follows
- * the slowest link, except for those that are far slower than the fastest majority.
+ * the slowest link, except for those that are far slower than the fastest majority. While a
+ * majority has spare capacity, and so can relay, it ignores all saturated links.
  */
 final class AppendBudget {
   private static final int MAX_WINDOW_RATIO = 4;
@@ -42,9 +43,11 @@ final class AppendBudget {
     if (!isLimited) {
       return;
     }
+    boolean isQuorumSaturated = countUnsaturatedVoters(now) < member.majority;
     int count = 0;
     for (PeerLink link : peers.getLinks()) {
       if (link.isReachableVoter(now)
+          && (isQuorumSaturated || !link.window.isSaturated(now))
           && MAX_WINDOW_RATIO * link.window.getWindowBytes() >= quorumWindowBytes) {
         remainingBytes = Math.min(remainingBytes, link.window.getAppendBytes());
         sortBuffer[count++] = link.window.getBacklogMicros(now);
@@ -52,7 +55,9 @@ final class AppendBudget {
     }
     // With packet loss, some link nearly always waits for a retransmission.
     Arrays.sort(sortBuffer, 0, count);
-    backlogMicros = sortBuffer[count / 2] + (long) (exhaustedShare * EXHAUSTED_BACKLOG_MICROS);
+    backlogMicros =
+        (count == 0 ? 0 : sortBuffer[count / 2])
+            + (long) (exhaustedShare * EXHAUSTED_BACKLOG_MICROS);
   }
 
   void chargePayload(int byteCount) {
@@ -70,6 +75,14 @@ final class AppendBudget {
   /** See {@link Replicator#getLinkBacklogMicros}. */
   long getBacklogMicros() {
     return backlogMicros;
+  }
+
+  private int countUnsaturatedVoters(long now) {
+    int count = 1;
+    for (PeerLink link : peers.getLinks()) {
+      count += link.isReachableVoter(now) && !link.window.isSaturated(now) ? 1 : 0;
+    }
+    return count;
   }
 
   private long findQuorumWindowBytes(long now) {

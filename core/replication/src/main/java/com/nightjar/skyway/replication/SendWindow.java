@@ -25,6 +25,8 @@ final class SendWindow {
   /** The link counts as congested for this long after its last queue. */
   private static final long CONGESTION_TIMEOUT_MICROS = 2_000_000;
 
+  private static final long SATURATION_TIMEOUT_MICROS = 6_000_000;
+
   /** The window stays limited for this long after the last queue. */
   private static final long LIMIT_TIMEOUT_MICROS = 60_000_000;
 
@@ -110,6 +112,11 @@ final class SendWindow {
   /** Returns how many more bytes of this member's stream may wait for the window. */
   long getAppendBytes() {
     return windowBytes / 2 - withheldBytes;
+  }
+
+  /** Returns whether the window shows the link's capacity, and not only its traffic. */
+  boolean isSaturated(long nowMicros) {
+    return nowMicros - queuedAtMicros < SATURATION_TIMEOUT_MICROS;
   }
 
   private boolean hasRecentQueue(long nowMicros) {

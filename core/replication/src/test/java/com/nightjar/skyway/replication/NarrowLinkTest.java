@@ -82,6 +82,17 @@ class NarrowLinkTest {
   }
 
   @Test
+  void relaysPastOneNarrowLinkAfterEarlierCongestion() {
+    SimulatedGroup group = startLoadedGroup(3);
+    limitLinks(group, Bottleneck.EACH_LINK, 150_000);
+    limitLinks(group, Bottleneck.EACH_LINK, 100_000_000);
+    limitLinks(group, Bottleneck.FIRST_LINK, 300_000);
+
+    assertThat(measureCommitRate(group, group.members))
+        .isGreaterThan(3 * APPENDS_PER_SECOND * 95 / 100);
+  }
+
+  @Test
   void replacesFailedMemberAndLetsItRejoinOverCongestedLinks() {
     SimulatedGroup group = startLoadedGroup(3);
     limitLinks(group, Bottleneck.EACH_LINK, 150_000);

@@ -16,8 +16,8 @@ final class BacklogController {
   private static final double DERIVATIVE_GAIN = 2;
   private static final double MAX_LOG_STEP = 0.2;
 
-  /** The rate's step while the links are not congested. */
-  private static final double RECOVERY_LOG_STEP = 0.05;
+  /** Each consecutive interval with a backlog far below the target adds this to the step. */
+  private static final double RECOVERY_ACCELERATION = 0.008;
 
   /** Requests only wait, and are not refused, for this many intervals of congestion. */
   private static final int OVERLOAD_INTERVAL_COUNT = 100;
@@ -27,6 +27,7 @@ final class BacklogController {
 
   private double rate = Rates.UNLIMITED;
   private double meanRate;
+  private double recoveryLogStep;
   private double backlogSeconds;
   private int limitedIntervalCount;
   private int unlimitedIntervalCount;
@@ -52,15 +53,17 @@ final class BacklogController {
     if (rate == Rates.UNLIMITED) {
       if (!isBacklogBelowTarget()) {
         rate = Math.max(MIN_RATE, meanRate / 2);
+        recoveryLogStep = 0;
         unlimitedIntervalCount = 0;
       }
       return;
     }
+    recoveryLogStep =
+        backlogSeconds < TARGET_SECONDS / 3 ? recoveryLogStep + RECOVERY_ACCELERATION : 0;
     double logStep =
-        backlogMicros == 0
-            ? RECOVERY_LOG_STEP
-            : PROPORTIONAL_GAIN * (TARGET_SECONDS - backlogSeconds) * INTERVAL_SECONDS
-                + DERIVATIVE_GAIN * (previousSeconds - backlogSeconds);
+        recoveryLogStep
+            + PROPORTIONAL_GAIN * (TARGET_SECONDS - backlogSeconds) * INTERVAL_SECONDS
+            + DERIVATIVE_GAIN * (previousSeconds - backlogSeconds);
     rate =
         Math.clamp(
             rate * Math.exp(Math.clamp(logStep, -MAX_LOG_STEP, MAX_LOG_STEP)),

@@ -43,6 +43,17 @@ final class SubmissionThrottleTest {
   }
 
   @Test
+  void raisesRateQuicklyWhileBacklogIsFarBelowTarget() {
+    BacklogController controller = new BacklogController();
+    controller.updateRate(2_000_000, 0, true);
+    for (int interval = 0; interval < 60; interval++) {
+      controller.updateRate(30_000, controller.getRate(), true);
+    }
+
+    assertThat(controller.getRate()).isGreaterThan(1_000);
+  }
+
+  @Test
   void answersWaitingSubmissionsAtShutdown() {
     runLoad(2_000, 0.5);
     assertThat(policy.getQueuedBytes()).isPositive();

@@ -33,5 +33,9 @@ Twelve real nodes, with the tester's harness at 3,000 operations/s on a saturate
 At 3% loss, a node had copied 2,280 of 4,500 large plans after 240 s and 48 MiB. `ChunkTimeout` now follows the chunks' arrival, and a transfer starts with two chunks.
 The same copy took 160 s and 16 MiB. `SlowSnapshotTest` shows it.
 
+**Regressions.** An independent tester (a model) of this fix found two. For 60 s after any congestion, one narrow link limited both its ends, although a third region could relay.
+The budget now ignores saturated links while a majority has had no queue for 6 s. And plans waited up to 7 s after a repair; the rate now accelerates while the backlog is low, which leaves under 2 s.
+A rerun then showed that a node whose stream had been taken over forwarded plans without a limit, and lost its majority. They now count in the window. Each has a test case.
+
 **Cost.** What was sent before the first reaction must still drain. A sudden drop to between a third and a sixth of the load stopped verdicts for up to 10 s, and a larger drop takes longer.
 On congested links a verdict takes 0.3 to 1 s. A sudden increase of all delays by 300 ms can count as congestion for some seconds.

@@ -81,7 +81,7 @@ final class AppendPolicy {
     return health.hasMajority() ? selected : -1;
   }
 
-  /** Forwarded proposals bypass the window, so they avoid a link that may be filling. */
+  /** A forwarded proposal also returns as an entry, so it avoids a link that may be filling. */
   private boolean canForward(PeerLink link, boolean canAppendLocally) {
     SendWindow window = link.window;
     long overdueMicros = window.getOverdueMicros(clock.getNowMicros());

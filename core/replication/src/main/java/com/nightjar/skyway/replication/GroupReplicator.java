@@ -394,6 +394,11 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
+  public void recordForward(int peer, int byteCount) {
+    peers.getLink(peer).window.recordMessage(byteCount);
+  }
+
+  @Override
   public boolean isPeerLive(int peer) {
     return health.isLive(peer);
   }

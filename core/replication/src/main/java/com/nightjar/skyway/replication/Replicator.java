@@ -180,6 +180,9 @@ public interface Replicator {
   /** Returns whether {@link #canAppend} may be false only until the links have sent a backlog. */
   boolean hasLimitedLinks();
 
+  /** Charges the link to {@code peer} for a proposal that is forwarded on its live connection. */
+  void recordForward(int peer, int byteCount);
+
   /** Returns whether {@code peer} votes and was heard from recently, directly. */
   boolean isPeerLive(int peer);
 

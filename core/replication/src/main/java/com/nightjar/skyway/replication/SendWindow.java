@@ -69,6 +69,11 @@ final class SendWindow {
     unacknowledgedFrames.add(new SentFrame(nowMicros, sentBytes));
   }
 
+  /** Counts another message on the link. The next frame's echo acknowledges it. */
+  void recordMessage(int byteCount) {
+    sentBytes += byteCount;
+  }
+
   /** Sets how much of this member's own stream waits for the window. */
   void setWithheldBytes(long byteCount) {
     withheldBytes = byteCount;

@@ -93,6 +93,22 @@ class NarrowLinkTest {
   }
 
   @Test
+  void forwardsAtMostOneWindowToEachPeer() {
+    SimulatedGroup group = startLoadedGroup(3);
+    limitLinks(group, Bottleneck.EACH_LINK, 150_000);
+    group.appendIntervalMicros = 0;
+    group.runFor(5 * SECOND_MICROS);
+    Replicator replicator = group.getMember(0).replicator;
+
+    int forwardCount = 0;
+    while (forwardCount < 1_000 && replicator.selectAppendingMember(false) >= 0) {
+      replicator.recordForward(replicator.selectAppendingMember(false), PAYLOAD_BYTES);
+      forwardCount++;
+    }
+    assertThat(forwardCount).isBetween(10, 150);
+  }
+
+  @Test
   void replacesFailedMemberAndLetsItRejoinOverCongestedLinks() {
     SimulatedGroup group = startLoadedGroup(3);
     limitLinks(group, Bottleneck.EACH_LINK, 150_000);

@@ -38,6 +38,7 @@ final class Forwarder {
     batcher.addMessage(
         config.getPeerNode(region),
         new ProposalMessage.Forward(proposal.forwardTo(region, config.topology())));
+    replicator.recordForward(region, proposal.payload().plan().content().length);
     counters.incrementCounter(Counter.FORWARDED_PLANS);
     return true;
   }

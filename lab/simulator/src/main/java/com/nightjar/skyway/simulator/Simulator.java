@@ -153,7 +153,9 @@ public final class Simulator {
   private void requireVerdicts() {
     RandomPlans plans = new RandomPlans(cluster);
     long nowSeconds = cluster.getUnixMicros() / 1_000_000;
-    Window window = Window.ofSeconds(nowSeconds + 600, nowSeconds + 601);
+    // A probe in a random cell must not occupy the slot that scripted tests book.
+    long startSeconds = nowSeconds + (cluster.getConfig().faultMicros() == 0 ? 86_400 : 600);
+    Window window = Window.ofSeconds(startSeconds, startSeconds + 1);
     requireOnEachNode(
         "a verdict", node -> submitProbe(node, plans, window), answer -> answer.verdict() != null);
   }

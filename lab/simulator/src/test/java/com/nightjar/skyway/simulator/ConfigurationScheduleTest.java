@@ -78,8 +78,7 @@ final class ConfigurationScheduleTest {
     restartAllNodes();
 
     assertVersionEverywhere(1);
-    // The probes of checkPromises reserve layer 0 of random cells.
-    assertThat(decidePlan(createFlight(5, 2))).isEqualTo(Status.ADMITTED);
+    assertThat(decidePlan(createFlight(5, 1))).isEqualTo(Status.ADMITTED);
     assertThat(decidePlan(createChange(1, 4))).isEqualTo(Status.EXCLUDED);
     assertVersionEverywhere(1);
   }

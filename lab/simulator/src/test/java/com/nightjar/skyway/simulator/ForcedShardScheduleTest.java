@@ -168,7 +168,7 @@ final class ForcedShardScheduleTest {
     script.checkPromises();
   }
 
-  /** With two partitions, it expects the known issue forced-recovery-splits-crossing-plans. */
+  /** With two partitions, it expects the known issue forced-recovery-diverges-replicas. */
   @ParameterizedTest
   @CsvSource({"1, 3", "2, 2"})
   void lateReplicaLearnsVerdictOfAmendmentOfLostFlight(int partitionsPerShard, int expectedCount) {

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -48,7 +47,7 @@ final class RandomFaults {
     TIME_SKIP,
     WALL_TIME_SKIP,
     TIME_CONFIRMATION,
-    SUSPENSION
+    FALSE_REFUSALS
   }
 
   private final SimulatedCluster cluster;
@@ -124,7 +123,7 @@ final class RandomFaults {
         node.setThreadCount(1 + random.nextInt(cluster.getConfig().partitionsPerShard()));
         crashNode(node);
       }
-      case HANDOVER -> handOverStream(node, this::drawDuration);
+      case HANDOVER -> handOverStream(node);
       case PAUSE, STALL_THREAD -> stallThreads(node, fault == Fault.PAUSE);
       case PARTITION, ONE_WAY_PARTITION -> partitionNodes(fault == Fault.ONE_WAY_PARTITION);
       case CUT_LINKS -> cutLinks((_, _) -> random.nextInt(6) == 0);
@@ -151,7 +150,7 @@ final class RandomFaults {
           cluster.skipWallTime(random.nextLong(4 * HOUR_MICROS >> random.nextInt(16)));
       case TIME_CONFIRMATION ->
           node.submitStatement(new OperatorStatement.CurrentTime(cluster.getUnixMicros()));
-      case SUSPENSION -> handOverTo(node);
+      case FALSE_REFUSALS -> reportFalseRefusals();
       case TIME_SKIP -> cluster.skipTime(random.nextLong(4 * HOUR_MICROS >> random.nextInt(4)));
     }
   }
@@ -164,12 +163,10 @@ final class RandomFaults {
     scheduleRepair(() -> nodes.forEach(other -> other.setLargeClockError(0)));
   }
 
-  /** Lets a group suspend the nodes that are stopped, cut off or paused for a second. */
-  private void handOverTo(SimulatedNode staying) {
-    for (SimulatedNode node : cluster.listGroup(staying)) {
-      if (!node.equals(staying)) {
-        handOverStream(node, () -> random.nextLong(MAX_FAULT_MICROS / 8, MAX_FAULT_MICROS / 3));
-      }
+  /** Lets the groups suspend running nodes that are cut off or paused for a second. */
+  private void reportFalseRefusals() {
+    for (SimulatedNode node : cluster.listAllNodes()) {
+      cluster.listGroup(node).forEach(peer -> node.reportRefusedConnection(peer.getIndex()));
     }
   }
 
@@ -230,11 +227,11 @@ final class RandomFaults {
     return faultyCount <= (group.size() - 1) / 2;
   }
 
-  private void handOverStream(SimulatedNode node, LongSupplier drawDelayMicros) {
+  private void handOverStream(SimulatedNode node) {
     SimulatedProcess process = node.getProcess();
     if (process != null) {
       process.postToSequencer(new SequencerMessage.StartHandover());
-      scheduleRepair(node::restartNode, drawDelayMicros.getAsLong());
+      scheduleRepair(node::restartNode);
     }
   }
 

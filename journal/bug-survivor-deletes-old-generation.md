@@ -1,6 +1,6 @@
 # A survivor that missed a layout change deletes the last copy
 
-Reports: recovery retest 3, last 1, later ops 1
+Reports: recovery retest 3, last 1, later ops 1, layout retest 2, layout retest 3
 Status: partly fixed
 
 An independent tester (a model) of the recovery fixes found it. One node missed a layout change, and the other disks were then lost. The erased nodes knew the new layout from their
@@ -23,10 +23,20 @@ That rule also kept the copy on a node that an aborted change had added, as a te
 A rollback count in the layouts outranks the generation, so the other nodes follow. The data of a lost generation is renamed and never deleted, also on a disk that turns up later.
 If the survivor's history contains the handover, the successor starts again and copies it. A node that leaves deletes its data only if a peer reports the successor's history.
 
-`lab/known-bugs/run.py with-rollback` runs the tester's script and three more cases; they failed before.
+`lab/known-bugs/run.py with-rollback` runs the tester's script and two more cases; they failed before.
 
-**Cost.** The layouts and the peers' summaries have new fields. A node that leaves can take 3 s longer to exit, and keeps its data if no peer answers. Plans that a survivor logged in a successor
-whose stores never reached the switch are not recovered; they stay in the renamed directory.
+**Losses in the rollback.** An independent tester (a model), area layout, found two sequences that had waited before and now lost plans that a survivor held.
+A survivor's successor log had acknowledged plans while its stores lacked the handover, and the rollback renamed that log. And of two survivors, the first to load its old data formed a forced majority with the empty nodes.
+
+Both have one cause: the rollback did not account for every disk. Each node now reports the highest generation of which it may hold a plan, by its logs and directories.
+`StoredHistory.isRollbackSafe` requires answers from all nodes of both layouts, no later data, at most one survivor in each shard, and a single change between the layouts.
+The last condition also rules out skipped generations, which `lostIds` omitted. `StoredHistoryTest` covers each condition. The same table runs the tester's two scripts, which failed before;
+`rollback_drops_successor_log.py` accepts a wait, and showed the loss in one of four runs.
+
+**Cost.** The layouts and the peers' summaries have new fields. A node that leaves can take 3 s longer to exit, and keeps its data if no peer answers.
 
 **Open.** If another shard still has the later generation, a rollback would discard its acknowledged plans, so the survivor's shard waits. Converting the survivor's store to the later layout was not tried.
 `layout/survivor_of_one_shard_waits.py` shows it.
+
+The cluster also waits wherever a condition of the rollback fails. `layout/survivor_resumes_earlier_layout.py` has a case for each.
+Keeping the successor's log through a rollback, and passing the survivors to the reloaded replica, were not tried.

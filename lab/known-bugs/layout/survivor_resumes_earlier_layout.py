@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A forced recovery resumes from the only disk that is left, although it missed the end of a layout change.
 
-The survivor a-0 stops before the change, stops in its handover, or is removed by it. --case=NAME runs one of these.
+The survivor a-0 stops before the change, stops in its handover, or is removed by it. In the other cases it misses
+two changes, b-0 survives too, or the change removes another node. --case=NAME selects a case.
 """
 
 import signal
@@ -58,9 +59,7 @@ def check_missed_deletion(cluster):
     wait_until(lambda: cluster.read_progress("a-0").get("handover_admitted"), 90, "a-0 has the handover", 0.01)
     cluster.stop_nodes("a-0")
     require_success(command)
-    restart_with_empty_disks(cluster, "b-0", "c-0")
-    start_forced_survivor(cluster)
-    return excludes_rival(cluster, "a-0", "rival")
+    return recovers_after_erasure(cluster, "b-0", "c-0")
 
 
 def check_removal(cluster):
@@ -79,6 +78,35 @@ def check_removal(cluster):
     return excludes_rival(cluster, "a-0", "rival")
 
 
+def check_two_changes(cluster):
+    cluster.stop_nodes("a-0", signal_number=signal.SIGTERM)
+    for partition_count in (2, 1):
+        cluster.run_checked_command("layout", "change", f"--partitions={partition_count}")
+    return recovers_after_erasure(cluster, "b-0", "c-0")
+
+
+def check_two_survivors(cluster):
+    cluster.stop_nodes("a-0", "b-0", signal_number=signal.SIGTERM)
+    cluster.run_checked_command("layout", "change", "--partitions=2")
+    restart_with_empty_disks(cluster, "c-0", "d-0", "e-0")
+    cluster.node_options = ["--force-recovery"]
+    cluster.start_nodes("a-0", "b-0")
+    return excludes_rival(cluster, "a-0", "rival")
+
+
+def check_other_removal(cluster):
+    cluster.stop_nodes("a-0", signal_number=signal.SIGTERM)
+    cluster.change_layout("abcd")
+    cluster.processes["e-0"].wait(90)
+    return recovers_after_erasure(cluster, "b-0", "c-0", "d-0")
+
+
+def recovers_after_erasure(cluster, *names):
+    restart_with_empty_disks(cluster, *names)
+    start_forced_survivor(cluster)
+    return excludes_rival(cluster, "a-0", "rival")
+
+
 def restart_with_empty_disks(cluster, *names):
     cluster.stop_nodes(*names)
     for name in names:
@@ -88,13 +116,21 @@ def restart_with_empty_disks(cluster, *names):
 
 
 def run_scenario():
-    checks = {"missed-change": check_missed_change, "missed-deletion": check_missed_deletion, "removal": check_removal}
+    cases = {
+        "missed-change": ("abc", check_missed_change),
+        "missed-deletion": ("abc", check_missed_deletion),
+        "removal": ("abc", check_removal),
+        "two-changes": ("abc", check_two_changes),
+        "two-survivors": ("abcde", check_two_survivors),
+        "other-removal": ("abcde", check_other_removal),
+    }
     results = {}
-    for name in [name for name in checks if f"--case={name}" in sys.argv] or checks:
-        with Cluster("abc") as cluster:
+    for name in [name for name in cases if f"--case={name}" in sys.argv] or cases:
+        regions, check_case = cases[name]
+        with Cluster(regions) as cluster:
             cluster.start_cluster()
             cluster.submit_admitted_plan("a-0", create_flight("first", START_SECONDS, units=4))
-            results[name] = bool(checks[name](cluster))
+            results[name] = bool(check_case(cluster))
     return "each cluster serves the survivor's plans", results, not all(results.values())
 
 

@@ -34,7 +34,11 @@ final class RecoveryMessage {
     StringJoiner members = new StringJoiner("; ", " (", "); ");
     addMembers(members, "voting", quorum.getVoterMask());
     addMembers(members, "waiting with data", quorum.getWaitingWitnessMask());
-    addMembers(members, "empty", quorum.getEmptyMask() & ~quorum.getLostDataMask());
+    addMembers(members, "waiting with an unused disk", quorum.getUnattestedUnusedMask());
+    addMembers(
+        members,
+        "empty",
+        quorum.getEmptyMask() & ~quorum.getLostDataMask() & ~quorum.getUnattestedUnusedMask());
     addMembers(members, "corrupt", quorum.getLostDataMask());
     addMembers(members, "suspended", quorum.getMissingMask() & quorum.getProxyMask());
     addMembers(members, "missing", quorum.getMissingMask() & ~quorum.getProxyMask());
@@ -80,7 +84,7 @@ final class RecoveryMessage {
     if (!quorum.hasMajority()) {
       return "that is no majority: start the missing nodes";
     }
-    if (quorum.hasEnoughWitnesses()) {
+    if (quorum.hasEnoughAttestableDisks()) {
       return "an old copy of a disk could hide acknowledged plans: start the missing nodes, or run"
           + " `skyway cluster attest` if they are stopped and no waiting disk is an old copy";
     }

@@ -35,7 +35,9 @@ final class RecoveryQuorum {
               && MemberMasks.containsMember(answer.getForcedMask(member), member.memberIndex);
     }
     // Unused disks alone make no first start.
-    witnessMask |= witnessMask == 0 ? 0 : unusedMask;
+    unusedMask = witnessMask == 0 ? 0 : unusedMask;
+    // Any copy from before a layout change looks unused, and only the operator can rule that out.
+    witnessMask |= unusedMask & attestedMask;
   }
 
   /** Returns whether the voting peers share a member, other than this one, with every majority. */
@@ -72,9 +74,9 @@ final class RecoveryQuorum {
     return Integer.bitCount(answerMask) >= member.majority;
   }
 
-  /** Returns whether the witnesses share a member with every majority. */
-  boolean hasEnoughWitnesses() {
-    return Integer.bitCount(witnessMask) > member.getFaultLimit();
+  /** Returns whether the witnesses and unused disks share a member with every majority. */
+  boolean hasEnoughAttestableDisks() {
+    return Integer.bitCount(witnessMask | unusedMask) > member.getFaultLimit();
   }
 
   int getAnswerMask() {
@@ -91,6 +93,10 @@ final class RecoveryQuorum {
 
   int getEmptyMask() {
     return answerMask & ~witnessMask;
+  }
+
+  int getUnattestedUnusedMask() {
+    return unusedMask & ~witnessMask;
   }
 
   int getLostDataMask() {
@@ -112,7 +118,7 @@ final class RecoveryQuorum {
 
   private boolean hasDiskQuorum() {
     return Integer.bitCount(answerMask) >= Replicators.getRequiredDiskCount(member.memberCount)
-        && hasEnoughWitnesses();
+        && Integer.bitCount(witnessMask) > member.getFaultLimit();
   }
 
   private boolean hasProxyQuorum() {

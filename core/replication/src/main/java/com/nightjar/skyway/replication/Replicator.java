@@ -31,8 +31,8 @@ public interface Replicator {
 
   /**
    * Reports that this member has voted with no other log, and that this log has lost no record.
-   * Until its first vote, the disk then counts as a witness that missed every entry. An old copy
-   * can bear the mark, as it can bear a witness mark.
+   * Until its first vote, an attested disk then counts as a witness that missed every entry. An old
+   * copy can bear the mark too.
    */
   void markUnused();
 

@@ -26,6 +26,7 @@ final class HandoverScheduleTest {
     eraseDisk(script.getNode(0, 0));
     script.getNode(0, 1).restartNode();
 
+    UnusedDiskOperator.scheduleChecks(script.cluster);
     checkFlightSurvives();
   }
 
@@ -40,6 +41,7 @@ final class HandoverScheduleTest {
 
     eraseDisk(script.getNode(0, 1));
 
+    UnusedDiskOperator.scheduleChecks(script.cluster);
     checkFlightSurvives();
   }
 
@@ -55,6 +57,7 @@ final class HandoverScheduleTest {
       script.loop.runFor(2 * SECOND_MICROS);
     }
 
+    UnusedDiskOperator.scheduleChecks(script.cluster);
     checkFlightSurvives();
   }
 
@@ -68,6 +71,7 @@ final class HandoverScheduleTest {
     eraseDisk(script.getNode(0, 0));
     script.getNode(0, 1).restartNode();
 
+    UnusedDiskOperator.scheduleChecks(script.cluster);
     checkFlightSurvives();
   }
 
@@ -80,6 +84,7 @@ final class HandoverScheduleTest {
 
     eraseDisk(script.getNode(0, 1));
 
+    UnusedDiskOperator.scheduleChecks(script.cluster);
     checkFlightSurvives();
   }
 
@@ -124,6 +129,24 @@ final class HandoverScheduleTest {
 
     nodes.forEach(node -> node.replaceDisk(copies.get(node.getIndex())));
     nodes.forEach(SimulatedNode::startNode);
+
+    requireNoVoter(nodes);
+  }
+
+  @Test
+  void copyFromBeforeChangeIsNoWitness() {
+    LayoutChange change = startChange(0, 1, 2);
+    List<SimulatedNode> nodes = change.getSuccessor().getNodes();
+    SimulatedDisk copy = nodes.get(1).getDisk().copyDurableState(script.cluster.getRandom());
+    finishChange(script, change);
+    script.simulator.startCluster();
+    nodes.get(2).crashNode();
+    submitFullFlight(Status.ADMITTED);
+
+    eraseDisk(nodes.get(0));
+    nodes.get(1).replaceDisk(copy);
+    nodes.forEach(SimulatedNode::startNode);
+    UnusedDiskOperator.scheduleChecks(script.cluster);
 
     requireNoVoter(nodes);
   }

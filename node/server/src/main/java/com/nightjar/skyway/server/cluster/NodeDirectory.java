@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -96,6 +97,18 @@ public record NodeDirectory(Path root) {
 
   public boolean hasState(Layout layout) {
     return DataDirectory.hasState(getGenerationPath(layout));
+  }
+
+  /**
+   * Returns the highest generation that has a log or a store here, without {@code ignoredLayouts}.
+   */
+  public OptionalInt findHighestGeneration(List<Layout> ignoredLayouts) throws IOException {
+    List<Path> ignoredPaths = ignoredLayouts.stream().map(this::getGenerationPath).toList();
+    return Stream.concat(Stream.of(root), listGenerationPaths().stream())
+        .filter(path -> !ignoredPaths.contains(path) && DataDirectory.hasState(path))
+        .map(path -> GENERATION_NAME.matcher(root.relativize(path).toString()))
+        .mapToInt(name -> name.matches() ? Integer.parseInt(name.group(1)) : 0)
+        .max();
   }
 
   public void writeDataLayouts(ClusterLayouts layouts) throws IOException {

@@ -205,6 +205,11 @@ final class GenerationRuntime {
         : service.getGenerationStatus().startPosition() != GenerationStatus.UNKNOWN_POSITION;
   }
 
+  /** A successor's log can hold acknowledged plans before its stores have the handover. */
+  boolean mayHoldPlans() {
+    return hasHistory() || replica.sequencer().getRecoveredPosition() != Positions.ORIGIN;
+  }
+
   private void reportFirstLog() {
     if (dataDirectory.hasFirstLog()) {
       replica.environment().postToSequencer(new SequencerMessage.MarkUnused());

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,8 @@ final class LayoutGossip {
       Map<String, AgedStage> reports,
       List<Integer> startedShards,
       StartPositions startPositions,
-      int storedGeneration) {}
+      int storedGeneration,
+      int dataGeneration) {}
 
   private record AgedStage(Stage stage, long ageNanos) {}
 
@@ -52,6 +54,7 @@ final class LayoutGossip {
   private final PeerListener listener;
   private final String nodeName;
   private final IntSupplier storedGeneration;
+  private final IntSupplier dataGeneration;
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
   private final Supplier<ClusterLayouts> ownLayouts;
@@ -64,12 +67,14 @@ final class LayoutGossip {
       String nodeName,
       Supplier<ClusterLayouts> ownLayouts,
       IntSupplier storedGeneration,
+      IntSupplier dataGeneration,
       StartedShards startedShards,
       RestoredStart restoredStart) {
     this.restoredStart = restoredStart;
     this.startedShards = startedShards;
     this.listener = listener;
     this.storedGeneration = storedGeneration;
+    this.dataGeneration = dataGeneration;
     this.nodeName = nodeName;
     this.ownLayouts = ownLayouts;
     listener.setLayoutSource(kind ->
@@ -109,16 +114,25 @@ final class LayoutGossip {
    * Asks all nodes for the latest generation whose history they hold, and waits for the answers.
    */
   Map<String, Integer> readStoredGenerations() {
+    return readGenerations(Summary::storedGeneration);
+  }
+
+  /** Asks all nodes for {@link StoredHistory#findDataGeneration}, and waits for the answers. */
+  Map<String, Integer> readDataGenerations() {
+    return readGenerations(Summary::dataGeneration);
+  }
+
+  private Map<String, Integer> readGenerations(ToIntFunction<Summary> getGeneration) {
     ClusterLayouts layouts = ownLayouts.get();
     Map<String, Integer> generationsByNode =
-        new ConcurrentHashMap<>(Map.of(nodeName, storedGeneration.getAsInt()));
+        new ConcurrentHashMap<>(Map.of(nodeName, getGeneration.applyAsInt(createSummary())));
     CompletableFuture.allOf(
             layouts.listNodes().stream()
                 .filter(node -> !node.name().equals(nodeName))
                 .map(node ->
                     CompletableFuture.runAsync(
                         () ->
-                            readStoredGeneration(node)
+                            readGeneration(node, getGeneration)
                                 .ifPresent(
                                     generation -> generationsByNode.put(node.name(), generation)),
                         Thread::startVirtualThread))
@@ -129,11 +143,11 @@ final class LayoutGossip {
     return Map.copyOf(generationsByNode);
   }
 
-  private OptionalInt readStoredGeneration(Topology.Node node) {
+  private OptionalInt readGeneration(Topology.Node node, ToIntFunction<Summary> getGeneration) {
     try {
       Summary summary = queryPeer(createAddress(node), LayoutDocument.SUMMARY, Summary.class);
       return summary.layouts().clusterId().equals(ownLayouts.get().clusterId())
-          ? OptionalInt.of(summary.storedGeneration())
+          ? OptionalInt.of(getGeneration.applyAsInt(summary))
           : OptionalInt.empty();
     } catch (IOException | CompletionException _) {
       return OptionalInt.empty();
@@ -173,7 +187,8 @@ final class LayoutGossip {
         listReports(layouts.successorId()),
         startedShards.listShards(),
         restoredStart.getPositions(),
-        storedGeneration.getAsInt());
+        storedGeneration.getAsInt(),
+        dataGeneration.getAsInt());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {

@@ -121,6 +121,7 @@ final class LayoutManager {
             settings.nodeName(),
             this::getLayouts,
             this::findStoredGeneration,
+            storedHistory::findDataGeneration,
             startedShards,
             restoredStart);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
@@ -129,7 +130,7 @@ final class LayoutManager {
       layouts = discoverLayouts();
     }
     if (isRemoved() && isRecoveryForced) {
-      layouts = storedHistory.findRollback(layouts, gossip::readStoredGenerations).orElse(layouts);
+      layouts = storedHistory.findRollback(layouts, gossip::readDataGenerations).orElse(layouts);
     }
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
     if (layouts.hasChanged()) {
@@ -148,6 +149,7 @@ final class LayoutManager {
             api::flushAnswers,
             lockListener);
     historyExchange.startServing(generations);
+    storedHistory.setLoadedGenerations(generations);
     storedHistory.recordLayouts(layouts, generations);
     directory.setLostGenerationsAside(layouts);
     directory.deleteAbandonedSuccessors(layouts);
@@ -449,7 +451,7 @@ final class LayoutManager {
     isRecoveryForced &= !generations.getService().getStatus().isHealthy();
     if (isRecoveryForced) {
       adoptLayouts(
-          storedHistory.findRollback(layouts, gossip::readStoredGenerations).orElse(layouts));
+          storedHistory.findRollback(layouts, gossip::readDataGenerations).orElse(layouts));
     }
     adoptLayouts(
         storedHistory

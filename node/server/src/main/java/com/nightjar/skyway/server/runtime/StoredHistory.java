@@ -2,11 +2,16 @@ package com.nightjar.skyway.server.runtime;
 
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.model.Topology;
 import com.nightjar.skyway.replica.GenerationStatus;
 import com.nightjar.skyway.server.cluster.NodeDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +26,12 @@ final class StoredHistory {
 
   private final NodeDirectory directory;
   private volatile @Nullable ClusterLayouts dataLayouts;
+  private final int initialDataGeneration;
+  private volatile @Nullable Generations loadedGenerations;
 
-  StoredHistory(NodeDirectory directory, UUID clusterId) {
+  StoredHistory(NodeDirectory directory, UUID clusterId) throws IOException {
     this.directory = directory;
+    initialDataGeneration = directory.findHighestGeneration(List.of()).orElse(NO_GENERATION);
     try {
       dataLayouts =
           directory
@@ -60,23 +68,69 @@ final class StoredHistory {
     }
   }
 
+  void setLoadedGenerations(Generations generations) {
+    loadedGenerations = generations;
+  }
+
   /**
-   * Returns the layouts of a rollback, if every node of {@code layouts} reports that it has no
-   * later history than this one.
+   * Returns the highest generation of which the disk may hold a plan, or {@link #NO_GENERATION}.
+   * Only a loaded replica can prove that its files hold none. Any thread may call it.
    */
+  int findDataGeneration() {
+    Generations generations = loadedGenerations;
+    if (generations == null) {
+      return initialDataGeneration;
+    }
+    List<GenerationRuntime> replicas = generations.listReplicas();
+    if (replicas.getLast().mayHoldPlans()) {
+      return replicas.getLast().getLayout().generation();
+    }
+    try {
+      return directory
+          .findHighestGeneration(
+              replicas.stream()
+                  .filter(replica -> !replica.mayHoldPlans())
+                  .map(GenerationRuntime::getLayout)
+                  .toList())
+          .orElse(NO_GENERATION);
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Returns the layouts of a rollback to this history, if {@link #isRollbackSafe} holds. */
   Optional<ClusterLayouts> findRollback(
       ClusterLayouts layouts, Supplier<Map<String, Integer>> readGenerationsByNode) {
-    Layout earlier = findLayout(layouts).orElse(null);
-    if (earlier == null || earlier.generation() >= layouts.current().generation()) {
-      return Optional.empty();
+    return findLayout(layouts)
+        .filter(earlier ->
+            earlier.generation() < layouts.current().generation()
+                && isRollbackSafe(layouts, earlier, readGenerationsByNode.get()))
+        .map(layouts::rollBackTo);
+  }
+
+  /**
+   * Returns whether a forced recovery of {@code earlier} includes every disk that may hold a plan.
+   * {@code generationsByNode} has each answering node's {@link #findDataGeneration}.
+   */
+  static boolean isRollbackSafe(
+      ClusterLayouts layouts, Layout earlier, Map<String, Integer> generationsByNode) {
+    // The nodes of an intermediate generation are unknown, and may hold later plans.
+    if (!earlier.id().equals(layouts.current().predecessorId())) {
+      return false;
     }
-    Map<String, Integer> generationsByNode = readGenerationsByNode.get();
+    Set<Integer> survivorShards = new HashSet<>();
+    for (Topology.Node node : earlier.topology().nodes()) {
+      int generation = generationsByNode.getOrDefault(node.name(), Integer.MAX_VALUE);
+      // One survivor and the empty nodes could form a majority before a second has loaded its data.
+      if (generation > earlier.generation()
+          || (generation != NO_GENERATION && !survivorShards.add(node.shard()))) {
+        return false;
+      }
+    }
     return layouts.listNodes().stream()
-            .allMatch(node ->
-                generationsByNode.getOrDefault(node.name(), Integer.MAX_VALUE)
-                    <= earlier.generation())
-        ? Optional.of(layouts.rollBackTo(earlier))
-        : Optional.empty();
+        .map(Topology.Node::name)
+        .filter(name -> !earlier.hasNode(name))
+        .allMatch(name -> generationsByNode.getOrDefault(name, Integer.MAX_VALUE) == NO_GENERATION);
   }
 
   /** Returns the lost successor to which the history with {@code status} has handed over. */

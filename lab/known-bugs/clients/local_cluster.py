@@ -56,6 +56,12 @@ def create_flight(operator, reference, start, end, cells=(CELL,), layers=(1,), *
     return {"operator": operator, "reference": reference, "reservations": [reservation]} | fields
 
 
+def create_clock_prefix(offset_seconds):
+    """Preloads libfaketime. Its wrapper fails if a killed process with the same process id has left a semaphore."""
+    library = "/usr/$LIB/faketime/libfaketimeMT.so.1"
+    return ["env", f"LD_PRELOAD={library}", "FAKETIME_DONT_FAKE_MONOTONIC=1", f"FAKETIME={offset_seconds:+d}"]
+
+
 def require(condition, message):
     if not condition:
         raise RuntimeError(message)

@@ -8,7 +8,7 @@ import shutil
 import subprocess
 import time
 
-from local_cluster import IS_CONTROL, LAUNCHER, Cluster, require, run_reproduction
+from local_cluster import IS_CONTROL, LAUNCHER, Cluster, create_clock_prefix, require, run_reproduction
 
 LEAD_SECONDS = 40
 
@@ -17,7 +17,7 @@ def reproduce():
     with Cluster(14000, region_count=1) as cluster:
         offline_directory = cluster.cluster_directory.with_name("offline")
         shutil.copytree(cluster.cluster_directory / "private", offline_directory / "private")
-        clock = ["faketime", "-m", "--exclude-monotonic", "-f", f"+{0 if IS_CONTROL else LEAD_SECONDS}"]
+        clock = create_clock_prefix(0 if IS_CONTROL else LEAD_SECONDS)
         command = [*clock, LAUNCHER, "token", "--cluster", offline_directory, "--operator", "acme"]
         environment = cluster.create_environment() | {"FAKETIME_FORCE_MONOTONIC_FIX": "0"}
         cluster.tokens["acme"] = subprocess.check_output(command, env=environment, text=True).strip()

@@ -6,7 +6,16 @@ Control: that clock is right. Needs faketime. Running time: about 25 s.
 
 import subprocess
 
-from local_cluster import IS_CONTROL, LAUNCHER, Cluster, create_flight, get_slot_start, require, run_reproduction
+from local_cluster import (
+    IS_CONTROL,
+    LAUNCHER,
+    Cluster,
+    create_clock_prefix,
+    create_flight,
+    get_slot_start,
+    require,
+    run_reproduction,
+)
 
 NODE = "region0-0"
 
@@ -18,7 +27,7 @@ def reproduce():
         start = get_slot_start(1800)
         session = cluster.send_request("/v1/plans", create_flight("acme", "lost", start, start + 60))[1]["session"]
         cluster.kill_process(NODE)
-        clock = ["faketime", "-m", "--exclude-monotonic", "-f", "+0" if IS_CONTROL else "-120"]
+        clock = create_clock_prefix(0 if IS_CONTROL else -120)
         inputs = ["--backup", backup, "--cluster", cluster.cluster_directory]
         outputs = ["--output", restored, "--output-data-root", data_root]
         environment = cluster.create_environment() | {"FAKETIME_FORCE_MONOTONIC_FIX": "0"}

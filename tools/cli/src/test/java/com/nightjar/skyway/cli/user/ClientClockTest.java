@@ -123,10 +123,6 @@ class ClientClockTest {
       throws Exception {
     ProcessBuilder command =
         new ProcessBuilder(
-                "faketime",
-                "--exclude-monotonic",
-                "-f",
-                clockOffset,
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
                 System.getProperty("java.class.path"),
@@ -135,6 +131,10 @@ class ClientClockTest {
     command.command().addAll(List.of(arguments.split(" ")));
     command.command().add("--cluster=" + directory.resolve("cluster"));
     command.command().addAll(List.of(options));
+    // The faketime program fails if a killed process with its process id has left a semaphore.
+    command.environment().put("LD_PRELOAD", "/usr/$LIB/faketime/libfaketime.so.1");
+    command.environment().put("FAKETIME", clockOffset);
+    command.environment().put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
     // Otherwise libfaketime ends each timed wait of the JVM at once.
     command.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
     Process process = command.start();

@@ -445,6 +445,7 @@ final class GroupReplicator implements Replicator {
 
   private void applyFrame(PeerLink link, Frame frame) {
     PeerReport report = frame.report();
+    member.absentMask = MemberMasks.removeMember(member.absentMask, link.peer);
     member.originPosition = Math.max(member.originPosition, report.originPosition());
     member.adoptForcedRecovery(report.recovery().forcedRecovery());
     frame.offers().forEach(catchUp::acceptOffer);

@@ -99,7 +99,7 @@ final class MemberState {
   /** See {@link PeerReport#longSilentMask}. */
   int longSilentMask;
 
-  /** See {@link PeerReport#absentMask}. It is never stored. */
+  /** See {@link PeerReport#absentMask}. Only the {@link RestartRecord} stores it. */
   int absentMask;
 
   /** See {@link RecoveryReport#proxyMask}. Proxies are never stored. */

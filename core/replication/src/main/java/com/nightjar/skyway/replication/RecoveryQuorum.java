@@ -22,11 +22,13 @@ final class RecoveryQuorum {
 
   RecoveryQuorum(MemberState member, List<Answer> answers) {
     this.member = member;
+    absentMask = member.absentMask;
     addMember(member.memberIndex, false, member.createRecoveryReport());
     for (Answer answer : answers) {
       addMember(answer.link.peer, answer.report.isVoting(), answer.report.recovery());
       proxyMask |= answer.getProxyMask(member);
-      absentMask |= answer.getAbsentMask(member);
+      // An absence ends without a new incarnation, so one member's view of it may be outdated.
+      absentMask &= answer.getAbsentMask(member);
       if (answer.report.isResumed()) {
         resumedMask = MemberMasks.addMember(resumedMask, answer.link.peer);
       }

@@ -6,7 +6,9 @@ package com.nightjar.skyway.replication;
  * @param incarnation the incarnation that the next process may continue, or 0
  * @param syncedIncarnation the incarnation of the process that wrote record {@code syncedSequence}
  * @param syncedSequence the last log record that any report of the member has covered
+ * @param absentMask the members that were absent for the process, and that it has not heard since
  */
-public record RestartRecord(long incarnation, long syncedIncarnation, long syncedSequence) {
-  public static final RestartRecord NONE = new RestartRecord(0, 0, 0);
+public record RestartRecord(
+    long incarnation, long syncedIncarnation, long syncedSequence, int absentMask) {
+  public static final RestartRecord NONE = new RestartRecord(0, 0, 0, 0);
 }

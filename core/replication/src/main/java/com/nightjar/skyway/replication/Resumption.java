@@ -32,10 +32,13 @@ final class Resumption {
             && loggedIncarnation <= storedRecord.incarnation()
             && storedRecord.syncedSequence() <= member.durableSequence;
     startedAtMicros = clock.getNowMicros();
-    return isLogCurrent
-        && storedRecord.incarnation() != 0
-        && !member.isForced
-        && member.resumeIncarnation(storedRecord.incarnation());
+    boolean isResumed =
+        isLogCurrent
+            && storedRecord.incarnation() != 0
+            && !member.isForced
+            && member.resumeIncarnation(storedRecord.incarnation());
+    member.absentMask = isResumed ? storedRecord.absentMask() : 0;
+    return isResumed;
   }
 
   /**
@@ -64,8 +67,12 @@ final class Resumption {
       return RestartRecord.NONE;
     }
     return member.durableIncarnations[member.memberIndex] == member.ownIncarnation
-        ? new RestartRecord(member.ownIncarnation, member.ownIncarnation, member.durableSequence)
+        ? new RestartRecord(
+            member.ownIncarnation, member.ownIncarnation, member.durableSequence, member.absentMask)
         : new RestartRecord(
-            member.ownIncarnation, storedRecord.syncedIncarnation(), storedRecord.syncedSequence());
+            member.ownIncarnation,
+            storedRecord.syncedIncarnation(),
+            storedRecord.syncedSequence(),
+            member.absentMask);
   }
 }

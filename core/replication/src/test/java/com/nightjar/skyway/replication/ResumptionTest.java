@@ -135,6 +135,21 @@ class ResumptionTest {
   }
 
   @Test
+  void waitsIfItHadHeardMemberThatVoterStillFindsAbsent() {
+    group.network.isolateMember(2, true, true);
+    group.runFor(ABSENCE_MICROS);
+    group.network.healLinks();
+    group.network.isolateMember(1, true, true);
+    commitEntry(group, third);
+    first.crashProcess();
+    third.crashProcess();
+    group.runFor(SECOND_MICROS);
+    group.network.healLinks();
+    first.startProcess();
+    requireWaiting(group, List.of(first), "missing: m2");
+  }
+
+  @Test
   void waitsOnEarlierMachineWithMemberThatMissedAttestation() {
     group.members.subList(0, 2).forEach(SimulatedMember::crashProcess);
     SimulatedDisk oldDisk = copyDisk(second);

@@ -39,7 +39,7 @@ final class RestartRecordFile implements Closeable {
 
   private final @Nullable FileChannel channel;
   private final LongSupplier bootTimeMillis;
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(4 * Long.BYTES);
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(4 * Long.BYTES + Integer.BYTES);
 
   private RestartRecordFile(@Nullable FileChannel channel, LongSupplier bootTimeMillis) {
     this.channel = channel;
@@ -104,7 +104,7 @@ final class RestartRecordFile implements Closeable {
     }
     long errorMillis = Math.abs(buffer.flip().getLong() - bootTimeMillis.getAsLong());
     return errorMillis <= MAX_BOOT_TIME_ERROR_MILLIS
-        ? new RestartRecord(buffer.getLong(), buffer.getLong(), buffer.getLong())
+        ? new RestartRecord(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getInt())
         : RestartRecord.NONE;
   }
 
@@ -115,6 +115,7 @@ final class RestartRecordFile implements Closeable {
     }
     buffer.clear().putLong(bootTimeMillis.getAsLong()).putLong(record.incarnation());
     buffer.putLong(record.syncedIncarnation()).putLong(record.syncedSequence());
+    buffer.putInt(record.absentMask());
     try {
       channel.write(buffer.flip(), 0);
     } catch (IOException error) {

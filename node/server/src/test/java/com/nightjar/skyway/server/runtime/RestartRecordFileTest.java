@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class RestartRecordFileTest {
-  private static final RestartRecord RECORD = new RestartRecord(3, 2, 1);
+  private static final RestartRecord RECORD = new RestartRecord(3, 2, 1, 7);
 
   private Path root;
   private Path directory;
@@ -60,7 +60,7 @@ final class RestartRecordFileTest {
     try (RestartRecordFile owner = openFile();
         RestartRecordFile duplicate = openFile()) {
       assertThat(duplicate.readRecord()).isEqualTo(RestartRecord.NONE);
-      duplicate.writeRecord(new RestartRecord(6, 5, 4));
+      duplicate.writeRecord(new RestartRecord(6, 5, 4, 0));
       assertThat(owner.readRecord()).isEqualTo(RECORD);
     }
   }

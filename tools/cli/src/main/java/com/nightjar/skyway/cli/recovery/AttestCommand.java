@@ -12,7 +12,8 @@ import picocli.CommandLine.Command;
     description = {
       "Resumes a majority that waits for missing nodes, without a restart.",
       "You state that no waiting node runs on an old copy of its disk, and that the missing nodes"
-          + " are stopped. If that is true, no plan is lost. Needs scope authority."
+          + " are stopped. No earlier machine of a moved node may run again. If that is true, no"
+          + " plan is lost. Needs scope authority."
     })
 public final class AttestCommand extends ResumeCommand {
   @Override
@@ -39,7 +40,7 @@ public final class AttestCommand extends ResumeCommand {
   String describeStatement(GroupRecovery group) {
     return "the disks of "
         + NodeRecovery.joinNames(listRecipients(group))
-        + " are not old copies"
+        + " are not old copies, that no earlier machine of these nodes runs again"
         + (group.missingNames().isEmpty()
             ? ""
             : ", and that these nodes are stopped: " + String.join(", ", group.missingNames()));

@@ -35,11 +35,15 @@ The systemd unit needs no change, by systemd's source: `PrivateDevices` binds th
 | resume with any m resumed members, which also covered a full stop | Landed with the assumption that a moved node's earlier machine does not start again. An independent tester (a model) started it, and got a double booking. |
 | the same, if one of them votes | Landed. That tester paused the earlier machine instead, with the same result; the model had lacked that step. |
 
-The landed versions also suspended nobody for a refused connection, which a firewall can cause. A disk that was lost beside a stopped node then needed a forced recovery, so that was undone.
+The next version took an absence from any one voter. A further independent tester (a model) let the absent node return while that voter was paused, and got a double booking after an attestation.
+Now every answering member must share the absence, and the restart record keeps a member's own view. `ResumptionTest.waitsIfItHadHeardMemberThatVoterStillFindsAbsent` failed before.
+
+The first two landed versions also suspended nobody for a refused connection, which a firewall can cause. A disk that was lost beside a stopped node then needed a forced recovery, so that was undone.
 A record that expires would be safe only if every attestation and forced recovery waited for as long; that was not built.
 
-The final rule passed five exhaustive searches of 3 members. The less strict one of the last row had passed 18 searches and 230,000 seeds without paused machines.
+The rule with one voter's absence passed five exhaustive searches of 3 members; the shared absence, which only restricts it, was not modelled. The less strict one of the last row had passed 18 searches and 230,000 seeds without paused machines.
 The model still loses an entry if a node is attested on a new machine while its earlier process is only paused and holds an absence. By reasoning, the proxy that it held before had the same effect.
+The statement of `cluster attest` therefore now includes that no earlier machine runs again.
 
 **Cost.** One write to a tmpfs for each log sync, two flags and masks in frames, one peer message and one log operation.
 Beside a silent minority, a power loss or a lost disk that leaves fewer than f + 1 voters now waits for the missing nodes or an operator. After 30 s of silence it used to recover by proxy.

@@ -90,9 +90,9 @@ class ArchiveCases(Cases):
 
     async def expect_archived_state(self, node, old_answers, later_answers):
         for plan, verdict in old_answers[node:12:6]:
-            await self.expect_verdict("a removed plan sent again", "archived", plan, node, 410)
+            await self.expect_verdict("a removed plan sent again", verdict["position"], plan, node)
             await self.expect_verdict("its cancellation", "archived", create_cancellation(verdict), node, 410)
-            await self.expect_answer("its id", 404, "archive", f"/v1/plans/{verdict['id']}", node=node)
+            await self.expect_answer("its id", 410, "archived", f"/v1/plans/{verdict['id']}", node=node)
         for plan, verdict in old_answers[12:]:
             await self.expect_verdict("a kept plan sent again", verdict["position"], plan, node)
         await self.expect_verdict("a kept freeze holds", "freeze", create_later_flight([FROZEN_CELL], node), node)

@@ -139,12 +139,20 @@ class OutageCases(Cases):
 
         offset_file.write_text("+365d")
         await asyncio.sleep(2.5)
+        await self.expect_answer("a brief clock step expires no token", 200, "", "/v1/state", operator="bolt")
+        offset_file.write_text("+0")
+        await asyncio.sleep(4)
+        await expect_service("a rival after all clocks were a year ahead")
+
+        # The service time, which judges tokens, adopts a step after 10 s.
+        offset_file.write_text("+365d")
+        await asyncio.sleep(14)
         await self.expect_answer(
             "the clocks are ahead, so the token has expired", 401, "", "/v1/state", operator="bolt"
         )
         offset_file.write_text("+0")
-        await asyncio.sleep(4)
-        await expect_service("a rival after all clocks were a year ahead")
+        await asyncio.sleep(14)
+        await expect_service("a rival after the service time was a year ahead")
 
     async def check_restart_with_minority_down(self):
         await self.cluster.stop_nodes(self.nodes[2:])

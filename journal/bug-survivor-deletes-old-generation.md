@@ -33,6 +33,9 @@ Both have one cause: the rollback did not account for every disk. Each node now 
 The last condition also rules out skipped generations, which `lostIds` omitted. `StoredHistoryTest` covers each condition. The same table runs the tester's two scripts, which failed before;
 `rollback_drops_successor_log.py` accepts a wait, and showed the loss in one of four runs.
 
+A tester (a model) of that fix found that a survivor still rolled back while its peers knew a second change, whose added node held the plans. An answer with later layouts now prevents the rollback.
+`rollback_ignores_later_layout.py` is that tester's script.
+
 **Cost.** The layouts and the peers' summaries have new fields. A node that leaves can take 3 s longer to exit, and keeps its data if no peer answers.
 
 **Open.** If another shard still has the later generation, a rollback would discard its acknowledged plans, so the survivor's shard waits. Converting the survivor's store to the later layout was not tried.

@@ -119,7 +119,10 @@ final class LayoutGossip {
 
   /** Asks all nodes for {@link StoredHistory#findDataGeneration}, and waits for the answers. */
   Map<String, Integer> readDataGenerations() {
-    return readGenerations(Summary::dataGeneration);
+    ClusterLayouts.Summary own = ownLayouts.get().createSummary();
+    // Later layouts can have further nodes, which this call does not ask.
+    return readGenerations(
+        summary -> own.isBehind(summary.layouts()) ? Integer.MAX_VALUE : summary.dataGeneration());
   }
 
   private Map<String, Integer> readGenerations(ToIntFunction<Summary> getGeneration) {

@@ -37,6 +37,8 @@ The systemd unit needs no change, by systemd's source: `PrivateDevices` binds th
 
 The next version took an absence from any one voter. A further independent tester (a model) let the absent node return while that voter was paused, and got a double booking after an attestation.
 Now every answering member must share the absence, and the restart record keeps a member's own view. `ResumptionTest.waitsIfItHadHeardMemberThatVoterStillFindsAbsent` failed before.
+That also ended a wait which the tester saw after two crashes within a second (`resumesBesideVoterThatHasJustResumed`).
+The tester noted too that an old disk loses the count of resumptions, so the reported incarnation can repeat. Future stamps now take their residue from the incarnation itself, modulo 32 µs instead of 8.
 
 The first two landed versions also suspended nobody for a refused connection, which a firewall can cause. A disk that was lost beside a stopped node then needed a forced recovery, so that was undone.
 A record that expires would be safe only if every attestation and forced recovery waited for as long; that was not built.

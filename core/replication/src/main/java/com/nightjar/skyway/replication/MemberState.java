@@ -2,7 +2,7 @@ package com.nightjar.skyway.replication;
 
 /** The state of this member that belongs to no single stream. */
 final class MemberState {
-  private static final int NONCE_BITS = 40;
+  static final int NONCE_BITS = 40;
 
   /** The nonce of a suspended incarnation. No start uses it. */
   private static final long SUSPENSION_NONCE = (1L << NONCE_BITS) - 1;

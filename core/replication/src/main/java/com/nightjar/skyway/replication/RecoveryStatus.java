@@ -32,4 +32,15 @@ public record RecoveryStatus(
   public boolean hasAllVotes() {
     return isWitness || (isUnused && hasRun);
   }
+
+  public static final int INCARNATION_RESIDUE_COUNT = 32;
+
+  /**
+   * Returns a number below {@link #INCARNATION_RESIDUE_COUNT} that differs among 8 successive
+   * counters, and among 4 successive resumptions of one. No lost disk can make it repeat.
+   */
+  public int getIncarnationResidue() {
+    return Math.floorMod(incarnation >>> MemberState.NONCE_BITS, 8)
+        + 8 * Math.floorMod(incarnation, 4);
+  }
 }

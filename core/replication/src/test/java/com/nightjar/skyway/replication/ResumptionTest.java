@@ -67,6 +67,29 @@ class ResumptionTest {
   }
 
   @Test
+  void repeatsNoResidueWhenOldDiskHasLostCountOfResumptions() {
+    SimulatedDisk oldDisk = copyDisk(first);
+    int initialResidue = first.replicator.getStatus().recovery().getIncarnationResidue();
+    first.restartProcess();
+    group.waitUntilAllCanAppend();
+    int resumedResidue = first.replicator.getStatus().recovery().getIncarnationResidue();
+    first.restartProcess(oldDisk);
+    group.waitUntilAllCanAppend();
+    int lastResidue = first.replicator.getStatus().recovery().getIncarnationResidue();
+    assertThat(List.of(initialResidue, resumedResidue, lastResidue)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void resumesBesideVoterThatHasJustResumed() {
+    third.crashProcess();
+    group.runFor(ABSENCE_MICROS);
+    first.restartProcess();
+    group.waitUntil("the member votes", 10 * SECOND_MICROS, first::isVoting);
+    second.restartProcess();
+    group.verifyConvergence();
+  }
+
+  @Test
   void waitsAfterRebootUntilAttested() {
     third.crashProcess();
     first.hasRebooted = () -> true;

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.sequencer;
 
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replication.RecoveryStatus;
 import java.util.TreeSet;
 
 /** Issues this node's positions, each once. A stamp in the future does not advance later stamps. */
@@ -9,7 +10,7 @@ final class PositionAllocator {
    * Future stamps often start from the same bound, such as a horizon. Each incarnation uses its own
    * residue of this many microseconds, so that a restart does not repeat a part's position.
    */
-  private static final int FUTURE_STRIDE_MICROS = 8;
+  private static final int FUTURE_STRIDE_MICROS = RecoveryStatus.INCARNATION_RESIDUE_COUNT;
 
   private final int nodeIndex;
   private final TreeSet<Long> futureMicros = new TreeSet<>();

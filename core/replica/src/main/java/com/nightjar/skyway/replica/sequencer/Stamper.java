@@ -50,7 +50,9 @@ final class Stamper {
     long after = Math.max(Math.max(bound, proposal.after()), getAppendBound());
     long position =
         allocator.allocatePosition(
-            after, replicator.getClockMicros(), registry.getReport().replication().incarnation());
+            after,
+            replicator.getClockMicros(),
+            registry.getReport().replication().recovery().getIncarnationResidue());
     long lagMicros = registry.getReport().replication().clockLagMicros();
     if (position > proposal.until()
         || Positions.getMicros(position) + lagMicros > proposal.expiryMicros()) {

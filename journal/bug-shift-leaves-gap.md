@@ -51,3 +51,6 @@ the shift of an unsplit flight took 2 to 6 s instead of 1. A placeholder can exc
 **Open.** `--release-after` frees only the named part of a flight without `flight_parts`. Another flight with the reference can have exactly the bytes of its next part, and a cancellation is
 permanent. Both choices are wrong for one of the two, so we keep the airspace. A shift moves such a flight too; the clearance also counts it as a part.
 By the code, a second concurrent plan can still exclude an undo, which the command reports; the next shift aligns the parts.
+
+**Aligned parts.** A tester of the completion of another client's shift got two more gaps with exit code 0: a repetition moved an extension or a rerouted part, and a new shift skipped a part
+that only seemed to be ahead. A part whose end has moved as far as the named one's, or that was added after its shift, now counts as aligned. `lab/known-bugs/run.py aligned-parts` failed before.

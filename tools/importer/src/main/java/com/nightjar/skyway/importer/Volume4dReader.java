@@ -17,7 +17,8 @@ import org.locationtech.jts.geom.Coordinate;
 
 /** Reads the operational intents and constraints of an ASTM F3548 document, at any depth. */
 final class Volume4dReader {
-  private static final Pattern INTENT_PATH = Pattern.compile("(?i)intents?(\\[\\d+])?$");
+  private static final Pattern INTENT_PATH =
+      Pattern.compile("(?i)(intent|(intents|intent_?references|intent_?list|flights)\\[\\d+])$");
 
   private static final AllowList VOLUME_4D_FIELDS =
       AllowList.parseNames("volume time_start time_end");
@@ -103,7 +104,8 @@ final class Volume4dReader {
       List<JsonField> volumes = fields.stream().filter(field -> field.hasField("volume")).toList();
       if (volumes.size() == 1
           && Stream.concat(Stream.of(element), fields.stream())
-              .noneMatch(field -> INTENT_PATH.matcher(field.path()).find())
+              .noneMatch(
+                  field -> field.node().isObject() && INTENT_PATH.matcher(field.path()).find())
           && isInConstraint(volumes.getFirst()) == isInConstraint(element)) {
         elementPathByVolumePath.put(volumes.getFirst().path(), element.path());
       }

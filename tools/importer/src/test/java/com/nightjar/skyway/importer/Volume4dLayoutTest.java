@@ -81,8 +81,12 @@ class Volume4dLayoutTest {
             "{'operational_intents':[{'ordinal':0,'extent':%s},{'ordinal':1,'extent':%s}]}")) {
       assertThat(importJson(layout.formatted(FIRST_VOLUME, SECOND_VOLUME))).hasSize(2);
     }
-    String segments = "{'intent_volumes':[{'ordinal':0,'extent':%s},{'ordinal':1,'extent':%s}]}";
-    assertThat(importJson(segments.formatted(FIRST_VOLUME, SECOND_VOLUME))).hasSize(1);
+    String segments =
+        "{'%s':[{'ordinal':0,'intent':'climb','extent':%s},{'ordinal':1,'extent':%s}]}";
+    for (String name : List.of("intent_volumes", "operational_intent", "operational_intent_list")) {
+      assertThat(importJson(segments.formatted(name, FIRST_VOLUME, SECOND_VOLUME)))
+          .hasSize(name.endsWith("list") ? 2 : 1);
+    }
   }
 
   @Test

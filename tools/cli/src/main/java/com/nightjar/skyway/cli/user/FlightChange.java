@@ -60,7 +60,10 @@ final class FlightChange {
     List<Step> lastSteps = new ArrayList<>();
     PlanId originalId = isNamedShifted ? named.getPlan().replaces().getFirst() : named.id();
     for (Part part : sortParts(targetNanos, shift)) {
-      if (part.equals(named) ? isNamedShifted : hasUnrecordedShift(part, shift, originalId)) {
+      if (part.equals(named)
+          ? isNamedShifted
+          : hasUnrecordedShift(part, shift, originalId)
+              || (isNamedShifted && isAlignedWithNamed(part))) {
         // Each other part has its record before the named one, which a repetition finds active.
         (part.equals(named) ? lastSteps : steps)
             .addFirst(
@@ -89,8 +92,35 @@ final class FlightChange {
     return !shift.isZero()
         && part.getFlightShiftNanos(part.id()) == named.getFlightShiftNanos(originalId)
         && readPosition(part.id()).compareTo(readPosition(originalId)) > 0
+        && computeEndChangeNanos(part, part.id()) != computeEndChangeNanos(named, originalId)
         && countUnrecordedShifts(part, part.id(), shift)
             > countUnrecordedShifts(named, originalId, shift);
+  }
+
+  /**
+   * Returns whether {@code part} has followed the named plan's unrecorded shift without a record,
+   * or was added after it.
+   */
+  private boolean isAlignedWithNamed(Part part) {
+    String originalPosition = readPosition(named.getPlan().replaces().getFirst());
+    return part.getFlightShiftNanos(part.id()) == named.getFlightShiftNanos(named.id())
+        && (readPosition(List.copyOf(part.versions().keySet()).getLast())
+                    .compareTo(readPosition(named.id()))
+                > 0
+            || part.versions().keySet().stream()
+                .takeWhile(id -> readPosition(id).compareTo(originalPosition) > 0)
+                .anyMatch(id ->
+                    computeEndChangeNanos(part, id) == computeEndChangeNanos(named, named.id())));
+  }
+
+  /** Returns how much later the version {@code id} ends than the part's first version. */
+  private static long computeEndChangeNanos(Part part, PlanId id) {
+    Plan version = Objects.requireNonNull(part.versions().get(id));
+    Plan first = List.copyOf(part.versions().values()).getLast();
+    return version.findFlightWindow() instanceof Window window
+            && first.findFlightWindow() instanceof Window firstWindow
+        ? window.endNanos() - firstWindow.endNanos()
+        : 0;
   }
 
   /**
@@ -136,7 +166,9 @@ final class FlightChange {
     if (parts.size() > 1
         && !shift.isZero()
         && named.getPlan().options().annotations().totalShiftNanos() == null) {
-      return listShiftSteps(shift, /* isNamedShifted= */ true);
+      return parts.stream().skip(1).allMatch(this::isAlignedWithNamed)
+          ? List.of(readLastStep(named))
+          : listShiftSteps(shift, /* isNamedShifted= */ true);
     }
     long targetNanos = named.getFlightShiftNanos(named.id());
     if (readFlightShiftNanos() != targetNanos) {

@@ -8,9 +8,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import java.lang.management.ManagementFactory;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the connections of one listener, so that file descriptors remain for storage and peers.
@@ -21,6 +24,7 @@ import java.util.SequencedMap;
 final class ConnectionLimit {
   private static final int MAX_CONNECTION_COUNT = 50_000;
   private static final long MAX_TOKENLESS_BYTES = 128 << 20;
+  private static final long EVICTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Even one byte of a TLS record retains a read buffer. */
   private static final int MIN_CONNECTION_BYTES = 8 << 10;
@@ -33,6 +37,7 @@ final class ConnectionLimit {
 
   private final int maxCount;
   private final SequencedMap<Channel, Integer> bytesByEvictableChannel = new LinkedHashMap<>();
+  private final Set<Channel> closingChannels = new HashSet<>();
   private long tokenlessBytes;
   private int openCount;
 
@@ -54,6 +59,7 @@ final class ConnectionLimit {
     if (openCount >= maxCount - maxCount / 4 && !bytesByEvictableChannel.isEmpty()) {
       evictOldestChannel();
     }
+    waitForEviction();
     if (openCount == maxCount) {
       return false;
     }
@@ -76,6 +82,22 @@ final class ConnectionLimit {
   private synchronized void removeChannel(Channel channel) {
     openCount--;
     removeEvictableChannel(channel);
+    closingChannels.remove(channel);
+    notifyAll();
+  }
+
+  /** Blocks the acceptor at the limit, since it can outpace the event loops that close channels. */
+  private void waitForEviction() {
+    long deadlineNanos = System.nanoTime() + EVICTION_TIMEOUT_NANOS;
+    try {
+      while (openCount == maxCount
+          && !closingChannels.isEmpty()
+          && deadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void removeEvictableChannel(Channel channel) {
@@ -85,6 +107,7 @@ final class ConnectionLimit {
   private void evictOldestChannel() {
     Channel channel = bytesByEvictableChannel.sequencedKeySet().getFirst();
     removeEvictableChannel(channel);
+    closingChannels.add(channel);
     Sockets.closeSocket(channel);
   }
 

@@ -7,8 +7,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.local.LocalChannel;
+import io.netty.channel.local.LocalIoHandler;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +40,24 @@ final class ConnectionLimitTest {
     assertThat(limit.tryAddChannel(new EmbeddedChannel())).isFalse();
     channel.close().syncUninterruptibly();
     assertThat(limit.tryAddChannel(new EmbeddedChannel())).isTrue();
+  }
+
+  @Test
+  void waitsForPendingEvictionAtLimit() throws Exception {
+    EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, LocalIoHandler.newFactory());
+    try {
+      List<LocalChannel> channels = Stream.generate(LocalChannel::new).limit(9).toList();
+      channels.forEach(channel -> loop.register(channel).syncUninterruptibly());
+      var _ =
+          loop.submit(() -> {
+            Thread.sleep(300);
+            return true;
+          });
+
+      assertThat(channels).allMatch(limit::tryAddChannel);
+    } finally {
+      loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
   }
 
   @Test

@@ -19,3 +19,12 @@ A second comparison used the same method on a busier host:
 | 5abaebf5 | 79.6, 84.3, 88.8 | 111, 147, 261 | 502, 502, 473 | 4, 67, 182 |
 
 No run had a refusal. The p99 follows the wait for the host, so these runs neither show nor rule out a regression.
+
+A third comparison followed the congestion control and the restart records:
+
+| commit | p50 | p99 | refusals | nodes' CPU during the load, s | with the start, s | wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|
+| 3a0da642 | 80.1, 78.0, 80.7 | 112.3, 92.6, 107.0 | 0, 0, 0 | 477, 443, 466 | 1,416, 1,303, 1,354 | 25, 18, 68 |
+| 4ac66379 | 82.2, 78.7, 85.3 | 175.0, 94.8, 185.7 | 0, 0, 795 | 512, 494, 511 | 1,506, 1,475, 1,637 | 30, 9, 81 |
+
+Every run passed the check. The later commit is worse in each pair: its median CPU time is 10% higher, and its median p99 68 ms higher. The refusals were 503s in the first 8 s.

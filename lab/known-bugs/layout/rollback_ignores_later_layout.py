@@ -5,9 +5,11 @@ Trigger: a-0 is down during a layout change, and gets the new cluster directory.
 After a plan is admitted, b-0 and c-0 lose their disks. The operator follows the manual: d-0 starts with --force-recovery,
 then the empty nodes, and last the removed a-0 with the option. d-0 is paused from the start of the empty nodes until a-0 runs.
 With --no-pause, a-0 starts with d-0; the loss then requires that b-0 and c-0 first answer in the same poll of a-0.
+With --outdated-directories, the empty nodes get the cluster directory of the first change too.
 With --control, a-0 also gets the cluster directory of the second change.
 """
 
+import shutil
 import signal
 import sys
 import time
@@ -45,6 +47,9 @@ def run_scenario():
         cluster.stop_nodes("d-0", signal_number=signal.SIGTERM)
         for name in LOST_NAMES:
             cluster.erase_disk(name)
+            if "--outdated-directories" in sys.argv:
+                shutil.rmtree(cluster.directory / f"cluster-{name}")
+                shutil.copytree(cluster.directory / "cluster-a-0", cluster.directory / f"cluster-{name}")
         cluster.erase_restart_records()
         if "--no-pause" in sys.argv:
             start_and_wait(cluster, ["a-0", "d-0"], ["--force-recovery"])

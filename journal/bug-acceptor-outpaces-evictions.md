@@ -7,7 +7,7 @@ Status: fixed
 
 **Cause.** The event loops close evicted connections. If they lagged, the acceptor reached the limit and reset new connections.
 
-**Fix.** At the limit, the acceptor waits up to 2 s for an eviction in progress.
+**Fix.** At the limit, the HTTP acceptor waits up to 2 s for an eviction in progress. The gRPC acceptor shares a thread with connections, so it still refuses at once.
 
 **Test.** `ConnectionLimitTest.waitsForPendingEvictionAtLimit`, which failed before.
 

@@ -107,6 +107,10 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
         isAccepted
             && channel.localAddress() instanceof InetSocketAddress address
             && address.getPort() == grpcPort;
+    // The gRPC listener shares an event loop with connections, and so must not wait.
+    if (isAccepted && !isGrpc) {
+      httpLimit.waitForEviction();
+    }
     if (isAccepted && !(isGrpc ? grpcLimit : httpLimit).tryAddChannel(channel)) {
       channel.unsafe().closeForcibly();
       // The acceptor would log a warning for each failed registration.

@@ -59,7 +59,6 @@ final class ConnectionLimit {
     if (openCount >= maxCount - maxCount / 4 && !bytesByEvictableChannel.isEmpty()) {
       evictOldestChannel();
     }
-    waitForEviction();
     if (openCount == maxCount) {
       return false;
     }
@@ -87,7 +86,7 @@ final class ConnectionLimit {
   }
 
   /** Blocks the acceptor at the limit, since it can outpace the event loops that close channels. */
-  private void waitForEviction() {
+  synchronized void waitForEviction() {
     long deadlineNanos = System.nanoTime() + EVICTION_TIMEOUT_NANOS;
     try {
       while (openCount == maxCount

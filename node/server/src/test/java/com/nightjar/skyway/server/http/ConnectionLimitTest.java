@@ -54,7 +54,10 @@ final class ConnectionLimitTest {
             return true;
           });
 
-      assertThat(channels).allMatch(limit::tryAddChannel);
+      for (Channel channel : channels) {
+        limit.waitForEviction();
+        assertThat(limit.tryAddChannel(channel)).isTrue();
+      }
     } finally {
       loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }

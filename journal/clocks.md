@@ -58,7 +58,7 @@ Of the first 2,500 seeds with wrong clocks and downtimes, four failed, through t
 Two later seeds found a third. **A pause during a recovering member's first round trip** made half of the pause its clock offset, and its
 position clock started 192 s and 2,511 s ahead. A round trip above 2 s no longer gives a sample.
 
-The simulator's check of 400s is off in a seed once a majority of clocks has been wrong, since such refusals are then expected.
+The simulator's check of 400s is off while a majority of clocks is wrong. A seed's [second run](lasting-faults.md) resumes it after their correction.
 
 ## When a plan is invalid
 

@@ -1,7 +1,5 @@
 # Lasting faults in the simulator
 
-The code described here is not merged yet. The fixes of its finds are.
-
 The simulator had three gaps. A majority's clocks were wrong by seconds or hours, but never by minutes. After such an error it no longer judged a 400. And it required progress only once every fault was repaired.
 
 Each seed now has a second run, `LastingFaultRun`, in a new cluster with its own random stream. The network draws from the stream of the faults, so one added message would have changed the first run of every seed.

@@ -45,6 +45,7 @@ final class History {
       this.cluster = cluster;
       this.onAnswer = () -> onAnswer.accept(this);
       sendMicros = cluster.getLoop().getNowMicros();
+      isAfterMajorityClockError = cluster.hasMajorityClockError();
     }
 
     @Override
@@ -77,7 +78,7 @@ final class History {
       }
       receiveMicros = cluster.getLoop().getNowMicros();
       receiveUnixMicros = cluster.getUnixMicros();
-      isAfterMajorityClockError = cluster.hasMajorityClockError();
+      isAfterMajorityClockError |= cluster.hasMajorityClockError();
       cluster.getLoop().scheduleTask(0, onAnswer);
       return !isAbandoned;
     }

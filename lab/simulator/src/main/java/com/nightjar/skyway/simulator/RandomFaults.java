@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 /**
  * Injects faults, each of which ends by itself. Any number of nodes may crash, stall or be cut off;
  * the only limits are that a majority of each shard group always has intact disks, and that the
- * clocks of a majority are wrong by seconds or by hours, but not by minutes.
+ * clocks of a majority are wrong by seconds or by hours. {@link LastingFaultRun} adds minutes.
  */
 final class RandomFaults {
   static final long MAX_FAULT_MICROS = 12_000_000;
@@ -58,6 +58,7 @@ final class RandomFaults {
   private final List<Fault> enabledFaults;
 
   private final Map<SimulatedNode, SimulatedDisk> oldDiskByNode = new HashMap<>();
+  private final Map<SimulatedNode, SimulatedProcess> leavingProcessByNode = new HashMap<>();
   private final long maxGapMicros;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private long stallEndMicros;
@@ -97,6 +98,16 @@ final class RandomFaults {
     isStopped = true;
     pendingRepairs.forEach(Runnable::run);
     pendingRepairs.clear();
+  }
+
+  /** Injects no more faults, and lets the present ones last until {@link #repairAllFaults}. */
+  void holdFaults() {
+    isStopped = true;
+  }
+
+  /** Returns the process of each node that last got a SIGTERM. */
+  Map<SimulatedNode, SimulatedProcess> getLeavingProcessByNode() {
+    return leavingProcessByNode;
   }
 
   void waitForEndOfStalls() {
@@ -231,6 +242,7 @@ final class RandomFaults {
     SimulatedProcess process = node.getProcess();
     if (process != null) {
       process.postToSequencer(new SequencerMessage.StartHandover());
+      leavingProcessByNode.put(node, process);
       scheduleRepair(node::restartNode);
     }
   }
@@ -285,7 +297,7 @@ final class RandomFaults {
     loop.scheduleTask(
         delayMicros,
         () -> {
-          if (pendingRepairs.remove(uniqueRepair)) {
+          if (!isStopped && pendingRepairs.remove(uniqueRepair)) {
             repair.run();
           }
         });

@@ -36,9 +36,14 @@ final class RandomLayoutChanges {
     }
   }
 
+  /** Starts no further change. */
+  void stopChanges() {
+    isStopped = true;
+  }
+
   /** Requires the change in progress to end. */
   void finishChanges() {
-    isStopped = true;
+    stopChanges();
     cluster.requireProgress(
         "the layout change", SimulatedCluster.PROGRESS_TIMEOUT_MICROS, this::isIdle);
   }

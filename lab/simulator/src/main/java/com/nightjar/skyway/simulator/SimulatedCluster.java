@@ -127,13 +127,21 @@ final class SimulatedCluster {
     skippedWallMicros += durationMicros;
   }
 
-  /** Sets the wall clocks of {@code wrongNodes}, which may be a majority, far ahead. */
+  /**
+   * Sets the wall clocks of {@code wrongNodes}, which may be a majority, ahead by a signed {@code
+   * errorMicros}.
+   */
   void setClocksAhead(List<SimulatedNode> wrongNodes, long errorMicros) {
     wrongNodes.forEach(node -> node.setLargeClockError(errorMicros));
     hasMajorityClockError = true;
   }
 
-  /** Returns whether {@link #setClocksAhead} has been called. */
+  /** Records that every node has had the time to follow the corrected clocks. */
+  void clearMajorityClockError() {
+    hasMajorityClockError = false;
+  }
+
+  /** Returns true from {@link #setClocksAhead} until {@link #clearMajorityClockError}. */
   boolean hasMajorityClockError() {
     return hasMajorityClockError;
   }
@@ -170,6 +178,11 @@ final class SimulatedCluster {
   List<SimulatedNode> listGroup(SimulatedNode node) {
     return node.getGeneration()
         .listGroup(node.getGeneration().getTopology().getShard(node.getIndex()));
+  }
+
+  /** Returns the shard groups of the current generation and of its successor. */
+  List<List<SimulatedNode>> listGroups() {
+    return listAllNodes().stream().map(this::listGroup).distinct().toList();
   }
 
   SimulatedNode pickNode() {

@@ -18,6 +18,7 @@ final class SimulatedMachine {
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
   private @Nullable GenerationRouter router;
+  private int rebootCount;
   private long clockErrorMicros;
   private long largeClockErrorMicros;
 
@@ -46,6 +47,10 @@ final class SimulatedMachine {
     return router;
   }
 
+  int getRebootCount() {
+    return rebootCount;
+  }
+
   long getClockErrorMicros() {
     return clockErrorMicros + largeClockErrorMicros;
   }
@@ -56,6 +61,11 @@ final class SimulatedMachine {
 
   void setLargeClockError(long errorMicros) {
     largeClockErrorMicros = errorMicros;
+  }
+
+  void correctClock() {
+    clockErrorMicros = 0;
+    largeClockErrorMicros = 0;
   }
 
   boolean hasLargeClockError() {
@@ -86,6 +96,7 @@ final class SimulatedMachine {
   void startMachine(boolean isRecoveryForced) {
     if (router == null && !nodes.isEmpty()) {
       if (hasRebooted.getAsBoolean()) {
+        rebootCount++;
         nodes.forEach(node -> node.setRestartRecord(RestartRecord.NONE));
       }
       router = new GenerationRouter(nodes.getFirst().startReplica(isRecoveryForced));

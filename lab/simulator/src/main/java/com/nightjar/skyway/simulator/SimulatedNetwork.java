@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -34,6 +35,7 @@ final class SimulatedNetwork {
 
   private final Map<MessageCategory, Long> extraDelayMicrosByCategory =
       new EnumMap<>(MessageCategory.class);
+  private Set<Integer> connectedMachines = Set.of();
   private double lossShare;
   private double reorderShare;
   private MessageFilter filter = (_, _, _) -> false;
@@ -102,6 +104,11 @@ final class SimulatedNetwork {
         (first, second) -> first + second == 0 ? null : first + second);
   }
 
+  /** Exempts the links between the machines with these indexes from all cuts. */
+  void setConnectedMachines(Set<Integer> machineIndexes) {
+    connectedMachines = machineIndexes;
+  }
+
   void setQuality(double newLossShare, double newReorderShare) {
     lossShare = newLossShare;
     reorderShare = newReorderShare;
@@ -128,7 +135,8 @@ final class SimulatedNetwork {
   }
 
   private boolean isBlocked(int sender, int target) {
-    return cutCountByLink.containsKey(new Link(sender, target));
+    return cutCountByLink.containsKey(new Link(sender, target))
+        && !(connectedMachines.contains(sender) && connectedMachines.contains(target));
   }
 
   private long getDelayMicros(int firstRegion, int secondRegion) {

@@ -20,6 +20,7 @@ final class SimulatedNode {
 
   private boolean hasDamagedDisk;
   private boolean hasLostData;
+  private boolean hasRefusedConnection;
   private long indexLimitBytes = 1L << 30;
 
   SimulatedNode(
@@ -112,7 +113,13 @@ final class SimulatedNode {
   void reportRefusedConnection(int peerNode) {
     if (process != null) {
       process.postToSequencer(new SequencerMessage.ConnectionRefused(peerNode));
+      generation.getNodes().get(peerNode).hasRefusedConnection = true;
     }
+  }
+
+  /** Returns whether this node, or a firewall before it, has ever refused a peer's connection. */
+  boolean hasRefusedConnection() {
+    return hasRefusedConnection;
   }
 
   RestartRecord getRestartRecord() {

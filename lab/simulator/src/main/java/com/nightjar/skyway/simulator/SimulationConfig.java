@@ -34,6 +34,18 @@ public record SimulationConfig(
         bug);
   }
 
+  /** Returns the same shape with an independent random stream. */
+  SimulationConfig splitSeed() {
+    return new SimulationConfig(
+        new SplittableRandom(~seed).split().nextLong(Long.MAX_VALUE),
+        regionCount,
+        shardCount,
+        partitionsPerShard,
+        flushIntervalMicros,
+        faultMicros,
+        bug);
+  }
+
   /** Mostly draws a node's default, and otherwise that for one processor or any other value. */
   private static long drawFlushIntervalMicros(SplittableRandom random, int shardCount) {
     return switch (random.nextInt(8)) {

@@ -26,7 +26,8 @@ import java.util.function.Predicate;
 
 /**
  * Runs one seed: faults under load, a repair, in half of the seeds one of the {@link
- * RecoveryScenarios}, and then the checks of progress and of each promise.
+ * RecoveryScenarios}, and then the checks of progress and of each promise. A {@link
+ * LastingFaultRun} follows.
  */
 public final class Simulator {
   /** Positions that are further ahead would soon evict the slots of current plans. */
@@ -55,13 +56,30 @@ public final class Simulator {
 
   /** Raises {@link PromiseViolation}, or a replica's own exception, if the seed fails. */
   public static Result runSimulation(SimulationConfig config) {
+    Result result = runTransientFaults(config);
+    Result lastingResult = new LastingFaultRun(config).runFaults();
+    Map<String, Long> counters = new TreeMap<>(result.counters());
+    lastingResult.counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
+    return new Result(result.summary(), result.eventCount() + lastingResult.eventCount(), counters);
+  }
+
+  /** Returns a serving cluster with the seed's share of reboots and thread counts. */
+  static Simulator startRandomCluster(SimulationConfig config) {
     Simulator simulator = new Simulator(config);
-    int rebootPercent = REBOOT_PERCENTS.get(Math.floorMod(config.seed(), REBOOT_PERCENTS.size()));
-    simulator.cluster.setRebootPercent(rebootPercent);
+    simulator.cluster.setRebootPercent(getRebootPercent(config));
     for (SimulatedNode node : simulator.cluster.getNodes()) {
       node.setThreadCount(1 + simulator.cluster.getRandom().nextInt(config.partitionsPerShard()));
     }
     simulator.startCluster();
+    return simulator;
+  }
+
+  private static int getRebootPercent(SimulationConfig config) {
+    return REBOOT_PERCENTS.get(Math.floorMod(config.seed(), REBOOT_PERCENTS.size()));
+  }
+
+  private static Result runTransientFaults(SimulationConfig config) {
+    Simulator simulator = startRandomCluster(config);
     RandomClients clients = new RandomClients(simulator.cluster, simulator.history);
     RandomFaults faults = new RandomFaults(simulator.cluster);
     RecoveryScenarios scenarios =
@@ -79,7 +97,7 @@ public final class Simulator {
       scenarios = new RecoveryScenarios(simulator.cluster, simulator::requireVerdicts);
     }
     boolean hasRandomScenario = simulator.cluster.getRandom().nextBoolean();
-    if (hasRandomScenario || rebootPercent == 0) {
+    if (hasRandomScenario || getRebootPercent(config) == 0) {
       faults.waitForEndOfStalls();
       simulator.startCluster();
       simulator.requireVerdicts();
@@ -210,14 +228,29 @@ public final class Simulator {
       String description,
       Function<SimulatedNode, History.Exchange<?, T>> sendRequest,
       Predicate<T> isAccepted) {
+    return requireOnNodes(
+        cluster.getNodes().stream().filter(node -> node.getProcess() != null).toList(),
+        description,
+        sendRequest,
+        isAccepted);
+  }
+
+  <T> List<T> requireOnNodes(
+      List<SimulatedNode> requiredNodes,
+      String description,
+      Function<SimulatedNode, History.Exchange<?, T>> sendRequest,
+      Predicate<T> isAccepted) {
     long deadlineMicros = loop.getNowMicros() + SimulatedCluster.PROGRESS_TIMEOUT_MICROS;
     List<T> results = new ArrayList<>();
-    List<SimulatedNode> nodes =
-        cluster.getNodes().stream().filter(node -> node.getProcess() != null).toList();
+    List<SimulatedNode> nodes = requiredNodes;
     while (!nodes.isEmpty()) {
+      long handoverCount = cluster.getHandoverCount();
       List<History.Exchange<?, T>> exchanges = nodes.stream().map(sendRequest).toList();
+      // A deleted generation answers none of its open requests.
       loop.runUntil(
-          () -> exchanges.stream().allMatch(History.Exchange::isAnswered),
+          () ->
+              exchanges.stream().allMatch(History.Exchange::isAnswered)
+                  || cluster.getHandoverCount() > handoverCount,
           deadlineMicros - loop.getNowMicros());
       List<SimulatedNode> failedNodes = new ArrayList<>();
       for (int index = 0; index < nodes.size(); index++) {
@@ -236,6 +269,8 @@ public final class Simulator {
               cluster.describeNodes());
         }
       }
+      // A layout change may have removed a machine meanwhile.
+      failedNodes.removeIf(node -> node.getMachine().getNodes().isEmpty());
       nodes = failedNodes;
       loop.runFor(nodes.isEmpty() ? 0 : 200_000);
     }

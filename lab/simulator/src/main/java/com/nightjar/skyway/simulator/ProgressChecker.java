@@ -1,0 +1,182 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.replication.OperatorStatement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Repairs only a majority of each shard group, and requires verdicts from each of its nodes. */
+final class ProgressChecker {
+  /** For this long a group may recover by itself before an operator acts on a known issue. */
+  private static final long OPERATOR_DELAY_MICROS = 5_000_000;
+
+  private final Simulator simulator;
+  private final SimulatedCluster cluster;
+  private final SplittableRandom random;
+  private final ProbePlans probes;
+  private final MajorityClockErrors clocks;
+  private final Map<SimulatedNode, SimulatedProcess> leavingProcessByNode;
+  private final RecoveryExemptions exemptions;
+  private final Set<SimulatedMachine> repairedMachines = new LinkedHashSet<>();
+  private final Map<String, Long> counters = new TreeMap<>();
+
+  /** Must precede the faults, because it observes their reboots and suspensions. */
+  ProgressChecker(
+      Simulator simulator,
+      ProbePlans probes,
+      MajorityClockErrors clocks,
+      Map<SimulatedNode, SimulatedProcess> leavingProcessByNode) {
+    this.simulator = simulator;
+    this.probes = probes;
+    this.clocks = clocks;
+    this.leavingProcessByNode = leavingProcessByNode;
+    cluster = simulator.getCluster();
+    random = cluster.getRandom();
+    exemptions = new RecoveryExemptions(cluster, leavingProcessByNode.keySet());
+  }
+
+  /** Message loss and clock errors continue, also within the majorities. */
+  void requireMajorityProgress() {
+    selectMajorities();
+    failOtherMachines();
+    repairMajorities();
+    if (!cluster
+        .getLoop()
+        .runUntil(
+            () -> listRepairedNodes().stream().allMatch(SimulatedNode::isVoting),
+            OPERATOR_DELAY_MICROS)) {
+      cluster.listGroups().forEach(this::resolveKnownIssues);
+    }
+    requireVerdicts();
+    cluster.getNetwork().setFilter((_, _, _) -> false);
+    cluster.getNetwork().setConnectedMachines(Set.of());
+    cluster.listAllNodes().forEach(SimulatedNode::startNode);
+  }
+
+  /** Returns how often each known issue relaxed the check. */
+  Map<String, Long> getCounters() {
+    return counters;
+  }
+
+  /** Prefers intact disks, and in half of the runs the same regions for all shards. */
+  private void selectMajorities() {
+    boolean isByRegion = random.nextBoolean();
+    long regionSeed = random.nextLong();
+    for (List<SimulatedNode> group : cluster.listGroups()) {
+      List<SimulatedNode> nodes = new ArrayList<>(group);
+      Collections.shuffle(nodes, isByRegion ? new SplittableRandom(regionSeed) : random);
+      nodes.sort(Comparator.comparing(SimulatedNode::hasDamagedDisk));
+      int count = group.size() / 2 + 1;
+      if (count + 1 < group.size() && random.nextInt(4) == 0) {
+        count = random.nextInt(count + 1, group.size());
+      }
+      nodes.subList(0, count).forEach(node -> repairedMachines.add(node.getMachine()));
+    }
+  }
+
+  /** Crashes each other machine, blocks its input, its output or both, or leaves it as it is. */
+  private void failOtherMachines() {
+    Set<Integer> blockedSenders = new LinkedHashSet<>();
+    Set<Integer> blockedReceivers = new LinkedHashSet<>();
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      if (repairedMachines.contains(machine)) {
+        continue;
+      }
+      if (random.nextInt(4) == 0) {
+        machine.crashMachine();
+      }
+      if (random.nextInt(3) == 0) {
+        blockedSenders.add(machine.getIndex());
+      }
+      if (random.nextInt(3) == 0) {
+        blockedReceivers.add(machine.getIndex());
+      }
+    }
+    cluster
+        .getNetwork()
+        .setFilter((sender, receiver, _) ->
+            blockedSenders.contains(sender) || blockedReceivers.contains(receiver));
+  }
+
+  private void repairMajorities() {
+    cluster.getNetwork().setConnectedMachines(Set.copyOf(listRepairedIndexes()));
+    // A process exits after its SIGTERM, also outside the majorities.
+    for (SimulatedNode node : cluster.listAllNodes()) {
+      if (node.getProcess() instanceof SimulatedProcess process
+          && process.equals(leavingProcessByNode.get(node))) {
+        node.crashNode();
+      }
+    }
+    listRepairedNodes().forEach(SimulatedNode::startNode);
+  }
+
+  /** Does what the README's known issues tell an operator to do, if one of them applies. */
+  private void resolveKnownIssues(List<SimulatedNode> group) {
+    List<SimulatedNode> nodes = selectRepairedNodes(group);
+    int faultLimit = (group.size() - 1) / 2;
+    long voterCount = nodes.stream().filter(SimulatedNode::isVoting).count();
+    if (nodes.size() > 2 * faultLimit || voterCount > faultLimit) {
+      return;
+    }
+    // The known issue majority-waits-for-attestation.
+    List<SimulatedNode> intactNodes =
+        nodes.stream().filter(node -> !node.hasDamagedDisk()).toList();
+    List<SimulatedNode> missingNodes = group.stream().filter(node -> !nodes.contains(node)).toList();
+    if (voterCount == 0
+        || intactNodes.stream().filter(node -> !exemptions.mayNeedAttestation(node, missingNodes)).count()
+            <= group.size() / 2) {
+      counters.merge("attested_groups", 1L, Long::sum);
+      missingNodes.forEach(SimulatedNode::crashNode);
+      if (voterCount == 0) {
+        // The known issue minority-clock-sets-time.
+        nodes.forEach(node -> node.getMachine().correctClock());
+      }
+      for (SimulatedNode node : intactNodes) {
+        node.submitStatement(
+            new OperatorStatement.CurrentDisk(node.getRecoveryStatus().incarnation()));
+      }
+    }
+  }
+
+  /** Each probe touches every metro. */
+  private void requireVerdicts() {
+    CellSet cells =
+        CellSet.of(
+            IntStream.range(0, SmallAirspace.METRO_COUNT)
+                .mapToLong(metro ->
+                    cluster
+                        .getAirspace()
+                        .getCell(metro, random.nextInt(SmallAirspace.CELLS_PER_METRO)))
+                .toArray());
+    simulator.requireOnNodes(
+        selectRepairedNodes(cluster.getNodes()),
+        "a verdict with the machines " + listRepairedIndexes(),
+        node -> {
+          if (clocks.resolveShardSkew(listRepairedNodes())) {
+            counters.put("runs_with_skewed_shards", 1L);
+          }
+          return probes.submitFlight(node, cells, 86_400);
+        },
+        answer -> answer.verdict() != null);
+  }
+
+  private List<SimulatedNode> listRepairedNodes() {
+    return selectRepairedNodes(cluster.listAllNodes());
+  }
+
+  private List<SimulatedNode> selectRepairedNodes(List<SimulatedNode> nodes) {
+    return nodes.stream().filter(node -> repairedMachines.contains(node.getMachine())).toList();
+  }
+
+  private List<Integer> listRepairedIndexes() {
+    return repairedMachines.stream().map(SimulatedMachine::getIndex).sorted().toList();
+  }
+}

@@ -1,0 +1,50 @@
+package com.nightjar.skyway.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.replication.RestartRecord;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
+
+/** The progress check after one node of three has crashed beside a silent one. */
+final class ProgressCheckerTest {
+  private final ScriptedCluster script = new ScriptedCluster(3, 1);
+  private final ProbePlans probes = new ProbePlans(script.cluster, script.simulator.getHistory());
+  private final ProgressChecker checker =
+      new ProgressChecker(
+          script.simulator, probes, new MajorityClockErrors(script.cluster, probes), Map.of());
+
+  @ParameterizedTest
+  @CsvSource({"35, 0, 0", "35, 100, 1", "10, 0, 1"})
+  void attestsOnlyAfterRebootOrEarlyCrash(
+      int silenceSeconds, int rebootPercent, long expectedAttestationCount) {
+    crashMajority(silenceSeconds, rebootPercent);
+    checker.requireMajorityProgress();
+
+    assertThat(checker.getCounters().getOrDefault("attested_groups", 0L))
+        .isEqualTo(expectedAttestationCount);
+  }
+
+  @Test
+  void findsMajorityThatWaitsAfterLateCrashWithoutReboot() {
+    crashMajority(35, 0);
+    script.cluster.getNodes().forEach(node -> node.setRestartRecord(RestartRecord.NONE));
+
+    assertThatThrownBy(checker::requireMajorityProgress).hasMessageStartingWith("NO_PROGRESS");
+  }
+
+  private void crashMajority(int silenceSeconds, int rebootPercent) {
+    script.cluster.setRebootPercent(rebootPercent);
+    for (int peer = 0; peer < 2; peer++) {
+      script.cluster.getNetwork().changeCut(2, peer, 1);
+      script.cluster.getNetwork().changeCut(peer, 2, 1);
+    }
+    // The checker does not select a node with a damaged disk for the majority.
+    script.getNode(0, 2).replaceDisk(script.getNode(0, 2).createEmptyDisk());
+    script.loop.runFor(silenceSeconds * ScriptedCluster.SECOND_MICROS);
+    script.getNode(0, 1).crashNode();
+  }
+}

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replication;
 
+import java.util.stream.IntStream;
 import java.util.List;
 
 /** Decides which streams need another leader. A wrong decision costs time, never safety. */
@@ -10,6 +11,12 @@ final class FailureDetector {
   private static final long MIN_ELECTION_TIMEOUT_MICROS = 250_000;
   private static final int MAX_BACKOFF_SHIFT = 3;
 
+  /** Every verdict waits for the lowest position clock of a leader, which may lag by this much. */
+  private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
+
+  /** The members take a step of the service time within this time of each other. */
+  private static final long CLOCK_SKEW_TIMEOUT_MICROS = 2_000_000;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -18,6 +25,10 @@ final class FailureDetector {
   private final long[] observedBallots;
   private final long[] ballotSinceMicros;
   private final long[] lateSinceMicros;
+
+  /** The last time at which each peer's position clock was not too far behind this member's. */
+  private final long[] clockTimelyAtMicros;
+
   private int suspectMask;
   private int lateMask;
 
@@ -35,6 +46,7 @@ final class FailureDetector {
     this.observedBallots = new long[member.memberCount];
     this.ballotSinceMicros = new long[member.memberCount];
     this.lateSinceMicros = new long[member.memberCount];
+    this.clockTimelyAtMicros = new long[member.memberCount];
   }
 
   void refreshSuspicion() {
@@ -43,6 +55,11 @@ final class FailureDetector {
     int previousLateMask = lateMask;
     suspectMask = 0;
     lateMask = 0;
+    for (int peer = 0; peer < member.memberCount; peer++) {
+      if (!member.isVoting || getClockLeadMicros(peer) >= -MAX_CLOCK_SKEW_MICROS) {
+        clockTimelyAtMicros[peer] = now;
+      }
+    }
     for (StreamReplica stream : streams) {
       int index = stream.stream;
       if (observedBallots[index] != stream.getPromisedBallot() || !member.isVoting) {
@@ -96,6 +113,17 @@ final class FailureDetector {
     return count >= member.majority;
   }
 
+  /**
+   * Returns whether this member's position clock is too far behind both the stream's watermark and
+   * a live peer's clock. The stream's leader may be unreachable, and slow disks extend its seals.
+   */
+  boolean isClockBehindStream(StreamReplica stream) {
+    return Positions.getMicros(stream.getWatermark()) - clock.getSteeredMicros()
+            > MAX_CLOCK_SKEW_MICROS
+        && IntStream.range(0, member.memberCount)
+            .anyMatch(peer -> getClockLeadMicros(peer) > MAX_CLOCK_SKEW_MICROS);
+  }
+
   /** Returns whether the owner leads the stream, and has been silent long enough for a fence. */
   boolean isOwnerSilent(StreamReplica stream) {
     int silentMask = health.getSilentMask();
@@ -124,6 +152,14 @@ final class FailureDetector {
         || (ballot != 0 && fenceCount > 0 && voterCount - fenceCount < member.majority);
   }
 
+  /** Returns the position clock of {@code peer} minus this member's, or 0 unless it is live. */
+  private long getClockLeadMicros(int peer) {
+    PeerLink link = peers.getLink(peer);
+    return link.delay.hasSample() && health.isLive(peer)
+        ? clock.getNowMicros() + link.getSteeredOffsetMicros() - clock.getSteeredMicros()
+        : 0;
+  }
+
   private long getWatermarkLagMicros(StreamReplica stream, PeerLink leaderLink) {
     // A leader whose clock is behind this member's is slow to steer, not late.
     long clockMicros = clock.getSteeredMicros();
@@ -141,6 +177,9 @@ final class FailureDetector {
       return true;
     }
     long now = clock.getNowMicros();
+    if (now - clockTimelyAtMicros[leader] > CLOCK_SKEW_TIMEOUT_MICROS) {
+      return true;
+    }
     // Slow disks delay every leader's horizons, so an election would not help.
     long syncAllowanceMicros = health.isLive(leader) ? 2 * health.getExcessSyncMicros() : 0;
     if (getWatermarkLagMicros(stream, link)

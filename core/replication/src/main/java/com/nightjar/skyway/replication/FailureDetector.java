@@ -1,7 +1,7 @@
 package com.nightjar.skyway.replication;
 
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Decides which streams need another leader. A wrong decision costs time, never safety. */
 final class FailureDetector {

@@ -42,6 +42,11 @@ final class ProbePlans {
             List.of(reservation),
             List.of(),
             List.of());
-    return history.submitPlan(node, plan, Positions.ORIGIN, cluster.hasMajorityClockError() ? SKEWED_WAIT_MILLIS : WAIT_MILLIS, _ -> {});
+    return history.submitPlan(
+        node,
+        plan,
+        Positions.ORIGIN,
+        cluster.hasMajorityClockError() ? SKEWED_WAIT_MILLIS : WAIT_MILLIS,
+        _ -> {});
   }
 }

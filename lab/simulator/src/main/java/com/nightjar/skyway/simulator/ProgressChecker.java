@@ -123,15 +123,21 @@ final class ProgressChecker {
     List<SimulatedNode> nodes = selectRepairedNodes(group);
     int faultLimit = (group.size() - 1) / 2;
     long voterCount = nodes.stream().filter(SimulatedNode::isVoting).count();
-    if (nodes.size() > 2 * faultLimit || voterCount > faultLimit) {
+    boolean hasDiskQuorum =
+        nodes.size() > 2 * faultLimit
+            && !UnusedDiskOperator.isAttestationRequired(nodes, faultLimit);
+    if (hasDiskQuorum || voterCount > faultLimit) {
       return;
     }
     // The known issue majority-waits-for-attestation.
     List<SimulatedNode> intactNodes =
         nodes.stream().filter(node -> !node.hasDamagedDisk()).toList();
-    List<SimulatedNode> missingNodes = group.stream().filter(node -> !nodes.contains(node)).toList();
+    List<SimulatedNode> missingNodes =
+        group.stream().filter(node -> !nodes.contains(node)).toList();
     if (voterCount == 0
-        || intactNodes.stream().filter(node -> !exemptions.mayNeedAttestation(node, missingNodes)).count()
+        || intactNodes.stream()
+                .filter(node -> !exemptions.mayNeedAttestation(node, missingNodes))
+                .count()
             <= group.size() / 2) {
       counters.merge("attested_groups", 1L, Long::sum);
       missingNodes.forEach(SimulatedNode::crashNode);

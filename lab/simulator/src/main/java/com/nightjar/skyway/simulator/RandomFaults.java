@@ -98,6 +98,7 @@ final class RandomFaults {
     isStopped = true;
     pendingRepairs.forEach(Runnable::run);
     pendingRepairs.clear();
+    UnusedDiskOperator.scheduleChecks(cluster);
   }
 
   /** Injects no more faults, and lets the present ones last until {@link #repairAllFaults}. */

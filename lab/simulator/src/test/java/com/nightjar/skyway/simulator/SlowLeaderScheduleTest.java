@@ -48,6 +48,11 @@ final class SlowLeaderScheduleTest {
   }
 
   private static int getFirstStreamLeader(SimulatedNode observer) {
-    return Objects.requireNonNull(observer.getProcess()).getStatus().replication().streams().getFirst().leader();
+    return Objects.requireNonNull(observer.getProcess())
+        .getStatus()
+        .replication()
+        .streams()
+        .getFirst()
+        .leader();
   }
 }

@@ -3,6 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. The figures are those of the
 time; the [manual](../README.md#documentation) describes today's product. Each `bug-NAME.md` records a bug: its finder, cause, fix, test and cost.
 Its `Reports` line names each report by its tester's area and number; `known` marks one from this journal. `grep -L 'Status: fixed' bug-*` lists the open ones.
+The two `recovery-model-*.patch` files are separate changes to the C++ model of one stream, which is outside the tree.
 
 | area | entry | question |
 |---|---|---|
@@ -48,6 +49,7 @@ Its `Reports` line names each report by its tester's area and number; `known` ma
 | | [shard-failover](shard-failover.md) | How does a request get past a shard's failed nodes? |
 | | [layout-changes](layout-changes.md) | How do shards, regions and corridors change under load? |
 | | [peer-transport](peer-transport.md) | What stalls a TCP link, and what prevents it? |
+| | [lasting-faults](lasting-faults.md) | How does the simulator require progress before faults are repaired? |
 | | [protocol-review](protocol-review.md) | What did a review find that the simulator had missed? |
 | Node | [node-structure](node-structure.md) | Why two state machines, and no engine checkpoint? |
 | | [partitions](partitions.md) | How does one node decide on several threads? |

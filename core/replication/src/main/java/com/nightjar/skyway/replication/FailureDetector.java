@@ -132,7 +132,7 @@ final class FailureDetector {
     return MemberMasks.containsMember(silentMask, stream.stream)
         && Integer.bitCount(silentMask) <= member.getFaultLimit()
         && stream.getLeader() == stream.stream
-        && getWatermarkLagMicros(stream, link)
+        && getWatermarkLagMicros(stream)
             > link.delay.getMinRoundTripMicros() / 2 + health.getFenceTimeoutMicros();
   }
 
@@ -160,13 +160,11 @@ final class FailureDetector {
         : 0;
   }
 
-  private long getWatermarkLagMicros(StreamReplica stream, PeerLink leaderLink) {
-    // A leader whose clock is behind this member's is slow to steer, not late.
-    long clockMicros = clock.getSteeredMicros();
-    if (leaderLink.delay.hasSample()) {
-      clockMicros =
-          Math.min(clockMicros, clock.getNowMicros() + leaderLink.getSteeredOffsetMicros());
-    }
+  private long getWatermarkLagMicros(StreamReplica stream) {
+    // A live leader whose clock is behind this member's is slow to steer, not late. The last clock
+    // sample of a silent leader may precede a step, and would then hide any lag below that step.
+    long clockMicros =
+        clock.getSteeredMicros() + Math.min(0, getClockLeadMicros(stream.getLeader()));
     return clockMicros - Positions.getMicros(stream.getWatermark());
   }
 
@@ -182,8 +180,7 @@ final class FailureDetector {
     }
     // Slow disks delay every leader's horizons, so an election would not help.
     long syncAllowanceMicros = health.isLive(leader) ? 2 * health.getExcessSyncMicros() : 0;
-    if (getWatermarkLagMicros(stream, link)
-        <= health.getAllowedLagMicros(leader) + syncAllowanceMicros) {
+    if (getWatermarkLagMicros(stream) <= health.getAllowedLagMicros(leader) + syncAllowanceMicros) {
       return false;
     }
     boolean isElectionRunning =

@@ -12,10 +12,13 @@ import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.peer.ShardDirectory;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -42,6 +45,9 @@ final class RemoteCalls {
 
     /** The copies sent, less those that are known never to save a plan. */
     int openCopyCount;
+
+    /** The nodes that refused the plan because they lack a shard that this node reaches. */
+    final Set<Integer> disconnectedNodes = new HashSet<>();
 
     Call(
         int partition,
@@ -129,7 +135,7 @@ final class RemoteCalls {
       boolean isResendDue = nowMicros - call.sendMicros > RESEND_INTERVAL_MICROS;
       int node =
           isResendDue || !directory.isConfirmed(call.node)
-              ? directory.chooseNode(call.shard)
+              ? directory.chooseNode(call.shard, call.disconnectedNodes)
               : call.node;
       if (nowMicros > call.deadlineMicros || !directory.isResponsive(node)) {
         expiredCalls.add(call);
@@ -164,16 +170,35 @@ final class RemoteCalls {
     call.handler.onResult(result);
   }
 
-  /** Fails the call, unless the sender has become unhealthy and another node can take it. */
+  /** Returns whether {@code message} refuses a plan for lack of a shard that this node reaches. */
+  private boolean isRefusalForReachableShard(Call<?> call, String message) {
+    return call.request instanceof PartitionRequest.Submit submit
+        && Arrays.stream(config.shardMap().listShards(submit.zones()))
+            .filter(shard -> message.equals(ShardDirectory.formatUnavailableMessage(shard)))
+            .anyMatch(shard ->
+                shard == config.getShard()
+                    ? registry.isHealthy()
+                    : directory.isConfirmed(directory.chooseNode(shard)));
+  }
+
+  /**
+   * Fails the call, unless the sender is unhealthy or disconnected from another shard of the plan,
+   * and another node can take the call.
+   */
   private void handleError(
       int senderNode, long callId, Call<?> call, ErrorCode code, String message) {
     if (code != ErrorCode.OUTCOME_UNKNOWN) {
       call.openCopyCount--;
     }
+    boolean isSenderDisconnected =
+        code == ErrorCode.UNAVAILABLE && isRefusalForReachableShard(call, message);
+    if (isSenderDisconnected) {
+      call.disconnectedNodes.add(senderNode);
+    }
     if ((code == ErrorCode.UNAVAILABLE || code == ErrorCode.OUTCOME_UNKNOWN)
-        && !directory.isUsable(senderNode)) {
-      int node = directory.chooseNode(call.shard);
-      if (directory.isUsable(node)) {
+        && (isSenderDisconnected || !directory.isUsable(senderNode))) {
+      int node = directory.chooseNode(call.shard, call.disconnectedNodes);
+      if (directory.isUsable(node) && !call.disconnectedNodes.contains(node)) {
         if (node != call.node) {
           sendCall(callId, call, node, registry.getMonotonicMicros());
         }

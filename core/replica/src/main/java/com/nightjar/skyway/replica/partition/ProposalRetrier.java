@@ -49,9 +49,7 @@ final class ProposalRetrier {
     findUnavailableShard(submit)
         .ifPresent(shard -> {
           throw new RequestException(
-              ErrorCode.UNAVAILABLE,
-              "the plan touches shard %d, which is unreachable or has no majority; the plan is not saved"
-                  .formatted(shard));
+              ErrorCode.UNAVAILABLE, ShardDirectory.formatUnavailableMessage(shard));
         });
   }
 

@@ -4,10 +4,12 @@ import com.nightjar.skyway.replica.IntervalTimer;
 import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -116,6 +118,25 @@ public final class ShardDirectory {
         .or(() -> findNearestNode(shard, peer -> registry.hasMajority() && peer.isUsable()))
         .or(() -> findNearestNode(shard, peer -> peer.hasAnswered && peer.isResponsive()))
         .orElse(localNode);
+  }
+
+  /** Like {@link #chooseNode(int)}, but prefers any usable node outside {@code avoidedNodes}. */
+  public int chooseNode(int shard, Set<Integer> avoidedNodes) {
+    int bestNode = chooseNode(shard);
+    if (!avoidedNodes.contains(bestNode)) {
+      return bestNode;
+    }
+    return regionsByDistance.stream()
+        .map(region -> config.topology().getNodeIndex(shard, region))
+        .filter(node -> !avoidedNodes.contains(node) && isUsable(node))
+        .min(Comparator.comparing(node -> !isConfirmed(node)))
+        .orElse(bestNode);
+  }
+
+  /** Returns the message of a plan's refusal by a node for which {@code shard} is unavailable. */
+  public static String formatUnavailableMessage(int shard) {
+    return "the plan touches shard %d, which is unreachable or has no majority; the plan is not saved"
+        .formatted(shard);
   }
 
   /** Returns false if no node of {@code shard} that this one reaches can decide plans. */

@@ -22,6 +22,9 @@ final class MajorityClockErrors {
   /** The most that a session may lead the position clock. */
   private static final long MAX_SKEW_MICROS = 5 * SECOND_MICROS;
 
+  /** A node that leads its group by more can find its watermarks too old to rejoin. */
+  private static final long MAX_NODE_LEAD_MICROS = SECOND_MICROS;
+
   /** The ends of valid flights, from just above the checker's tolerance to the booking horizon. */
   private static final List<Long> VALID_END_OFFSETS_SECONDS =
       List.of(20L, 100L, 1000L, 30 * 86_400L - 20);
@@ -88,10 +91,11 @@ final class MajorityClockErrors {
   }
 
   /**
-   * Corrects the clocks of {@code nodes} if the known issue positions-lead-after-clock-error
-   * applies, skips its wait, and returns whether it did.
+   * Corrects the clocks of {@link #addLeadingVoters} if the known issue
+   * positions-lead-after-clock-error applies, skips its wait, and returns whether it did.
    */
-  boolean resolveShardSkew(List<SimulatedNode> nodes) {
+  boolean resolveShardSkew(List<SimulatedNode> repairedNodes) {
+    List<SimulatedNode> nodes = addLeadingVoters(repairedNodes);
     if (!cluster.hasMajorityClockError() || getPositionSkewMicros(nodes) <= MAX_SKEW_MICROS) {
       return false;
     }
@@ -99,6 +103,37 @@ final class MajorityClockErrors {
     waitForServiceTime(nodes);
     skipPositionSkew(nodes);
     return true;
+  }
+
+  /**
+   * Like {@link #resolveShardSkew}, if {@code node} cannot rejoin because its position clock leads
+   * both its service time and the position clock of a voter of its group among {@code nodes}.
+   */
+  boolean resolveNodeLead(SimulatedNode node, List<SimulatedNode> nodes) {
+    if (!cluster.hasMajorityClockError() || !isBlockedByPositionLead(node, nodes)) {
+      return false;
+    }
+    nodes.forEach(other -> other.getMachine().correctClock());
+    waitForServiceTime(nodes);
+    long nowMicros = cluster.getUnixMicros();
+    cluster.skipTime(2 * (Math.max(nowMicros, getPositionClocks(nodes).getMax()) - nowMicros));
+    return true;
+  }
+
+  /** Returns the range of the groups' service times, as far as wall clock errors explain it. */
+  long getShardSkewMicros(List<SimulatedNode> nodes) {
+    LongSummaryStatistics serviceTimes = new LongSummaryStatistics();
+    for (List<SimulatedNode> group : cluster.listGroups()) {
+      listVoterRegistries(group.stream().filter(nodes::contains).toList()).stream()
+          .mapToLong(registry -> registry.getReport().replication().serviceMicros())
+          .max()
+          .ifPresent(serviceTimes);
+    }
+    LongSummaryStatistics wallClocks =
+        cluster.getMachines().stream()
+            .mapToLong(SimulatedMachine::getClockErrorMicros)
+            .summaryStatistics();
+    return Math.min(getRange(serviceTimes), getRange(wallClocks));
   }
 
   /** Skips the time in which the leading position clocks, at half speed, meet the others. */
@@ -131,12 +166,46 @@ final class MajorityClockErrors {
         MAX_SETTLING_MICROS);
   }
 
+  /**
+   * Returns {@code nodes}, and each voter that reaches a majority and has a later position clock.
+   */
+  private List<SimulatedNode> addLeadingVoters(List<SimulatedNode> nodes) {
+    long maxClockMicros = getPositionClocks(nodes).getMax();
+    return cluster.listAllNodes().stream()
+        .filter(node ->
+            nodes.contains(node)
+                || (node.getProcess() instanceof SimulatedProcess process
+                    && process.getStatus().replication().hasMajority()
+                    && process.getRegistry().getClockMicros() > maxClockMicros))
+        .toList();
+  }
+
+  private boolean isBlockedByPositionLead(SimulatedNode node, List<SimulatedNode> nodes) {
+    if (!(node.getProcess() instanceof SimulatedProcess process)
+        || !node.isVoting()
+        || !process.getStatus().healthProblem().equals("catching up")) {
+      return false;
+    }
+    long groupMicros =
+        getPositionClocks(cluster.listGroup(node).stream().filter(nodes::contains).toList())
+            .getMin();
+    long serviceMicros = process.getStatus().replication().serviceMicros();
+    return process.getRegistry().getClockMicros() - Math.max(groupMicros, serviceMicros)
+        > MAX_NODE_LEAD_MICROS;
+  }
+
   /** Returns the range of the voters' position clocks. */
   private static long getPositionSkewMicros(List<SimulatedNode> nodes) {
-    LongSummaryStatistics clocks =
-        listVoterRegistries(nodes).stream()
-            .mapToLong(StatusRegistry::getClockMicros)
-            .summaryStatistics();
+    return getRange(getPositionClocks(nodes));
+  }
+
+  private static LongSummaryStatistics getPositionClocks(List<SimulatedNode> nodes) {
+    return listVoterRegistries(nodes).stream()
+        .mapToLong(StatusRegistry::getClockMicros)
+        .summaryStatistics();
+  }
+
+  private static long getRange(LongSummaryStatistics clocks) {
     return clocks.getCount() == 0 ? 0 : clocks.getMax() - clocks.getMin();
   }
 

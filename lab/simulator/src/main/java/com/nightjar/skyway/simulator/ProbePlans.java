@@ -29,6 +29,12 @@ final class ProbePlans {
   /** Files a flight of 1 s that ends {@code endOffsetSeconds} after the true time. */
   History.Exchange<Submission, Acknowledgement> submitFlight(
       SimulatedNode node, CellSet cells, long endOffsetSeconds) {
+    return submitFlight(node, cells, endOffsetSeconds, 0);
+  }
+
+  /** A crossing plan also waits for the slowest shard's clock, {@code shardSkewMicros} behind. */
+  History.Exchange<Submission, Acknowledgement> submitFlight(
+      SimulatedNode node, CellSet cells, long endOffsetSeconds, long shardSkewMicros) {
     long endSeconds = cluster.getUnixMicros() / 1_000_000 + endOffsetSeconds;
     Reservation reservation =
         new Reservation(cells, 1, Window.ofSeconds(endSeconds - 1, endSeconds));
@@ -46,7 +52,7 @@ final class ProbePlans {
         node,
         plan,
         Positions.ORIGIN,
-        cluster.hasMajorityClockError() ? SKEWED_WAIT_MILLIS : WAIT_MILLIS,
+        cluster.hasMajorityClockError() ? SKEWED_WAIT_MILLIS : WAIT_MILLIS + shardSkewMicros / 1000,
         _ -> {});
   }
 }

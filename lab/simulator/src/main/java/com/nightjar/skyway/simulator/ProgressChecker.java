@@ -27,6 +27,7 @@ final class ProgressChecker {
   private final RecoveryExemptions exemptions;
   private final Set<SimulatedMachine> repairedMachines = new LinkedHashSet<>();
   private final Map<String, Long> counters = new TreeMap<>();
+  private boolean hasOperatorChecked;
 
   /** Must precede the faults, because it observes their reboots and suspensions. */
   ProgressChecker(
@@ -48,13 +49,7 @@ final class ProgressChecker {
     selectMajorities();
     failOtherMachines();
     repairMajorities();
-    if (!cluster
-        .getLoop()
-        .runUntil(
-            () -> listRepairedNodes().stream().allMatch(SimulatedNode::isVoting),
-            OPERATOR_DELAY_MICROS)) {
-      cluster.listGroups().forEach(this::resolveKnownIssues);
-    }
+    waitForRecovery();
     requireVerdicts();
     cluster.getNetwork().setFilter((_, _, _) -> false);
     cluster.getNetwork().setConnectedMachines(Set.of());
@@ -118,6 +113,21 @@ final class ProgressChecker {
     listRepairedNodes().forEach(SimulatedNode::startNode);
   }
 
+  /**
+   * Calls {@link #resolveKnownIssues}, at most once per group, if a repaired node does not vote.
+   */
+  private void waitForRecovery() {
+    if (!hasOperatorChecked
+        && !cluster
+            .getLoop()
+            .runUntil(
+                () -> listRepairedNodes().stream().allMatch(SimulatedNode::isVoting),
+                OPERATOR_DELAY_MICROS)) {
+      hasOperatorChecked = true;
+      cluster.listGroups().forEach(this::resolveKnownIssues);
+    }
+  }
+
   /** Does what the README's known issues tell an operator to do, if one of them applies. */
   private void resolveKnownIssues(List<SimulatedNode> group) {
     List<SimulatedNode> nodes = selectRepairedNodes(group);
@@ -166,10 +176,16 @@ final class ProgressChecker {
         selectRepairedNodes(cluster.getNodes()),
         "a verdict with the machines " + listRepairedIndexes(),
         node -> {
+          // A suspended node votes until a frame tells it of the suspension.
+          waitForRecovery();
           if (clocks.resolveShardSkew(listRepairedNodes())) {
             counters.put("runs_with_skewed_shards", 1L);
           }
-          return probes.submitFlight(node, cells, 86_400);
+          if (clocks.resolveNodeLead(node, listRepairedNodes())) {
+            counters.put("runs_with_leading_node", 1L);
+          }
+          return probes.submitFlight(
+              node, cells, 86_400, clocks.getShardSkewMicros(listRepairedNodes()));
         },
         answer -> answer.verdict() != null);
   }

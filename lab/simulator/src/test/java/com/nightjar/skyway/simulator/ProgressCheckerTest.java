@@ -36,6 +36,36 @@ final class ProgressCheckerTest {
     assertThatThrownBy(checker::requireMajorityProgress).hasMessageStartingWith("NO_PROGRESS");
   }
 
+  @Test
+  void attestsNodeThatLearnsOfItsSuspensionAfterRepair() {
+    script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 1 || receiver == 1);
+    script.loop.runFor(ScriptedCluster.SECOND_MICROS);
+    script.cluster.getNodes().forEach(node -> node.reportRefusedConnection(1));
+    script.loop.runFor(2 * ScriptedCluster.SECOND_MICROS);
+    script.getNode(0, 2).replaceDisk(script.getNode(0, 2).createEmptyDisk());
+    assertThat(script.getNode(0, 1).isVoting()).isTrue();
+    checker.requireMajorityProgress();
+
+    assertThat(checker.getCounters()).containsEntry("attested_groups", 1L);
+  }
+
+  @Test
+  void waitsForShardWhoseClocksAreBehindBySeconds() {
+    ScriptedCluster shards = new ScriptedCluster(1, 2);
+    ProbePlans shardProbes = new ProbePlans(shards.cluster, shards.simulator.getHistory());
+    ProgressChecker shardChecker =
+        new ProgressChecker(
+            shards.simulator,
+            shardProbes,
+            new MajorityClockErrors(shards.cluster, shardProbes),
+            Map.of());
+    shards.getNode(0, 0).setClockError(-2_900_000);
+    shards.loop.runFor(20 * ScriptedCluster.SECOND_MICROS);
+    shardChecker.requireMajorityProgress();
+
+    assertThat(shardChecker.getCounters()).isEmpty();
+  }
+
   private void crashMajority(int silenceSeconds, int rebootPercent) {
     script.cluster.setRebootPercent(rebootPercent);
     for (int peer = 0; peer < 2; peer++) {

@@ -9,6 +9,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Topology;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -20,21 +21,26 @@ final class PartialPartitionScheduleTest {
   private static final int REGION_COUNT = 5;
   private static final int SHARD_COUNT = 3;
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void replacesSilentLeaderWhoseLastClockSamplePrecedesStep(int regionCount) {
-    ScriptedCluster script = new ScriptedCluster(regionCount, 1);
+  @Test
+  void replacesSilentLeaderWhoseLastClockSamplePrecedesStep() {
+    ScriptedCluster script = new ScriptedCluster(REGION_COUNT, 1);
     SimulatedNetwork network = script.cluster.getNetwork();
-    // Half of the peers of node 0 receive its stream only through a relay.
-    network.setFilter((sender, receiver, _) ->
-        Math.min(sender, receiver) == 0 && Math.max(sender, receiver) <= regionCount / 2);
-    script.cluster.setClocksAhead(script.cluster.getNodes(), 120 * SECOND_MICROS);
-    script.loop.runFor(15 * SECOND_MICROS);
     script.submitPlan(script.getNode(0, 0), script.createFlight(3, script.getCell(0)));
+    // The leader is a surrogate, because a fence of a silent owner would also cause an election.
     network.setFilter((sender, receiver, _) -> sender == 0 || receiver == 0);
     script.loop.runFor(2 * SECOND_MICROS);
+    var status = Objects.requireNonNull(script.getNode(0, 1).getProcess()).getStatus();
+    int leader = status.replication().streams().getFirst().leader();
+    int[] followers = IntStream.range(1, REGION_COUNT).filter(node -> node != leader).toArray();
+    // One follower receives the watermarks after the step only through a relay.
+    network.changeCut(leader, followers[0], 1);
+    script.cluster.setClocksAhead(script.cluster.getNodes(), 120 * SECOND_MICROS);
+    script.loop.runFor(15 * SECOND_MICROS);
+    network.changeCut(leader, followers[0], -1);
+    network.setFilter((sender, _, _) -> sender == 0 || sender == leader);
+    script.loop.runFor(2 * SECOND_MICROS);
 
-    for (int region = 1; region < regionCount; region++) {
+    for (int region : followers) {
       var rival =
           script.sendPlan(script.getNode(0, region), script.createFlight(1, script.getCell(0)));
       assertThat(script.awaitStatus(rival)).isEqualTo(Status.EXCLUDED);

@@ -68,9 +68,7 @@ final class ClosureGeometry {
   static void addMarkers(
       String name, List<LatLng> points, List<Volume> volumes, ImportContext context) {
     for (LatLng point : points) {
-      if (volumes.stream()
-          .map(volume -> volume.shape().geometry().getEnvelopeInternal())
-          .noneMatch(bounds -> bounds.covers(point.lng, point.lat))) {
+      if (volumes.stream().noneMatch(volume -> volume.shape().containsLocation(point))) {
         context.markers().add(new Marker(name, point));
       }
     }

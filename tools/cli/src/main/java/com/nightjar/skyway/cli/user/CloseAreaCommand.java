@@ -156,11 +156,19 @@ public final class CloseAreaCommand implements Callable<Integer> {
               .toList();
       Map<PlanId, FlightState> states =
           withdrawals.withdrawFlights(
-              flights.stream().filter(flight -> isWithdrawing && !isEmergency(flight)).toList());
+              flights.stream()
+                  .filter(
+                      flight -> isWithdrawing && !isEmergency(flight) && !hasConstraints(flight))
+                  .toList());
       for (ListedPlan flight : flights) {
         FlightState state =
             states.getOrDefault(
                 flight.id(), isEmergency(flight) ? FlightState.EMERGENCY : FlightState.ACTIVE);
+        if (isWithdrawing && hasConstraints(flight)) {
+          output.printWarning(
+              "plan %s is not withdrawn, because that would lift its constraints"
+                  .formatted(flight.id()));
+        }
         flightById.put(
             flight.id(), new Flight(flight.id(), flight.operator(), flight.reference(), state));
       }
@@ -176,6 +184,10 @@ public final class CloseAreaCommand implements Callable<Integer> {
 
   private static boolean isEmergency(ListedPlan flight) {
     return Objects.requireNonNull(flight.plan()).isEmergency();
+  }
+
+  private static boolean hasConstraints(ListedPlan flight) {
+    return !Objects.requireNonNull(flight.plan()).constraints().isEmpty();
   }
 
   private void printReport(Report report) {

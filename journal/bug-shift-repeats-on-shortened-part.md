@@ -1,0 +1,13 @@
+# `amend --shift-s` shifts a shortened part again
+
+Reports: final 1
+Status: open
+
+An independent tester (a model) of the last fixes found this regression of 395c634f. The last part of a split flight is shortened by 300 s,
+and another client then shifts it by 300 s. `amend FIRST --shift-s=300` shifts it again, which leaves a gap, and exits with 0. A negative shift can skip the part.
+
+**Cause.** `FlightChange.computeEndChangeNanos` compares only the ends of a part's versions, so the two changes cancel each other.
+
+**Attempt.** `AmendmentModelTest` was widened to such histories, and 8 of 12 new seeds failed. With a changed inference, 1 still failed. Neither change is included.
+
+**Test.** `lab/known-bugs/clients/shift_repeats_on_shortened_part.py`.

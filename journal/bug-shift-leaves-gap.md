@@ -54,3 +54,11 @@ By the code, a second concurrent plan can still exclude an undo, which the comma
 
 **Aligned parts.** A tester of the completion of another client's shift got two more gaps with exit code 0: a repetition moved an extension or a rerouted part, and a new shift skipped a part
 that only seemed to be ahead. A part whose end has moved as far as the named one's, or that was added after its shift, now counts as aligned. `lab/known-bugs/run.py aligned-parts` failed before.
+
+**Boundaries.** An independent tester (a model) of that fix shortened the last part, which then counted as shifted, so a shift moved it twice or skipped it. Now only a window that moves whole counts.
+And the boundaries between the parts take precedence over their histories (`computePartShifts`): parts whose gap is as it was linked move together, as do contiguous parts that would otherwise separate.
+The exception is a part that has ended and missed a recorded shift.
+
+`AmendmentModelTest` now has a client that records no totals: it resizes parts, and shifts some or all. Before the fix 8 of its 12 seeds failed, as did three new cases of `AmendmentClusterTest`.
+One seed had a second cause: an amendment that returned to a part's first window counted as a new link, from which `PartReader` took a wrong offset.
+Cost: a shift of a split flight reads the earlier plans of each started part once more.

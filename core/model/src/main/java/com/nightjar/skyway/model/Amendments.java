@@ -170,6 +170,14 @@ public final class Amendments {
     return getEndNanos(isPlaceholder(flight) ? readRoute.get() : flight.reservations());
   }
 
+  /** Returns the start of the flight, including the passed slots that its amendments omitted. */
+  public long readStartNanos() {
+    return readRoute.get().stream()
+        .mapToLong(reservation -> reservation.window().startNanos())
+        .min()
+        .orElseThrow();
+  }
+
   /**
    * Returns the amendment that moves the flight and its constraints by {@code shift}, which may be
    * negative. Of a split flight it moves this part, relative to the others.

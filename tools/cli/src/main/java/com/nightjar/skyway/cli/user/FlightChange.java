@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class FlightChange {
   private final List<Part> parts;
   private final Map<PlanId, PlanAnswer> answerById = new HashMap<>();
   private final Map<PlanId, Long> endNanosById = new HashMap<>();
+  private final Map<PlanId, Window> windowById = new HashMap<>();
 
   /** {@code parts} begins with the named one. */
   FlightChange(SkywayClient client, List<Part> parts, Instant now, @Nullable String newReference) {
@@ -51,31 +54,44 @@ final class FlightChange {
    */
   List<Step> listShiftSteps(Duration shift, boolean isNamedShifted) {
     long currentNanos = readFlightShiftNanos();
-    requireNewShift(currentNanos, shift);
     long targetNanos = currentNanos + shift.toNanos();
+    PlanId originalId = isNamedShifted ? named.getPlan().replaces().getFirst() : named.id();
+    Predicate<Part> isShifted =
+        part ->
+            part.equals(named)
+                ? isNamedShifted
+                : hasUnrecordedShift(part, shift, originalId)
+                    || (isNamedShifted && isAlignedWithNamed(part));
+    ToLongFunction<Part> partShifts =
+        computePartShifts(
+            shift,
+            targetNanos,
+            isShifted,
+            part -> isNamedShifted || hasUnrecordedShiftSince(part, shift, originalId));
+    if (isNamedShifted
+        && parts.stream()
+            .allMatch(
+                part -> partShifts.applyAsLong(part) == 0 && hasEqualTotal(part, named.id()))) {
+      return List.of(readLastStep(named));
+    }
+    requireNewShift(currentNanos, shift);
     if (parts.stream().allMatch(part -> hasEnded(part, targetNanos, now))) {
       throw Amendments.createEndedError(named.id(), shift);
     }
     List<Step> steps = new ArrayList<>();
     List<Step> lastSteps = new ArrayList<>();
-    PlanId originalId = isNamedShifted ? named.getPlan().replaces().getFirst() : named.id();
-    for (Part part : sortParts(targetNanos, shift)) {
+    for (Part part : sortParts(partShifts, shift)) {
+      long shiftNanos = partShifts.applyAsLong(part);
       if (part.equals(named)
           ? isNamedShifted
-          : hasUnrecordedShift(part, shift, originalId)
-              || (isNamedShifted && isAlignedWithNamed(part))) {
+          : shiftNanos == 0 && getMissingNanos(part, targetNanos) != 0) {
         // Each other part has its record before the named one, which a repetition finds active.
-        (part.equals(named) ? lastSteps : steps)
-            .addFirst(
-                createStep(
-                    part,
-                    prepareAmendments(part)
-                        .shiftPart(getReference(part), 0, targetNanos - part.offsetNanos())));
+        (part.equals(named) ? lastSteps : steps).addFirst(createShiftStep(part, 0, targetNanos));
       } else if (part.equals(named) && hasEnded(part, targetNanos, now)) {
         // Otherwise a repetition would count the interrupted shift as one that this part missed.
-        steps.addFirst(createShiftStep(part, targetNanos));
-      } else if (part.equals(named) || needsShift(part, targetNanos)) {
-        steps.add(createShiftStep(part, targetNanos));
+        steps.addFirst(createShiftStep(part, shiftNanos, targetNanos));
+      } else if (part.equals(named) || needsShift(part, shiftNanos)) {
+        steps.add(createShiftStep(part, shiftNanos, targetNanos));
       } else if (isLastShift(part, targetNanos, shift, originalId)) {
         steps.add(readLastStep(part));
       }
@@ -85,14 +101,122 @@ final class FlightChange {
   }
 
   /**
+   * Returns by how many nanoseconds to move each part. Other clients record no totals, so the
+   * boundaries between the parts take precedence over what their histories suggest.
+   *
+   * @param isShifted whether a part's history suggests that it already has {@code shift}
+   * @param mayBeShifted whether its history allows that
+   */
+  private ToLongFunction<Part> computePartShifts(
+      Duration shift, long targetNanos, Predicate<Part> isShifted, Predicate<Part> mayBeShifted) {
+    long namedNanos = isShifted.test(named) ? 0 : getMissingNanos(named, targetNanos);
+    Map<PlanId, Long> shiftNanosById = new HashMap<>(Map.of(named.id(), namedNanos));
+    List<Part> sortedParts = sortByTime();
+    for (int direction : List.of(1, -1)) {
+      List<Part> route = direction > 0 ? sortedParts : sortedParts.reversed();
+      Part neighbor = named;
+      long neighborNanos = namedNanos;
+      // The shift that restores all boundaries between the named part and this one.
+      long aligningNanos = namedNanos;
+      for (Part part : route.subList(route.indexOf(named) + 1, route.size())) {
+        PartBoundary boundary =
+            direction > 0 ? readBoundary(neighbor, part) : readBoundary(part, neighbor);
+        aligningNanos -= direction * boundary.getGapChangeNanos();
+        long missingNanos = getMissingNanos(part, targetNanos);
+        long shiftNanos = isShifted.test(part) ? 0 : missingNanos;
+        if (missingNanos != 0
+            && holdsAirspace(part, now)
+            && (aligningNanos == 0
+                ? mayBeShifted.test(part)
+                : aligningNanos == shift.toNanos() && isOnlyChangeSinceNamed(shift))) {
+          shiftNanos = aligningNanos;
+        }
+        if (mustMoveTogether(part, neighbor, boundary, direction * (shiftNanos - neighborNanos))) {
+          shiftNanos = neighborNanos;
+        }
+        shiftNanosById.put(part.id(), shiftNanos);
+        neighbor = part;
+        neighborNanos = shiftNanos;
+      }
+    }
+    return part -> Objects.requireNonNull(shiftNanosById.get(part.id()));
+  }
+
+  private boolean mustMoveTogether(
+      Part part, Part neighbor, PartBoundary boundary, long addedGapNanos) {
+    boolean hasEqualTotals =
+        part.getFlightShiftNanos(part.id()) == neighbor.getFlightShiftNanos(neighbor.id());
+    if (!hasEqualTotals && !(holdsAirspace(part, now) && holdsAirspace(neighbor, now))) {
+      // The window of a part that has ended lacks the shifts that it missed.
+      return false;
+    }
+    Part newer = isNewer(part.id(), neighbor.id()) ? part : neighbor;
+    boolean isInterrupted =
+        !hasEqualTotals
+            && findTargetId(newer, newer.id()) instanceof PlanId targetId
+            && newer.getTotalShiftNanos(targetId) != newer.getTotalShiftNanos(newer.id());
+    return (boundary.getGapChangeNanos() == 0 && !isInterrupted)
+        || boundary.opensGap(addedGapNanos, client.getAirspace());
+  }
+
+  private PartBoundary readBoundary(Part earlier, Part later) {
+    return new PartBoundary(
+        readWindow(earlier),
+        readWindow(later),
+        readLinkedWindow(later, earlier).startNanos()
+            - readLinkedWindow(earlier, later).endNanos());
+  }
+
+  /** Includes the passed slots that the part's amendments omitted. */
+  private Window readWindow(Part part) {
+    return Amendments.hasStarted(part.getPlan(), now) || Amendments.isPlaceholder(part.getPlan())
+        ? windowById.computeIfAbsent(
+            part.id(),
+            _ -> new Window(prepareAmendments(part).readStartNanos(), readEndNanos(part)))
+        : getWindow(part, part.id());
+  }
+
+  /** Returns the window that {@code part} had once both it and {@code other} were filed. */
+  private Window readLinkedWindow(Part part, Part other) {
+    return getWindow(
+        part,
+        part.versions().keySet().stream()
+            .filter(id -> !isNewer(id, getFirstVersionId(other)))
+            .findFirst()
+            .orElse(getFirstVersionId(part)));
+  }
+
+  /**
+   * Returns whether each plan after the named one keeps its window or moves it by {@code shift}.
+   */
+  private boolean isOnlyChangeSinceNamed(Duration shift) {
+    return parts.stream()
+        .allMatch(part ->
+            streamVersionsSince(part, named.id())
+                .allMatch(id ->
+                    findWindowShiftNanos(part, id) instanceof Long shiftNanos
+                        && (shiftNanos == 0 || shiftNanos == shift.toNanos())));
+  }
+
+  private boolean hasUnrecordedShiftSince(Part part, Duration shift, PlanId originalId) {
+    return !shift.isZero()
+        && streamVersionsSince(part, originalId)
+            .anyMatch(id -> countUnrecordedShifts(part, id, shift) > 0);
+  }
+
+  private boolean hasEqualTotal(Part part, PlanId namedVersionId) {
+    return part.getFlightShiftNanos(part.id()) == named.getFlightShiftNanos(namedVersionId);
+  }
+
+  /**
    * Returns whether another client has begun {@code shift} with this part, but not with {@code
    * originalId}.
    */
   private boolean hasUnrecordedShift(Part part, Duration shift, PlanId originalId) {
     return !shift.isZero()
-        && part.getFlightShiftNanos(part.id()) == named.getFlightShiftNanos(originalId)
+        && hasEqualTotal(part, originalId)
         && readPosition(part.id()).compareTo(readPosition(originalId)) > 0
-        && computeEndChangeNanos(part, part.id()) != computeEndChangeNanos(named, originalId)
+        && sumWindowShiftNanos(part, part.id()) != sumWindowShiftNanos(named, originalId)
         && countUnrecordedShifts(part, part.id(), shift)
             > countUnrecordedShifts(named, originalId, shift);
   }
@@ -102,25 +226,63 @@ final class FlightChange {
    * or was added after it.
    */
   private boolean isAlignedWithNamed(Part part) {
-    String originalPosition = readPosition(named.getPlan().replaces().getFirst());
-    return part.getFlightShiftNanos(part.id()) == named.getFlightShiftNanos(named.id())
-        && (readPosition(List.copyOf(part.versions().keySet()).getLast())
-                    .compareTo(readPosition(named.id()))
-                > 0
-            || part.versions().keySet().stream()
-                .takeWhile(id -> readPosition(id).compareTo(originalPosition) > 0)
-                .anyMatch(id ->
-                    computeEndChangeNanos(part, id) == computeEndChangeNanos(named, named.id())));
+    long namedNanos = sumWindowShiftNanos(named, named.id());
+    return hasEqualTotal(part, named.id())
+        && (isNewer(getFirstVersionId(part), named.id())
+            || streamVersionsSince(part, named.getPlan().replaces().getFirst())
+                .anyMatch(id -> sumWindowShiftNanos(part, id) == namedNanos));
   }
 
-  /** Returns how much later the version {@code id} ends than the part's first version. */
-  private static long computeEndChangeNanos(Part part, PlanId id) {
-    Plan version = Objects.requireNonNull(part.versions().get(id));
-    Plan first = List.copyOf(part.versions().values()).getLast();
-    return version.findFlightWindow() instanceof Window window
-            && first.findFlightWindow() instanceof Window firstWindow
-        ? window.endNanos() - firstWindow.endNanos()
-        : 0;
+  /** Sums the shifts of the part's window, recorded or not, up to the version {@code id}. */
+  private long sumWindowShiftNanos(Part part, PlanId id) {
+    return part.versions().keySet().stream()
+        .dropWhile(versionId -> !versionId.equals(id))
+        .mapToLong(
+            versionId -> Objects.requireNonNullElse(findWindowShiftNanos(part, versionId), 0L))
+        .sum();
+  }
+
+  /**
+   * Returns how far the version {@code id} moves its target's window, or null if it has no target
+   * or another duration. Of a version that omits passed slots, only the end counts.
+   */
+  private @Nullable Long findWindowShiftNanos(Part part, PlanId id) {
+    if (!(findTargetId(part, id) instanceof PlanId targetId)) {
+      return null;
+    }
+    Window window = getWindow(part, id);
+    Window targetWindow = getWindow(part, targetId);
+    long shiftNanos = window.endNanos() - targetWindow.endNanos();
+    return window.startNanos() - targetWindow.startNanos() == shiftNanos
+            || Amendments.hasStarted(
+                Objects.requireNonNull(part.versions().get(id)),
+                Objects.requireNonNull(readAnswer(id).filedAt()))
+        ? shiftNanos
+        : null;
+  }
+
+  private Stream<PlanId> streamVersionsSince(Part part, PlanId otherId) {
+    return part.versions().keySet().stream().takeWhile(id -> isNewer(id, otherId));
+  }
+
+  private boolean isNewer(PlanId id, PlanId otherId) {
+    return readPosition(id).compareTo(readPosition(otherId)) > 0;
+  }
+
+  private static @Nullable PlanId findTargetId(Part part, PlanId id) {
+    return Objects.requireNonNull(part.versions().get(id)).replaces().stream()
+        .filter(part.versions()::containsKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static PlanId getFirstVersionId(Part part) {
+    return List.copyOf(part.versions().keySet()).getLast();
+  }
+
+  private static Window getWindow(Part part, PlanId id) {
+    return Objects.requireNonNull(
+        Objects.requireNonNull(part.versions().get(id)).findFlightWindow());
   }
 
   /**
@@ -166,21 +328,22 @@ final class FlightChange {
     if (parts.size() > 1
         && !shift.isZero()
         && named.getPlan().options().annotations().totalShiftNanos() == null) {
-      return parts.stream().skip(1).allMatch(this::isAlignedWithNamed)
-          ? List.of(readLastStep(named))
-          : listShiftSteps(shift, /* isNamedShifted= */ true);
+      return listShiftSteps(shift, /* isNamedShifted= */ true);
     }
     long targetNanos = named.getFlightShiftNanos(named.id());
     if (readFlightShiftNanos() != targetNanos) {
       return List.of(readLastStep(named));
     }
+    ToLongFunction<Part> partShifts =
+        computePartShifts(shift, targetNanos, named::equals, _ -> false);
     List<Step> steps = new ArrayList<>();
-    for (Part part : sortParts(targetNanos, shift)) {
-      if (part.equals(named)
+    for (Part part : sortParts(partShifts, shift)) {
+      long shiftNanos = partShifts.applyAsLong(part);
+      if (needsShift(part, shiftNanos)) {
+        steps.add(createShiftStep(part, shiftNanos, targetNanos));
+      } else if (part.equals(named)
           || isLastShift(part, targetNanos, shift, named.getPlan().replaces().getFirst())) {
         steps.add(readLastStep(part));
-      } else if (needsShift(part, targetNanos)) {
-        steps.add(createShiftStep(part, targetNanos));
       }
     }
     return steps;
@@ -248,13 +411,12 @@ final class FlightChange {
   }
 
   /** Returns the parts in an order in which none is moved into the airspace of another. */
-  private List<Part> sortParts(long targetNanos, Duration shift) {
+  private List<Part> sortParts(ToLongFunction<Part> partShifts, Duration shift) {
     List<Part> advanced = new ArrayList<>();
     List<Part> delayed = new ArrayList<>();
     for (Part part : sortByTime()) {
-      long missingNanos = getMissingNanos(part, targetNanos);
-      (missingNanos < 0 || (missingNanos == 0 && shift.isNegative()) ? advanced : delayed)
-          .add(part);
+      long shiftNanos = partShifts.applyAsLong(part);
+      (shiftNanos < 0 || (shiftNanos == 0 && shift.isNegative()) ? advanced : delayed).add(part);
     }
     return Stream.concat(advanced.stream(), delayed.reversed().stream()).toList();
   }
@@ -265,9 +427,9 @@ final class FlightChange {
         .toList();
   }
 
-  private boolean needsShift(Part part, long targetNanos) {
-    return getMissingNanos(part, targetNanos) != 0
-        && (holdsAirspace(part, now) || !hasEnded(part, targetNanos, now));
+  private boolean needsShift(Part part, long shiftNanos) {
+    return shiftNanos != 0
+        && (holdsAirspace(part, now) || readEndNanos(part) + shiftNanos > getUnixNanos(now));
   }
 
   /**
@@ -289,14 +451,11 @@ final class FlightChange {
     return new Step(readAnswer(targetId), part.getPlan(), part.getTotalShiftNanos(targetId), true);
   }
 
-  private Step createShiftStep(Part part, long targetNanos) {
+  private Step createShiftStep(Part part, long shiftNanos, long targetNanos) {
     return createStep(
         part,
         prepareAmendments(part)
-            .shiftPart(
-                getReference(part),
-                getMissingNanos(part, targetNanos),
-                targetNanos - part.offsetNanos()));
+            .shiftPart(getReference(part), shiftNanos, targetNanos - part.offsetNanos()));
   }
 
   /** An unsplit flight needs no total, which the clients of 0.2.0 cannot read. */

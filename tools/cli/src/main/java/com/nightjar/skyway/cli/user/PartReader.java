@@ -90,7 +90,7 @@ final class PartReader {
           if (visitedIds.add(memberId)
               && findActivePlan(memberId, part.getPlan().operator()) instanceof PlanAnswer active
               && parts.stream().noneMatch(other -> other.id().equals(active.id()))) {
-            parts.add(readPart(active, memberId, part.getFlightShiftNanos(versionId)));
+            parts.add(readPart(active, memberId, part, versionId));
             visitedIds.addAll(parts.getLast().versions().keySet());
           }
         }
@@ -99,16 +99,34 @@ final class PartReader {
     return parts;
   }
 
-  /** The members of a route were filed as one flight, so all have {@code memberShiftNanos}. */
-  private Part readPart(PlanAnswer active, PlanId memberId, long memberShiftNanos) {
+  /** {@code memberId} and {@code knownId} were filed as one route, so they have the same shift. */
+  private Part readPart(PlanAnswer active, PlanId memberId, Part known, PlanId knownId) {
     Part part =
         new Part(
             active.id(),
             flights.readVersions(active.id(), Objects.requireNonNull(active.plan())),
             0);
-    return part.versions().containsKey(memberId)
-        ? new Part(part.id(), part.versions(), memberShiftNanos - part.getTotalShiftNanos(memberId))
-        : part;
+    if (!part.versions().containsKey(memberId)) {
+      return part;
+    }
+    long offsetNanos =
+        known.getFlightShiftNanos(resolveLinkedVersion(known, knownId, part))
+            - part.getTotalShiftNanos(resolveLinkedVersion(part, memberId, known));
+    return new Part(part.id(), part.versions(), offsetNanos);
+  }
+
+  /**
+   * A version that only returns to an earlier one's reservations forms no new route with {@code
+   * other}.
+   */
+  private PlanId resolveLinkedVersion(Part part, PlanId id, Part other) {
+    Plan version = Objects.requireNonNull(part.versions().get(id));
+    return FlightParts.findLinkedId(id, version, client.getAirspace()) instanceof PlanId linkedId
+            && part.versions().containsKey(linkedId)
+            && other.versions().values().stream()
+                .noneMatch(plan -> plan.options().annotations().flightParts().contains(id))
+        ? linkedId
+        : id;
   }
 
   private static List<PlanId> listMembers(List<List<PlanId>> routes, PlanId id) {

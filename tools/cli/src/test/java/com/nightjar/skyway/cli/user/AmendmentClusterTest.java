@@ -259,6 +259,41 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
     assertShiftMovesEveryPart(parts.getFirst(), 300);
   }
 
+  /** The advance of the last part resembles the first step of the requested shift. */
+  @Test
+  void shiftOpensNoGapBetweenOverlappingParts() throws IOException {
+    List<Plan> parts = createParts(67, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    Plan first = parts.getFirst();
+    clients.submitPlan(
+        authority
+            .prepareAmendments(readCurrentId(first))
+            .releaseRemainder(
+                "survey", Instant.ofEpochSecond(first.findFlightWindow().getEndSeconds() - 180)));
+    clients.submitPlan(
+        authority
+            .prepareAmendments(readCurrentId(parts.getLast()))
+            .shiftFlight("survey", Duration.ofSeconds(-300)));
+
+    assertShiftMovesEveryPart(first, -300);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"68, 0", "69, 1"})
+  void contiguousPartsWithDifferentTotalsMoveTogether(int latitude, int recordedIndex)
+      throws IOException {
+    List<Plan> parts = createParts(latitude, 1800, 2, false);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    long shiftNanos = 300 * Window.NANOS_PER_SECOND;
+    clients.submitPlan(
+        authority
+            .prepareAmendments(readCurrentId(parts.get(recordedIndex)))
+            .shiftPart("survey", shiftNanos, shiftNanos));
+    delayFlight(readCurrentId(parts.get(1 - recordedIndex)));
+
+    assertShiftMovesEveryPart(parts.getFirst(), 120);
+  }
+
   @Test
   void completionOfAnotherClientsShiftCanBeRepeated() throws IOException {
     List<Plan> parts = createParts(65, 1800, 2, false);

@@ -17,6 +17,7 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -58,6 +59,25 @@ class AmendmentModelTest extends AbstractSplitFlightTest {
     }
   }
 
+  static IntStream listOtherClientSeeds() {
+    return IntStream.range(0, Integer.getInteger("skyway.amendment.seeds", 12))
+        .map(index -> 1000 + index);
+  }
+
+  /** The other client records no totals. */
+  @ParameterizedTest
+  @MethodSource("listOtherClientSeeds")
+  void flightHoldsRouteOfModelAfterChangesByOtherClient(int seed) throws IOException {
+    Scenario scenario = new Scenario(seed);
+    if (seed % 2 == 0) {
+      scenario.delayTakeOff();
+    }
+    for (int count = 0; count < COMMAND_COUNT; count++) {
+      scenario.runRandomChange();
+      scenario.assertRoute();
+    }
+  }
+
   /** The flight is in {@code cell} during interval {@code index} plus its total shift. */
   private record Leg(int partIndex, int index, long cell) {}
 
@@ -91,6 +111,83 @@ class AmendmentModelTest extends AbstractSplitFlightTest {
         case 2 -> submitParts(List.of(readCurrentPlan(legs.getLast().partIndex())), 1);
         default -> shiftFlight();
       }
+    }
+
+    void delayTakeOff() throws IOException {
+      completeCommand(createCommand(0, "--shift-s=" + 20 * LEG_SECONDS));
+      totalShift += 20;
+    }
+
+    void runRandomChange() throws IOException {
+      switch (random.nextInt(7)) {
+        case 0, 1 -> resizePart();
+        case 2, 3, 4 -> shiftWithOtherClient();
+        default -> runRandomCommand();
+      }
+    }
+
+    /** Adds or removes the last leg of a part, and moves the later parts so that they adjoin it. */
+    private void resizePart() {
+      int partIndex = chooseLeg().partIndex();
+      Leg last = listLegs(partIndex).getLast();
+      if (getInterval(last) < 2) {
+        return;
+      }
+      int change = listLegs(partIndex).size() > 1 && random.nextBoolean() ? -1 : 1;
+      history.add("other client resizes part %d by %d".formatted(partIndex, change));
+      legs.replaceAll(leg ->
+          leg.partIndex() > partIndex
+              ? new Leg(leg.partIndex(), leg.index() + change, leg.cell())
+              : leg);
+      if (change < 0) {
+        legs.remove(last);
+      } else {
+        legs.add(legs.indexOf(last) + 1, new Leg(partIndex, last.index() + 1, createCell()));
+      }
+      listPartIndexes().stream().filter(index -> index >= partIndex).forEach(this::submitLegs);
+    }
+
+    /** The other client shifts some or all parts, and the command completes or repeats that. */
+    private void shiftWithOtherClient() throws IOException {
+      int shift = random.nextBoolean() ? 1 : -1;
+      List<Integer> order = shift > 0 ? listPartIndexes().reversed() : listPartIndexes();
+      // Only the command can shift a part that has ended.
+      if (getInterval(listLegs(0).getLast()) + Math.min(0, shift) < 0) {
+        return;
+      }
+      int namedIndex = chooseLeg().partIndex();
+      List<String> command = createCommand(namedIndex, "--shift-s=" + shift * LEG_SECONDS);
+      List<Integer> shiftedIndexes = order.subList(0, 1 + random.nextInt(order.size()));
+      history.add("  other client shifts the parts " + shiftedIndexes);
+      for (int partIndex : shiftedIndexes) {
+        clients.submitPlan(
+            authority
+                .prepareAmendments(readCurrentId(partIndex))
+                .shiftFlight("survey", Duration.ofSeconds((long) shift * LEG_SECONDS)));
+      }
+      totalShift += shift;
+      shiftLengths.add(1);
+      if (shiftedIndexes.size() < order.size() || random.nextBoolean()) {
+        completeCommand(command);
+      }
+    }
+
+    private void submitLegs(int partIndex) {
+      List<Reservation> route = createPlan(listLegs(partIndex).stream()).reservations();
+      clients.submitPlan(
+          Amendments.annotateTotalShift(
+              authority
+                  .prepareAmendments(readCurrentId(partIndex))
+                  .replaceReservations("survey", route),
+              null));
+    }
+
+    private List<Leg> listLegs(int partIndex) {
+      return legs.stream().filter(leg -> leg.partIndex() == partIndex).toList();
+    }
+
+    private List<Integer> listPartIndexes() {
+      return legs.stream().map(Leg::partIndex).distinct().toList();
     }
 
     void assertRoute() {

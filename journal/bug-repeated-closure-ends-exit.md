@@ -15,3 +15,5 @@ An independent tester (a model), area clients, repeated `close-area` while a dro
 
 **Retest.** An independent tester (a model) of this fix used a second amendment to enter an older freeze of which the flight held one cell. Only a freeze that was not in force at the exit's time now counts.
 `AirborneClusterTest.repeatedExitPassesNoOlderFreezeBesideItsPosition` failed before.
+
+That omitted a later closure with a backdated start. A freeze that was filed after a target with the same exit now counts too. `AirborneClusterTest.exitPassesLaterBackdatedFreezeOverAircraft` failed before.

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -79,21 +80,19 @@ final class ExitResolver {
                 .toArray());
     Query.ActivePlans query =
         new Query.ActivePlans(cells, exit.getWindow(), /* requiresConstraint= */ true);
-    CompletableFuture<Plan> presence =
-        replica
-            .readDecidedPlans(context, plan.replaces(), bound)
-            .thenApply(targetById -> createPresence(targetById.values(), nowNanos));
+    var targets = replica.readDecidedPlans(context, plan.replaces(), bound);
     return replica
         .runQuery(context, query, bound)
         .thenCompose(result ->
-            presence.thenCompose(present -> {
+            targets.thenCompose(targetById -> {
+              Plan presence = createPresence(targetById.values(), nowNanos);
               CompletableFuture<?> scan =
                   replica.scanActivePlans(
                       context,
                       query,
                       result,
                       Positions.ORIGIN,
-                      record -> addFreezes(record, cells, present));
+                      record -> addFreezes(record, cells, presence, targetById.values()));
               replica.flushRequests();
               return scan;
             }));
@@ -112,7 +111,8 @@ final class ExitResolver {
         List.of());
   }
 
-  private boolean addFreezes(PlanRecord record, CellSet cells, Plan presence) {
+  private boolean addFreezes(
+      PlanRecord record, CellSet cells, Plan presence, Collection<DecidedPlan> targets) {
     Plan other = record.decided().plan().decodePlan();
     String lastReference = PlanSplitter.findLastReference(other.reference());
     for (Constraint constraint : other.constraints()) {
@@ -127,8 +127,9 @@ final class ExitResolver {
         if (exit.startsUnder(freeze, airspace)) {
           closuresOverPosition.add(closure);
         } else {
-          // The aircraft cannot state a new exit yet for a freeze that has started since.
-          if (!freeze.coversSlot(airspace.getStartSlot(exit.getWindow()), airspace)
+          // The aircraft cannot state a new exit yet for a freeze that has come into force since.
+          if ((targets.stream().anyMatch(target -> isFiledDuringExit(record, freeze, target))
+                  || !freeze.coversSlot(airspace.getStartSlot(exit.getWindow()), airspace))
               && Closures.coversFlight(freeze, presence, airspace)) {
             closuresOverPosition.add(closure);
           }
@@ -138,6 +139,17 @@ final class ExitResolver {
       }
     }
     return true;
+  }
+
+  /** A {@code target} that is newer than {@code record} must already have passed {@code freeze}. */
+  private boolean isFiledDuringExit(
+      PlanRecord record, Constraint.Freeze freeze, DecidedPlan target) {
+    Plan.Options options = target.plan().decodePlan().options();
+    return exit.equals(options.exit())
+        && (record.getPosition() > target.position()
+            || (options.annotations().exitFreezeWindows().contains(freeze.window())
+                && TimeUnit.MICROSECONDS.toNanos(record.decided().getFiledMicros())
+                    > exit.timeNanos()));
   }
 
   /** Follows {@link #readFreezes}. {@code variant} is the plan, in any layers and at any time. */

@@ -187,6 +187,29 @@ class AirborneClusterTest {
   }
 
   @Test
+  void exitPassesLaterBackdatedFreezeOverAircraft() {
+    Plan flight = createFlight("acme", "a", 37.8, -240, 600);
+    FreezeExit exit =
+        new FreezeExit(getCells(37.8).getCell(0), 1, createWindow(-180, 0).startNanos());
+    Reservation present = new Reservation(getCells(37.81), 0b10, createWindow(0, 240));
+    Reservation next = new Reservation(getCells(37.82), 0b10, createWindow(0, 240));
+    Plan leaving =
+        createAmendments(submitAdmitted(acme, flight), flight)
+            .leaveFreeze("exit", exit, List.of(present));
+    Amendments amendments = createAmendments(submitAdmitted(acme, leaving), leaving);
+    Constraint freeze =
+        new Constraint.Freeze(
+            createWindow(-240, 3600),
+            CellSet.of(present.cells().getCell(0), next.cells().getCell(0)));
+    submitAdmitted(
+        authority,
+        createFlight("authority", "backdated", 37.8, 0, 1)
+            .withEffects(List.of(), List.of(freeze), List.of()));
+
+    submitAdmitted(acme, amendments.leaveFreeze("diversion", exit, List.of(present, next)));
+  }
+
+  @Test
   void repeatedExitPassesNoOlderFreezeBesideItsPosition() {
     long origin = getCells(37.6).getCell(0);
     long neighbor = getCells(37.61).getCell(0);

@@ -23,3 +23,5 @@ they wind against the outline, lie inside it without touching it, and each have 
 A third tester merged numbered intents again, with other spellings of their field (`Volume4dLayoutTest.keepsNumberedIntentsSeparateInOtherSpellings`, which failed before).
 
 **Cost.** The cells of the cut line are closed too.
+
+The warning for an invalid polygon said that all enclosed areas are used. It now excepts the holes.

@@ -71,7 +71,7 @@ final class Polygons {
       components.addAll(List.of(closedRings));
       context.addWarning(
           fieldName
-              + " is not a valid polygon; its rings and the areas that they enclose are used");
+              + " is not a valid polygon; its rings and the areas that they enclose are used, except holes inside its outline");
     }
     double marginMeters = addGreatCircles(fieldName, closedRings, components);
     return new Shape(

@@ -193,6 +193,9 @@ class CompleteClosureTest {
 
     assertThat(cells).contains(ImportFixture.findCell(46.02, 7.035));
     assertThat(cells.contains(ImportFixture.findCell(46.02, 7.02))).isEqualTo(isCentreClosed);
+    fixture.polygonRole = AreaRole.CLOSURE;
+    importJson(createFeature("", "Polygon", rings));
+    assertThat(fixture.warnings).anyMatch(warning -> warning.contains("except holes"));
   }
 
   @Test

@@ -8,9 +8,12 @@ An independent tester (a model) of recorded histories let a gateway deliver the 
 **Cause.** The repetition cancelled only the freezes that were saved when it listed the area.
 
 **Fix.** A run with an unknown outcome records its window beside the session file. The repetition resends each such freeze that its own covers, and cancels it, so the delayed request
-finds it inactive. Reusing the first run's window would have ended the closure too early. A repetition with another session file, or after a killed run, has no such record.
+finds it inactive. Reusing the first run's window would have ended the closure too early. A repetition with another session file has no such record.
 
 **Test.** `ExitCodeClusterTest.delayedRequestOfEarlierRunLeavesNoSecondFreeze` failed before.
 
 **Retest.** A further tester showed that the fix missed a relative future `--start`, whose earlier freeze has a slot of its own. An overlapping freeze that is not yet in force is now cancelled too.
 `lab/known-bugs/run.py delayed-request-leaves-second-freeze` failed before.
+
+**Killed runs.** A killed command recorded nothing. Both commands now record the window before the request, and remove it after a refusal, which costs one file write for each run.
+`ExitCodeClusterTest.delayedRequestOfKilledRunLeavesNoSecondFreeze` failed before.

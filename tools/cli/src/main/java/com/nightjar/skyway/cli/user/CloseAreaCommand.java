@@ -108,12 +108,13 @@ public final class CloseAreaCommand implements Callable<Integer> {
               connection.getSessionFile(),
               List.of(owner, String.valueOf(reference), reason, cells, times.formatOptions()),
               output);
+      undecidedFile.addWindow(window);
       List<PlanId> freezes;
       try {
         freezes = closure.freezeArea(reason);
       } catch (RequestException error) {
-        if (error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
-          undecidedFile.addWindow(window);
+        if (error.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+          undecidedFile.removeWindow(window);
         }
         throw error;
       }
@@ -209,7 +210,8 @@ public final class CloseAreaCommand implements Callable<Integer> {
                 flight.state().describeFlight(flight.id(), flight.operator(), flight.reference())));
     if (!isWithdrawing
         && report.flights().stream().anyMatch(flight -> flight.state() == FlightState.ACTIVE)) {
-      lines.add("active flights keep their airspace; add --withdraw to withdraw them");
+      lines.add(
+          "active flights keep their airspace; add --withdraw to withdraw them unless they have started");
     }
     if (report.flights().stream().anyMatch(flight -> flight.state() == FlightState.STARTED)) {
       lines.add("started flights may be airborne, so they keep their airspace to land or leave");

@@ -60,16 +60,23 @@ public final class DeclareCommand implements Callable<Integer> {
               PlanSplitter.appendSuffix(flight.reference(), " (contingency)"),
               answer.id(),
               freeze);
-      int exitCode = ChangeSubmitter.submitChange(client, declaration, output);
       UndecidedFreezeFile undecidedFile =
           new UndecidedFreezeFile(
               connection.getSessionFile(),
               List.of(answer.id(), reason, freeze.cells(), times.formatOptions()),
               output);
+      undecidedFile.addWindow(freeze.window());
+      int exitCode;
+      try {
+        exitCode = ChangeSubmitter.submitChange(client, declaration, output);
+      } catch (RequestException error) {
+        undecidedFile.removeWindow(freeze.window());
+        throw error;
+      }
       if (exitCode == CommandLine.ExitCode.OK) {
         cancelEarlierDeclarations(client, client.computePlanId(declaration), freeze, undecidedFile);
-      } else if (exitCode == Output.EXIT_UNDECIDED) {
-        undecidedFile.addWindow(freeze.window());
+      } else if (exitCode != Output.EXIT_UNDECIDED) {
+        undecidedFile.removeWindow(freeze.window());
       }
       return exitCode;
     }

@@ -26,18 +26,36 @@ final class UndecidedFreezeFile {
     this.output = output;
   }
 
+  /** Precedes the request, because a killed command can record nothing. */
   void addWindow(Window window) {
     try {
       Files.createDirectories(Objects.requireNonNull(path.getParent()));
       Files.writeString(
-          path,
-          "[" + window.startNanos() + "," + window.endNanos() + "]\n",
-          StandardOpenOption.CREATE,
-          StandardOpenOption.APPEND);
+          path, formatLine(window), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     } catch (IOException error) {
       output.printWarning(
           "this run is not recorded (%s), so a repetition may miss its freezes".formatted(error));
     }
+  }
+
+  /** Undoes one call of {@link #addWindow}. */
+  void removeWindow(Window window) {
+    try {
+      if (Files.exists(path)) {
+        String text = Files.readString(path).replaceFirst(Pattern.quote(formatLine(window)), "");
+        if (text.isEmpty()) {
+          Files.deleteIfExists(path);
+        } else {
+          Files.writeString(path, text);
+        }
+      }
+    } catch (IOException error) {
+      output.printWarning("this run stays recorded as undecided: " + error);
+    }
+  }
+
+  private static String formatLine(Window window) {
+    return "[" + window.startNanos() + "," + window.endNanos() + "]\n";
   }
 
   /** Passes each window to {@code visitor}, and deletes the file unless that fails. */

@@ -19,6 +19,7 @@ import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -220,6 +221,43 @@ class ExitCodeClusterTest {
                 .isInstanceOf(InactivePlanException.class));
     assertThat(clients.listActiveIds(delayedPlans.getFirst())).hasSize(1);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  /** The repetition gets the files that existed while the first request was in transit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedRequestOfKilledRunLeavesNoSecondFreeze(boolean isDeclaration, @TempDir Path directory)
+      throws Exception {
+    Plan flight = createAirborneFlight(isDeclaration ? 71 : 72);
+    String operator = isDeclaration ? flight.operator() : "authority";
+    Path sessionDirectory = Files.createDirectory(directory.resolve("running"));
+    Path snapshotDirectory = directory.resolve("killed");
+    String sessionOption = "--session-file=" + sessionDirectory.resolve("sessions");
+    String[] command =
+        isDeclaration
+            ? new String[] {
+              "declare", clients.submitPlan(flight).id().toString(), "--at=71,-100", sessionOption
+            }
+            : new String[] {"close-area", "--at=72,-100", "--end=+2h", sessionOption};
+    List<Plan> delayedPlans = new CopyOnWriteArrayList<>();
+    clients
+        .createProxy(
+            operator,
+            plan -> {
+              if (sessionDirectory.toFile().renameTo(snapshotDirectory.toFile())) {
+                delayedPlans.add(plan);
+              }
+              throw SubmissionProxy.createFailure(ErrorCode.OUTCOME_UNKNOWN);
+            })
+        .runCommand(command);
+    Thread.sleep(Duration.ofMillis(2500));
+    command[command.length - 1] = "--session-file=" + snapshotDirectory.resolve("sessions");
+
+    assertThat(clients.createProxy(operator, _ -> {}).runCommand(command).exitCode()).isZero();
+
+    assertThatThrownBy(() -> clients.submitPlan(delayedPlans.getFirst()))
+        .isInstanceOf(InactivePlanException.class);
+    assertThat(clients.listActiveIds(delayedPlans.getFirst())).hasSize(1);
   }
 
   @Test

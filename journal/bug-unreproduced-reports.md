@@ -11,8 +11,6 @@ The project's earlier measurements and reviews recorded these. They have no test
 | seeds 91001015, 91001776 | At d3ff806b, these fail the simulator's progress check (`NO_PROGRESS`). They are not traced. |
 | snapshot transfer | While its store is incomplete, a node retains all live entries. No bound on their memory was found by reading. |
 | `current` | `AmendmentChain.visitPlan` follows a private withdrawal above `applied_set.through` without adding it to `plus`. Seen once. |
-| killed `close-area` | Its delayed request can leave a freeze that a repeated command does not cancel. A fix was drafted, and is not included. |
-| backdated closure | A later closure with an earlier start can exclude the diversion of an aircraft that is leaving it. A fix was drafted, and is not included. |
 
 One part of known 16 is [fixed](bug-added-node-opens-api-early.md). The other was an error of `lab/promise-check`, which expected a clearance until the end of a flight's last slot. It now uses the flight's exact end, as the nodes do.
 [The solver's exception](bug-solver-null-pointer.md) has its own file.

@@ -69,7 +69,8 @@ final class ProposalRetrier {
 
   void proposePlan(PendingPlan plan, long nowMicros) {
     PartitionRequest.Submit submit = plan.submit;
-    // Every other retry stays here, so that a failed forwarding target cannot block the plan.
+    // Every other retry stays here, or at least keeps its other shards' part nodes, so that a
+    // failed node in the forwarding target's region cannot block the plan.
     int forwardCount = plan.proposalCount % 2 == 0 ? MAX_FORWARD_COUNT : 0;
     Proposal proposal =
         new Proposal(

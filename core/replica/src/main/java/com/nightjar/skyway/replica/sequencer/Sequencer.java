@@ -160,7 +160,7 @@ public final class Sequencer {
   public void handleMessage(SequencerMessage message) {
     switch (message) {
       case SequencerMessage.Propose(Proposal proposal) -> {
-        if (!proposePlan(proposal)) {
+        if (!proposePlan(proposal) && !forwarder.forwardOwnPart(proposal)) {
           int partition = config.shardMap().getHomePartition(proposal.payload().plan().id());
           environment.postToWorker(
               registry.getLayout().getWorker(partition),

@@ -1,6 +1,6 @@
 # A connected majority waits for an operator
 
-Reports: known 1, recovery 9, core 4
+Reports: known 1, core 4
 Status: partly fixed
 
 Independent testers (models), areas core and recovery, found this.

@@ -374,6 +374,8 @@ final class GroupReplicator implements Replicator {
 
   @Override
   public void startHandover() {
+    clock.updateNow();
+    proxies.startHandover();
     member.isLeaving = true;
     member.changeCount++;
   }

@@ -27,6 +27,7 @@ final class Proxies {
   private final PeerHealth health;
   private final List<StreamReplica> streams;
   private final @Nullable Acquisition[] acquisitions;
+  private long handoverStartMicros = Timing.DISTANT_PAST_MICROS;
 
   Proxies(
       MemberState member,
@@ -75,11 +76,18 @@ final class Proxies {
     }
   }
 
+  /** A peer that failed just now still looks live, so each must echo a later frame. */
+  void startHandover() {
+    handoverStartMicros = clock.getNowMicros();
+  }
+
   /** See {@link RecoveryStatus#isAwaitingProxies}. */
   boolean isAwaitingProxies() {
     int coveredMask = MemberMasks.addMember(0, member.memberIndex);
     for (PeerLink link : peers.getLinks()) {
-      if (link.getLatenessMicros(clock.getNowMicros()) <= health.getAllowedLagMicros(link.peer)) {
+      if (link.getEchoedMicros() > handoverStartMicros
+          && link.getLatenessMicros(clock.getNowMicros())
+              <= health.getAllowedLagMicros(link.peer)) {
         int proxyMask = link.getReport().recovery().proxyMask();
         coveredMask |= member.selectCurrentMembers(proxyMask, link.getIncarnations());
         coveredMask = MemberMasks.addMember(coveredMask, link.peer);

@@ -10,8 +10,9 @@ import java.util.List;
  * @param isUnused the member has never voted, with any disk
  * @param hasRun the member knows of a ballot or of lost data, so its group has run before
  * @param suspendedMembers the names of the members that must recover before their votes count again
- * @param isAwaitingProxies a member is unreachable and no peer holds its proxy, so a restart of
- *     this member might have to wait for it
+ * @param isAwaitingProxies a member is unreachable, or has echoed no frame since {@link
+ *     Replicator#startHandover}, and no peer holds its proxy, so a restart of this member might
+ *     have to wait for it
  * @param isSuperseded the group went through a forced recovery without this disk, whose plans may
  *     differ from the group's
  * @param isFounder this process took part in the first start of its group

@@ -79,12 +79,41 @@ class SuspensionTest {
     SimulatedMember leaving = group.getMember(1);
     leaving.replicator.startHandover();
     assertThat(leaving.replicator.getStatus().recovery().isAwaitingProxies()).isTrue();
-    group.waitUntil(
-        "a peer holds the proxy",
-        2 * SECOND_MICROS,
-        () -> !leaving.replicator.getStatus().recovery().isAwaitingProxies());
+    waitForProxies(group, leaving, 2 * SECOND_MICROS);
     leaving.restartProcess();
     group.verifyConvergence();
+  }
+
+  /** Each stall of the leaving member raises the lag that it allows its peers. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "3, 0", "3, 300000"})
+  void awaitsProxyOfMemberThatFailedJustBeforeHandover(int stallCount, long failureAgeMicros) {
+    SimulatedGroup group = SimulatedGroup.startGroup(3);
+    SimulatedMember leaving = group.getMember(1);
+    for (int count = 0; count < stallCount; count++) {
+      leaving.pauseProcess(700_000);
+      group.runFor(1_700_000);
+    }
+    group.getMember(2).crashProcess();
+    group.runFor(failureAgeMicros);
+
+    leaving.replicator.startHandover();
+    waitForProxies(group, leaving, 2 * SECOND_MICROS);
+
+    assertThat(listSuspended(group.getMember(0))).containsExactly("m2");
+    leaving.restartProcess();
+    group.verifyConvergence();
+  }
+
+  @Test
+  void awaitsOnlyOneRoundTripAtHandoverIfAllMembersRun() {
+    SimulatedGroup group = SimulatedGroup.startGroup(12);
+    SimulatedMember leaving = group.getMember(1);
+
+    leaving.replicator.startHandover();
+    waitForProxies(group, leaving, 200_000);
+
+    assertThat(listSuspended(group.getMember(0))).isEmpty();
   }
 
   @Test
@@ -142,6 +171,14 @@ class SuspensionTest {
     requireWaiting(group, List.of(group.getMember(2)), "voting: m0", "skyway cluster attest");
     attestMembers(List.of(group.getMember(2)), OperatorStatement.CurrentDisk::new);
     group.verifyConvergence();
+  }
+
+  private static void waitForProxies(
+      SimulatedGroup group, SimulatedMember leaving, long timeoutMicros) {
+    group.waitUntil(
+        "each member runs or has a proxy",
+        timeoutMicros,
+        () -> !leaving.replicator.getStatus().recovery().isAwaitingProxies());
   }
 
   private static void reportRefusals(SimulatedGroup group, int peer) {

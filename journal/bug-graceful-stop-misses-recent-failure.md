@@ -1,0 +1,17 @@
+# A graceful stop misses a peer that has just failed
+
+Reports: recovery 9
+Status: fixed
+
+An independent tester (a model) of recovery found it. A node got SIGTERM 0.3 s after a peer was paused, and left before that peer was suspended. After its restart, the connected majority waited for `cluster attest`.
+
+**Cause.** `Proxies.isAwaitingProxies` took a peer for live while its lateness was within the allowed lag, which stalls of the leaving node raise to about 1 s.
+
+That cause was at first only hidden: the restarted node [resumed](bug-majority-waits-for-attestation.md) beside any voter, so the tester's script passed although nobody was suspended.
+Commit a1b6ce0f made a resumption require an absence or a proxy for each missing member, which safety needs. The script passes at its parent and fails at that commit.
+
+**Fix.** A leaving member counts a peer, and its proxies, only once it has echoed a frame of the handover. No quorum changes.
+
+**Test.** `SuspensionTest.awaitsProxyOfMemberThatFailedJustBeforeHandover` fails in all three cases without the fix.
+
+**Cost.** A handover lasts at least one round trip to the farthest peer. A peer that fails after its echo is like one that fails during the restart, which stays a known issue.

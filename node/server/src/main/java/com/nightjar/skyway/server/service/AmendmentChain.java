@@ -22,13 +22,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the replacements of a flight to the one that is active. */
 final class AmendmentChain {
 
   /** The active amendment, if any, and an applied set that includes the plans which lead to it. */
-  record Result(@Nullable PlanId current, AppliedSet appliedSet) {}
+  record Result(@Nullable PlanId current, AppliedSet appliedSet) {
+    long getThrough() {
+      return Positions.parsePosition("through", appliedSet.through());
+    }
+
+    /** Returns the applied set with {@code plan}, whose verdict depends only on the chain. */
+    AppliedSet includePlan(DecidedPlan plan) {
+      return plan.position() <= getThrough()
+          ? appliedSet
+          : new AppliedSet(
+              appliedSet.through(),
+              Stream.concat(appliedSet.plus().stream(), Stream.of(plan.getId())).toList());
+    }
+  }
 
   private final ReplicaCalls replica;
   private final RequestContext context;
@@ -37,6 +51,7 @@ final class AmendmentChain {
   private @Nullable EncodedPlan previous;
   private @Nullable PlanId current;
   private int length;
+  private long through;
   private final Map<PlanId, Long> positionByVisibleId = new LinkedHashMap<>();
 
   private AmendmentChain(
@@ -44,6 +59,7 @@ final class AmendmentChain {
     this.replica = replica;
     this.context = context;
     nextId = firstId;
+    through = position;
     bound = new ReadBound(Math.max(position, context.session()), context.getBound().mode());
   }
 
@@ -77,17 +93,21 @@ final class AmendmentChain {
   /**
    * Like {@link #findCurrent}, for a read that has reached {@code through}. It fails if the end of
    * the chain is unavailable.
+   *
+   * <p>The result's {@code through} is higher if a private plan, which {@code plus} must not name,
+   * lies above it. The rest of the answer must then hold at that position too. With {@link
+   * Consistency#LOCAL} it is lower if the active amendment's partition has not reached it.
    */
   static CompletableFuture<Result> followChain(
       ReplicaCalls replica, RequestContext context, @Nullable PlanId id, long through) {
     AmendmentChain chain = new AmendmentChain(replica, context, id, through);
     return Futures.repeatStep(chain::readNextPlan)
         .thenApply(_ -> {
-          chain.positionByVisibleId.values().removeIf(position -> position <= through);
+          chain.positionByVisibleId.values().removeIf(position -> position <= chain.through);
           return new Result(
               chain.current,
               new AppliedSet(
-                  Positions.formatPosition(through),
+                  Positions.formatPosition(chain.through),
                   List.copyOf(chain.positionByVisibleId.keySet())));
         });
   }
@@ -106,7 +126,7 @@ final class AmendmentChain {
             needsBound(result) ? readPlan(query, bound) : CompletableFuture.completedFuture(result))
         .thenCompose(result -> addStub(query.id(), result))
         .thenApply(result -> {
-          boolean continues = visitPlan(result.value());
+          boolean continues = visitPlan(result);
           context.requireCurrent(result.isStale() && current != null);
           return continues;
         });
@@ -171,20 +191,26 @@ final class AmendmentChain {
         && state.replacedBy() == null;
   }
 
-  private boolean visitPlan(PlanState state) {
+  private boolean visitPlan(ReadResult<PlanState> result) {
+    PlanState state = result.value();
     DecidedPlan decided = state.decided();
     if (decided == null || decided.verdict().status() != Status.ADMITTED) {
       return false;
     }
     if (Disclosure.isIdVisible(context.caller(), decided)) {
       positionByVisibleId.put(decided.getId(), decided.position());
+    } else {
+      through = Math.max(through, decided.position());
     }
     if (!continuesFlight(decided)) {
       return false;
     }
     previous = decided.plan();
     nextId = state.replacedBy();
-    current = nextId == null ? decided.getId() : null;
+    if (nextId == null) {
+      current = decided.getId();
+      through = Math.min(through, Math.max(result.through(), decided.position()));
+    }
     return true;
   }
 }

@@ -234,19 +234,28 @@ public final class FlightService {
               decided.verdict().status() == Status.ADMITTED
                   ? denialIfAdmitted
                   : ClearanceAnswer.Denial.NOT_ADMITTED;
+          CompletableFuture<@Nullable PlanId> replacement =
+              new Disclosure(airspace, replica).redactReplacement(context, replacedBy);
+          // The closures hold at one position, so the chain must neither lower nor raise it.
           return AmendmentChain.followChain(
-                  replica, context, replacedBy == null ? null : id, result.through())
-              .thenCombine(
-                  new Disclosure(airspace, replica).redactReplacement(context, replacedBy),
-                  (chain, visibleReplacement) ->
-                      new ClearanceAnswer(
-                          id,
-                          denial == null,
-                          denial,
-                          visibleReplacement,
-                          chain.current(),
-                          closed,
-                          chain.appliedSet()));
+                  replica,
+                  context.consistency() == Consistency.LOCAL
+                      ? context.withConsistency(Consistency.DEFAULT)
+                      : context,
+                  replacedBy == null ? null : id,
+                  result.through())
+              .thenCompose(chain ->
+                  chain.getThrough() > result.through()
+                      ? confirmPlan(context.withSession(chain.getThrough()), decided)
+                      : replacement.thenApply(visibleReplacement ->
+                          new ClearanceAnswer(
+                              id,
+                              denial == null,
+                              denial,
+                              visibleReplacement,
+                              chain.current(),
+                              closed,
+                              chain.appliedSet())));
         });
   }
 }

@@ -254,25 +254,29 @@ public final class PlanService {
                           null,
                           AppliedSet.of(result.through()));
                     })
-                .thenCompose(answer ->
-                    AmendmentChain.followChain(
-                            replica,
-                            context,
-                            AmendmentChain.findStart(
-                                answer.id(), answer.replacedBy(), answer.conflict()),
-                            result.through())
-                        .thenCombine(
-                            disclosure.redactReplacement(context, answer.replacedBy()),
-                            (chain, replacedBy) ->
-                                new CheckAnswer(
-                                    answer.id(),
-                                    false,
-                                    answer.status(),
-                                    answer.active(),
-                                    answer.conflict(),
-                                    replacedBy,
-                                    chain.current(),
-                                    chain.appliedSet()))));
+                .thenCompose(answer -> addCurrent(context, plan, answer, result.through())));
+  }
+
+  /** Repeats the dry run of {@code plan} if its chain needs a position above {@code through}. */
+  private CompletableFuture<CheckAnswer> addCurrent(
+      RequestContext context, Plan plan, CheckAnswer answer, long through) {
+    PlanId start = AmendmentChain.findStart(answer.id(), answer.replacedBy(), answer.conflict());
+    CompletableFuture<@Nullable PlanId> replacement =
+        disclosure.redactReplacement(context, answer.replacedBy());
+    return AmendmentChain.followChain(replica, context, start, through)
+        .thenCompose(chain ->
+            chain.getThrough() > through
+                ? flushAfter(checkResolvedPlan(context.withSession(chain.getThrough()), plan))
+                : replacement.thenApply(replacedBy ->
+                    new CheckAnswer(
+                        answer.id(),
+                        false,
+                        answer.status(),
+                        answer.active(),
+                        answer.conflict(),
+                        replacedBy,
+                        chain.current(),
+                        chain.appliedSet())));
   }
 
   /** Yields the id that a submission of {@code plan} would report at {@code position}. */

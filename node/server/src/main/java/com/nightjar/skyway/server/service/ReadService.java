@@ -301,7 +301,7 @@ public final class ReadService {
                           plan.replacedBy(),
                           chain.current(),
                           review,
-                          chain.appliedSet()));
+                          chain.includePlan(decided)));
         });
   }
 

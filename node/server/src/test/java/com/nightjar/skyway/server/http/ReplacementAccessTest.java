@@ -2,11 +2,17 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.security.Scope;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -17,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who may replace a plan, and what its owner learns of the replacement. */
 @Timeout(60)
@@ -63,6 +71,45 @@ final class ReplacementAccessTest {
     }
     assertThat(authority.sendGet("/v1/plans/" + id).response().body())
         .contains(privateId.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plan", "clearance", "check"})
+  void includesPrivateWithdrawalOfAmendmentInAppliedSet(String readName) throws Exception {
+    PlanId id = acme.submitPlan(FLIGHT).id();
+    PlanId amendmentId =
+        acme.submitPlan(FLIGHT.withEffects(FLIGHT.reservations(), List.of(), List.of(id))).id();
+    Plan withdrawal =
+        TestServer.createFlight("faa", "rescue", 1)
+            .withEffects(FLIGHT.reservations(), List.of(), List.of(amendmentId));
+    // The withdrawal is saved after the read has chosen its position.
+    server
+        .getReplica()
+        .interceptQueries((query, bound) -> {
+          if (query.equals(new Query.PlanById(amendmentId)) && bound.equals(ReadBound.NONE)) {
+            server.getReplica().savePlan(withdrawal);
+          }
+        });
+
+    String body =
+        (switch (readName) {
+              case "plan" -> acme.sendGet("/v1/plans/" + id);
+              case "clearance" -> acme.sendGet("/v1/plans/" + id + "/clearance");
+              default -> acme.sendPost("/v1/plans/check", FLIGHT);
+            })
+            .response()
+            .body();
+
+    PlanId privateId = PlanCodec.encodePlan(withdrawal, TestServer.AIRSPACE).id();
+    String position =
+        connectClient("faa", Scope.values())
+            .sendGet("/v1/plans/" + privateId)
+            .parseSuccess(PlanAnswer.class)
+            .position();
+    JsonNode answer = AnswerJson.MAPPER.readTree(body);
+    assertThat(body).contains(amendmentId.toString()).doesNotContain(privateId.toString());
+    assertThat(answer.hasNonNull("current")).isFalse();
+    assertThat(answer.at("/applied_set/through").asText()).isGreaterThanOrEqualTo(position);
   }
 
   @Test

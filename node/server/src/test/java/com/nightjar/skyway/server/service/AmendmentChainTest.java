@@ -3,6 +3,7 @@ package com.nightjar.skyway.server.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AppliedSet;
+import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
@@ -92,6 +93,42 @@ final class AmendmentChainTest {
             new AmendmentChain.Result(
                 amendment.getId(),
                 new AppliedSet(Positions.formatPosition(5), List.of(amendment.getId()))));
+  }
+
+  @Test
+  @SuppressWarnings("unchecked") // Every query reads one plan.
+  void lowersAppliedSetOfLocalReadToPositionOfLaggingAmendment() {
+    DecidedPlan flight = decidePlan(TestServer.createFlight("acme", "a", 1), 1);
+    DecidedPlan amendment = decidePlan(TestServer.createFlight("acme", "a", 2), 2);
+    DecidedPlan exclusion = decidePlan(TestServer.createCancellation("acme", flight.getId()), 8);
+    Object replica =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicaService.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("runQuery")) {
+                ((ResponseHandler<ReadResult<PlanState>>) arguments[2])
+                    .onResult(
+                        arguments[0].equals(new Query.PlanById(flight.getId()))
+                            ? new ReadResult<>(9, new PlanState(flight, false, amendment.getId()))
+                            : new ReadResult<>(4, new PlanState(amendment, false, null)));
+              }
+              return null;
+            });
+
+    AmendmentChain.Result result =
+        AmendmentChain.followChain(
+                new ReplicaCalls((ReplicaService) replica, TestServer.AIRSPACE, null),
+                new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, 0)
+                    .withConsistency(Consistency.LOCAL),
+                flight.getId(),
+                9)
+            .join();
+
+    assertThat(result).isEqualTo(new AmendmentChain.Result(amendment.getId(), AppliedSet.of(4)));
+    assertThat(result.includePlan(flight)).isEqualTo(AppliedSet.of(4));
+    assertThat(result.includePlan(exclusion))
+        .isEqualTo(new AppliedSet(Positions.formatPosition(4), List.of(exclusion.getId())));
   }
 
   @ParameterizedTest

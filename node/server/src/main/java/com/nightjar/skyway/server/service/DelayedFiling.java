@@ -174,7 +174,7 @@ final class DelayedFiling {
         .handle((verdict, failure) ->
             failure == null
                 ? handleVerdict(index, plan, verdict)
-                : skipExpiredCandidate(index, failure))
+                : skipExpiredCandidate(index, plan, failure))
         .thenCompose(Function.identity());
   }
 
@@ -223,15 +223,21 @@ final class DelayedFiling {
     return shiftSeconds != 0;
   }
 
-  /** A delay within the horizon is invalid only once it has expired without any saved attempt. */
-  private CompletableFuture<Boolean> skipExpiredCandidate(int index, Throwable failure) {
+  /**
+   * Only an expiry rules out every attempt of {@code plan}. The booking horizon does not, because
+   * the clocks differ between nodes and can step back.
+   */
+  private CompletableFuture<Boolean> skipExpiredCandidate(int index, Plan plan, Throwable failure) {
     RequestException error = Failures.getRequestException(failure);
     if (error.getCode() != ErrorCode.INVALID_REQUEST || index == 0) {
       throw error;
     }
-    if (index > candidates.getLastFileableIndex()) {
+    // The home partition judges the deadline by its own clock, so only its error shows an expiry.
+    if (!FilingDeadline.of(plan).reason().get().equals(error.getMessage())) {
       throw new RequestException(
-          ErrorCode.UNAVAILABLE, "another node chose a delay beyond this node's booking horizon");
+          ErrorCode.UNAVAILABLE,
+          "this node refuses the delay of %d s, which another node may accept: %s"
+              .formatted(candidates.getDelaySeconds(index), error.getMessage()));
     }
     if (index == candidates.getLastIndex()) {
       throw error;

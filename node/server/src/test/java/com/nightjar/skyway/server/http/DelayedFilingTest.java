@@ -2,6 +2,7 @@ package com.nightjar.skyway.server.http;
 
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -10,16 +11,23 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FilingDeadline;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.security.Caller;
+import com.nightjar.skyway.server.service.ApiServices;
+import com.nightjar.skyway.server.service.FlightRequest;
+import com.nightjar.skyway.server.service.RequestContext;
 import java.lang.management.ManagementFactory;
 import java.net.http.HttpClient;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -86,6 +94,66 @@ class DelayedFilingTest {
     assertThat(answer.plan()).isEqualTo(delayFlight(1));
     assertThat(listAdmittedIds())
         .containsExactly(PlanCodec.encodePlan(delayFlight(1), TestServer.AIRSPACE).id());
+  }
+
+  @Test
+  void booksOnceIfClockStepMovesCandidateBeyondHorizon() throws Exception {
+    Plan blocker = delayFlight(1).withReference("blocker");
+    server.getReplica().savePlan(blocker);
+    server.getReplica().savePlan(createFlight("bolt", "blocker", 4));
+    // The first copy's attempt at a delay of two slots stays in flight.
+    server.getReplica().delaySubmission(2);
+    assertThat(sendFlight(FLIGHT, 600).getStatus()).isEqualTo(504);
+    cancelPlan(blocker);
+    long steppedMicros =
+        TimeUnit.SECONDS.toMicros(
+            TestServer.WINDOW.getEndSeconds() + 90 - PlanValidator.MAX_FUTURE_SECONDS);
+    server
+        .getReplica()
+        .interceptSubmissions(submission ->
+            PlanValidator.validateWindowEnd(
+                submission.encodedPlan().decodePlan().findFlightWindow(), steppedMicros));
+
+    int status = sendFlight(FLIGHT, 600).getStatus();
+    server.getReplica().applyDelayedSubmission();
+
+    assertThat(listAdmittedIds())
+        .containsExactly(PlanCodec.encodePlan(delayFlight(2), TestServer.AIRSPACE).id());
+    assertThat(status).isEqualTo(503);
+  }
+
+  @Test
+  void skipsCandidateThatExpiresByClockOfItsHomePartition() throws Exception {
+    server.getReplica().savePlan(createFlight("bolt", "blocker", 4));
+    server
+        .getReplica()
+        .interceptSubmissions(submission -> {
+          if (submission.deadline().unixMicros()
+              == FilingDeadline.of(delayFlight(1)).unixMicros()) {
+            throw submission.deadline().createError();
+          }
+        });
+
+    assertThat(sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class).plan())
+        .isEqualTo(delayFlight(2));
+  }
+
+  @Test
+  void reportsPendingCandidateAsUnknownOutcome() {
+    // The request's wait for verdicts is already over.
+    RequestContext context =
+        new RequestContext(
+            Caller.UNRESTRICTED, 0, Runnable::run, System.nanoTime() - TimeUnit.MINUTES.toNanos(2));
+    FlightRequest request = FlightRequest.of(FLIGHT, null, null, null, Map.of());
+    ApiServices services = server.createServices();
+    try {
+      assertThatThrownBy(() -> services.flights().submitDelayedFlight(context, request, 0).join())
+          .cause()
+          .hasMessageContaining("is pending")
+          .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+    } finally {
+      services.close();
+    }
   }
 
   @Test

@@ -7,8 +7,11 @@ import io.grpc.Server;
 import io.grpc.ServerInterceptors;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +24,11 @@ public final class GrpcServer implements AutoCloseable {
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
 
+  /** It blocks at the connection limit, so it must not be a loop that closes connections. */
+  private final EventLoopGroup acceptor =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("skyway-accept-grpc"), EpollIoHandler.newFactory());
+
   private final Server server;
 
   /** Returns once the port is bound. */
@@ -31,7 +39,7 @@ public final class GrpcServer implements AutoCloseable {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(services.config().listenHost(), node.grpcPort()))
-            .bossEventLoopGroup(eventLoops)
+            .bossEventLoopGroup(acceptor)
             .workerEventLoopGroup(eventLoops)
             .channelType(EpollServerSocketChannel.class)
             .directExecutor()
@@ -54,7 +62,12 @@ public final class GrpcServer implements AutoCloseable {
     if (security != null) {
       builder.sslContext(security.createSslContext(ApplicationProtocolNames.HTTP_2));
     }
-    server = builder.build().start();
+    try {
+      server = builder.build().start();
+    } catch (IOException | RuntimeException exception) {
+      stopAcceptor();
+      throw exception;
+    }
   }
 
   /** Stops listening and sends GOAWAY. Calls in progress continue. */
@@ -70,5 +83,10 @@ public final class GrpcServer implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+    stopAcceptor();
+  }
+
+  private void stopAcceptor() {
+    acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

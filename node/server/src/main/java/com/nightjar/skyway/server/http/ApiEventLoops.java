@@ -30,7 +30,7 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
 
   private final int grpcPort;
   private final ConnectionLimit httpLimit = ConnectionLimit.createShare(2);
-  private final ConnectionLimit grpcLimit = ConnectionLimit.createShare(8);
+  private final ConnectionLimit grpcLimit;
   private final List<LoopUsage> usages = new ArrayList<>();
 
   private final ApiEventLoop[] loops;
@@ -41,8 +41,13 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
 
   /** {@code onPollEnd} runs on each thread before it sleeps. */
   ApiEventLoops(int eventLoopCount, int grpcPort, Runnable onPollEnd) {
+    this(eventLoopCount, grpcPort, ConnectionLimit.createShare(8), onPollEnd);
+  }
+
+  ApiEventLoops(int eventLoopCount, int grpcPort, ConnectionLimit grpcLimit, Runnable onPollEnd) {
     super(eventLoopCount, createThreadFactory(), EpollIoHandler.newFactory());
     this.grpcPort = grpcPort;
+    this.grpcLimit = grpcLimit;
     this.onPollEnd = onPollEnd;
     threadCount = eventLoopCount;
     forEach(loop -> usages.add(new LoopUsage((ApiEventLoop) loop, new AtomicInteger())));
@@ -107,11 +112,11 @@ final class ApiEventLoops extends MultiThreadIoEventLoopGroup {
         isAccepted
             && channel.localAddress() instanceof InetSocketAddress address
             && address.getPort() == grpcPort;
-    // The gRPC listener shares an event loop with connections, and so must not wait.
-    if (isAccepted && !isGrpc) {
-      httpLimit.waitForEviction();
+    ConnectionLimit limit = isGrpc ? grpcLimit : httpLimit;
+    if (isAccepted) {
+      limit.waitForEviction();
     }
-    if (isAccepted && !(isGrpc ? grpcLimit : httpLimit).tryAddChannel(channel)) {
+    if (isAccepted && !limit.tryAddChannel(channel)) {
       channel.unsafe().closeForcibly();
       // The acceptor would log a warning for each failed registration.
       return new DefaultChannelPromise(channel, ImmediateEventExecutor.INSTANCE).setSuccess();

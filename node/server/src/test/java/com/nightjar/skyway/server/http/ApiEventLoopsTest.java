@@ -2,6 +2,8 @@ package com.nightjar.skyway.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.server.grpc.GrpcServer;
+import com.nightjar.skyway.server.service.ApiServices;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -85,6 +88,43 @@ final class ApiEventLoopsTest {
   }
 
   @Test
+  @Timeout(60)
+  void grpcAcceptorWaitsForEvictionsOnBusyLoops() throws Exception {
+    try (TestServer server = TestServer.startInsecure()) {
+      // This releases the gRPC port.
+      server.drainConnections();
+      int port = server.getNode().grpcPort();
+      ApiServices services = server.createServices();
+      ApiEventLoops loops = new ApiEventLoops(LOOP_COUNT, port, new ConnectionLimit(4), () -> {});
+      List<Socket> sockets = new ArrayList<>();
+      try (var _ =
+          new GrpcServer(services, loops, loops.trackGrpcConnections(Duration.ofMinutes(1)))) {
+        for (int count = 0; count < 3; count++) {
+          sockets.add(new Socket(TestServer.HOST, port));
+          assertAccepted(sockets.getLast());
+        }
+        for (ApiEventLoop loop : List.of(loops.getLoops()).subList(1, LOOP_COUNT)) {
+          var _ =
+              loop.submit(() -> {
+                Thread.sleep(500);
+                return true;
+              });
+        }
+        for (int count = 0; count < 3; count++) {
+          sockets.add(new Socket(TestServer.HOST, port));
+        }
+        assertAccepted(sockets.getLast());
+      } finally {
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        services.close();
+      }
+    }
+  }
+
+  @Test
   void threadCountRisesAtOnceAndFallsSlowly() {
     ThreadCountController controller = new ThreadCountController(LOOP_COUNT);
     List<Integer> counts = new ArrayList<>();
@@ -93,6 +133,11 @@ final class ApiEventLoopsTest {
     }
     assertThat(counts).startsWith(4, 4).contains(2).endsWith(2, 1);
     assertThat(controller.updateThreadCount(1, 0)).isEqualTo(LOOP_COUNT);
+  }
+
+  /** An accepted connection gets the server's SETTINGS frame. */
+  private static void assertAccepted(Socket socket) throws IOException {
+    assertThat(socket.getInputStream().read()).isNotNegative();
   }
 
   private void exchangeByte(List<Socket> sockets, int value) throws IOException {

@@ -12,7 +12,10 @@ export const REDACTED_ID = "redacted";
 let token = sessionStorage.getItem(TOKEN_KEY);
 let session = "";
 
-/** Dispatches "unauthenticated" with an ApiError when the node refuses the token. */
+/**
+ * Dispatches "unauthenticated" with an ApiError when the node refuses the token, and "historylost"
+ * when a restore has invalidated the session.
+ */
 export const apiEvents = new EventTarget();
 
 export class ApiError extends Error {
@@ -75,6 +78,10 @@ export async function callApi(path, options = {}) {
     const error = new ApiError(response.status, answer.error.message);
     if (error.status === 401 && sentToken === token) {
       apiEvents.dispatchEvent(new CustomEvent("unauthenticated", { detail: error }));
+    }
+    if (answer.error.code === "history_lost" && error.message.startsWith("Skyway-Session")) {
+      session = "";
+      apiEvents.dispatchEvent(new Event("historylost"));
     }
     throw error;
   }

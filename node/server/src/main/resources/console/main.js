@@ -60,14 +60,31 @@ function showPage(context) {
   current.page.showParameters?.(Object.fromEntries(new URLSearchParams(query)));
 }
 
-function showSignIn(refusal) {
+function stopConsole() {
   signInController.abort();
   closePage();
-  setToken(null);
   for (const element of [warningElement, summaryElement, identityElement]) {
     setChildren(element);
   }
+}
+
+function showSignIn(refusal) {
+  stopConsole();
+  setToken(null);
   setChildren(pageElement, createSignInPage(refusal, startConsole));
+}
+
+/** The reload also drops the cached answers, which may show lost plans. */
+function showHistoryLoss() {
+  stopConsole();
+  const message =
+    "The cluster was restored from a backup, and closures and reviews that you filed may be lost. " +
+    "Reload, check them, and file the missing ones again.";
+  setChildren(
+    pageElement,
+    createErrorMessage({ message }),
+    createButton("Reload", () => location.reload(), { id: "reload" }),
+  );
 }
 
 /** Also deletes the drafts and the URL's parameters, which survive the expiry of a token. */
@@ -126,4 +143,5 @@ async function startConsole() {
 }
 
 apiEvents.addEventListener("unauthenticated", (event) => showSignIn(getToken() && event.detail));
+apiEvents.addEventListener("historylost", showHistoryLoss);
 startConsole();

@@ -97,6 +97,29 @@ final class ConsoleMessageTest {
   }
 
   @Test
+  void reportsALostSessionAndContinuesWithoutIt() throws Exception {
+    PlanId id = quarantinePlan("lost");
+    fixture.signIn(browser, 0, "inspector", "cluster");
+    browser.waitForText("#summary", "of 3");
+    // The node answers as after a restore that lost the dismissal.
+    browser.driver.executeScript(
+        """
+        const sendRequest = window.fetch;
+        const error = { code: "history_lost", message: "Skyway-Session is lost" };
+        window.fetch = async (url, options) =>
+          options.headers["Skyway-Session"]
+            ? Response.json({ error }, { status: 503 })
+            : sendRequest(url, options);
+        import("/console/api.js").then((api) =>
+          api.postChange(`/v1/plans/${arguments[0]}/review`, { action: "dismiss" }));
+        """,
+        id.toString());
+    browser.waitForText("main .error", "restored from a backup", "may be lost");
+    browser.findElement("#reload").click();
+    browser.waitForText("#summary", "of 3");
+  }
+
+  @Test
   void namesASuspensionAndARevocation() throws Exception {
     fixture.signIn(browser, 0, "bolt", "cluster");
     browser.waitForText("#summary", "of 3");

@@ -8,6 +8,7 @@ import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.ReconciliationMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.StatusRegistry;
+import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.storage.PlanStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,11 +40,17 @@ final class CrossingPlanSender {
 
   /** Sends nothing if this replica cannot continue the range, so that another one is asked. */
   void sendPage(int node, int receiverPartition, ReconciliationMessage.PageRequest request) {
+    ReplicationStatus replication = registry.getReport().replication();
+    // Until it hears a voter of its own shard, a disk cannot know whether it is superseded.
+    if (!replication.isVoting()
+        && replication.streams().stream()
+            .noneMatch(ReplicationStatus.StreamStatus::isOwnerTimely)) {
+      return;
+    }
     long appendPosition = store.getAppendPosition();
     // Two forced shards must not wait for each other. This one's further crossing plans need the
     // receiver's vote, or come from a third partition, which the receiver asks too.
-    boolean isReconciling =
-        registry.getReport().replication().isVoting() && appendPosition < registry.getLossBound();
+    boolean isReconciling = replication.isVoting() && appendPosition < registry.getLossBound();
     long storedPosition = Math.min(appendPosition, request.through());
     PageBuilder page =
         new PageBuilder(receiverPartition, isReconciling ? request.through() : storedPosition);

@@ -131,7 +131,8 @@ public final class SkywayClient implements AutoCloseable {
 
   /**
    * Like {@link #submitPlan}, but files a new flight at the shortest delay that fits. The answer
-   * has the plan with its final times.
+   * has the plan with its final times. It is never pending: without a verdict by the timeout, the
+   * call fails with {@link ErrorCode#OUTCOME_UNKNOWN}.
    */
   public FlightAnswer submitFlight(Plan flight, Duration maxDelay) {
     return submitter.submitFlight(flight, maxDelay);

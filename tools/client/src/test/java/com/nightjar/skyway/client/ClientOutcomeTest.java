@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FeedEvent;
+import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -96,6 +97,25 @@ class ClientOutcomeTest {
     cluster.responder =
         (request, exchange) -> answerAfterRestore(request, exchange, PlanStatus.PENDING);
     assertFailure(() -> client.submitPlan(FLIGHT), ErrorCode.HISTORY_LOST);
+  }
+
+  @Test
+  void resendsDelayedFlightUntilItHasVerdict() {
+    SubmitAnswer verdict =
+        new SubmitAnswer(new PlanId(1, 2, 3), PlanStatus.ADMITTED, POSITION, POSITION, null);
+    cluster.responder =
+        (_, exchange) -> {
+          if (cluster.requests.size() == 1) {
+            writeError(exchange, ErrorCode.OUTCOME_UNKNOWN);
+          } else {
+            writeJson(exchange, 200, new FlightAnswer(verdict, FLIGHT, List.of()));
+          }
+        };
+
+    assertThat(client.submitFlight(FLIGHT, Duration.ZERO).verdict()).isEqualTo(verdict);
+    assertThat(cluster.requests)
+        .extracting(MockCluster.Request::target)
+        .containsExactly("/v1/flights?max_delay_seconds=0", "/v1/flights?max_delay_seconds=0");
   }
 
   @Test

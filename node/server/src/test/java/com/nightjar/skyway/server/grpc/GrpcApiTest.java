@@ -10,6 +10,7 @@ import com.google.protobuf.UnknownFieldSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
@@ -106,6 +107,28 @@ class GrpcApiTest {
         .hasSameElementsAs(PlanEncoder.encodePlan(plan).getConstraintsList());
     assertThat(Positions.formatPosition(server.getReplica().getLastSession()))
         .isEqualTo(verdict.getSession());
+  }
+
+  @Test
+  void resendsReadPlanUnderItsIdWithoutAnnotationsOfNode() {
+    Plan plan = TestServer.createFullPlan("faa");
+    PlanAnnotations annotations = plan.options().annotations();
+    Plan saved =
+        plan.withAnnotations(
+            annotations
+                .withExtendedParts(annotations.flightParts())
+                .withExitFreezeWindows(List.of(TestServer.WINDOW))
+                .withSilence(true));
+    server.getReplica().savePlan(saved);
+    String id = PlanCodec.encodePlan(saved, TestServer.AIRSPACE).id().toString();
+
+    SkywayProto.GetPlanResponse read =
+        authority.getPlan(SkywayProto.GetPlanRequest.newBuilder().setId(id).build());
+
+    assertThat(
+            authority.submitPlan(
+                SkywayProto.SubmitRequest.newBuilder().setPlan(read.getPlan()).build()))
+        .isEqualTo(read.getVerdict());
   }
 
   @Test

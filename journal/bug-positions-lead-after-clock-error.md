@@ -13,8 +13,23 @@ After a majority's clocks had been up to 5 minutes ahead and were corrected, a f
 
 **What remains.** That flight cannot be filed, because the proof that a refused plan is never saved needs every position to lie before its deadline.
 If only some shards or nodes took the step, a plan across shards waits for the slowest clock, and a node that leads its group does not serve. `crossingPlanWaitsAfterClocksOfOneShardWereAhead` expects the wait.
-Letting position clocks follow each other beyond the service time would end it, but spread the 503 to shards whose clocks were always right. That was only reasoned.
+Letting all position clocks follow each other beyond the service time would end it, but spread the 503 to shards whose clocks were always right. That was only reasoned.
 
-A lead of 1.5 s is enough (seeds 87005568 and 87006870 at 63b99c83). A node that is cut off while the service time steps back by minutes slows its position clock later than its group.
-All then run at half speed, so its lead stays, and it answers 503 until the service time reaches its position clock. The other nodes decide plans. `PositionLeadScheduleTest` expects that 503.
-No fix was built. One would let a group's slowed clocks follow the highest, but a late sample overestimates a clock at half speed, and a step forward cannot be undone.
+## A node that takes a backward step late
+
+Seeds 87005568 and 87006870 at 63b99c83. A node that was cut off while the service time stepped back by minutes refused every plan with 503, for minutes after the partition.
+
+**Cause.** It slowed its position clock later than its group. All then ran at half speed, so its lead stayed. From 1.5 s on, it found every watermark too old.
+
+**Fix.** A position clock that leads its service time by over 1 s steps to a higher one that does so too, in its group or in another shard.
+It uses the value as reported, without extrapolation, so the highest clock of the cluster never rises by it. It follows no clock at full speed, which a minority could keep ahead for good.
+It takes no step above its own lead, so one node cannot renew a lead that has nearly ended.
+
+**Rejected, by reading.** Setting the leading clock back breaks the loss bound of a forced recovery, which relies on it. Stopping it takes as long as the partition lasted.
+Judging the node's health by its group's clock leaves the age of pending access changes, overload control and local retries on the wrong one.
+
+**Test.** `PositionLeadScheduleTest.decidesPlansAfterOneNodeTakesBackwardStepLate` and `followingDoesNotSpeedUpSlowedClocks` failed before. Both seeds pass without an exemption. It was not tried on real nodes.
+
+**Cost.** The group's lead can double in such a step, up to that of the returning node. The 503 for flights that end soon, and the wait for a shard whose clocks were right, then last longer. No format or message changes.
+
+**What remains.** If the partition outlasts the step by more than the step's size, the group does not follow. The node then refuses plans for up to twice the step. `refusesPlansAfterPartitionThatOutlastsStep` expects that.

@@ -1,16 +1,18 @@
 # The progress check misjudged known waits
 
-Reports: 7,250 simulator seeds at 63b99c83
+Reports: 7,250 simulator seeds at 63b99c83, and a review of 35731003
 Status: fixed
 
-Of the 18 seeds that failed with `NO_PROGRESS`, 14 showed a known issue or a documented delay. Only the simulator changed, so those waits remain.
+Of the 18 seeds that failed with `NO_PROGRESS`, ten showed a known issue or a documented delay that the check was meant to accept.
 
-| seeds | cause | the check now |
+| seeds | why the check was wrong | the check now |
 |---|---|---|
-| 87000095 and eight more | A node that was suspended during a partition votes until it hears of that. The checker saw every node vote, and never looked for [a majority that waits](bug-majority-waits-for-attestation.md). | It looks again before each probe, with the same exemptions and timeout. |
-| 87001681 | One shard's clock was 2.9 s behind. A crossing plan waits for it, but each probe waited 2 s. | A probe also waits for the range of the shards' service times, up to that of the wall clocks. |
-| 87001929, 87003412 | [Positions led](bug-positions-lead-after-clock-error.md) on a connected voter outside the repaired majority, whose clock the checker ignored. | Such a voter counts if it is ahead. One that is behind still must delay nobody. |
-| 87005568, 87006870 | The same issue, on a node that led its group by less than the checker's 5 s. | After a majority's clock error, it corrects the clocks if a node is catching up and leads both its group and its service time by over 1 s. `runs_with_leading_node` counts that. |
+| 87000095 and eight more | It exempts [a majority that needs a suspended node](bug-majority-waits-for-attestation.md), but only looked if a node did not vote. A node that was suspended during a partition votes until a frame tells it. | It also exempts a node that was suspended before the repair, and stops voting within 0.5 s. A new suspension takes 1 s. The group is not exempt if another of its repaired nodes stops voting. |
+| 87001681 | All clocks of one shard were 2.9 s behind. A crossing plan waits for them, but each probe was a new plan that waited 2 s, so none could succeed. | Only if the shards' service times differ by 2 s or more, and their median wall clocks too, a probe waits that much longer. `runs_with_extended_probe_wait` counts it. The 40 s stay. |
 
-**Tests.** `ProgressCheckerTest` has the first two rows, and `PositionLeadScheduleTest` shows the refusal of the last.
-Seed 85001773 had failed at an older commit. It passes at 63b99c83, and its cause is unknown.
+**Failed attempt.** Commit 35731003 made the check less strict. It excused a suspension at any time, and lengthened probes for any skew, without a counter.
+It also corrected clocks outside the majority, and all clocks once a node led its group by 1 s. Those two exemptions are gone.
+They had hidden real stalls: [a node that takes a backward step late](bug-positions-lead-after-clock-error.md) and [a fast voter](bug-fast-minority-clock-delays-verdicts.md).
+
+**Tests.** `ProgressCheckerTest` has both rows. `findsSuspensionThatFollowsRepair` and the counter's case fail with the check of 35731003.
+Seeds 85001773 and 87003412 had failed at older commits. They pass now, and their causes were not traced.

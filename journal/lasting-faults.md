@@ -18,6 +18,8 @@ The check does what the README tells an operator, and only where a known issue a
 | unused-disk-needs-attestation | At most f repaired nodes are witnesses, and one has an unused disk. | Stops the others, and attests. |
 | positions-lead-after-clock-error | After a majority's error, position clocks differ by over 5 s. | Corrects the clocks, and skips twice the difference. |
 
+Two [corrections of the check](bug-progress-checker-false-alarms.md) cover a node that has not yet heard of its suspension, and shards whose clocks differ by 2 s or more.
+
 It found a [400 for a valid flight](bug-positions-lead-after-clock-error.md), a [failover that never happened](bug-one-way-link-blocks-shard-failover.md), a [catch-up that never ended](bug-catch-up-waits-for-missing-snapshot.md) and a [slow clock that stopped a majority](bug-slow-position-clock-stalls-group.md).
 
 Seed 26 was a fault of the check. Restarts during a clock error left the shards' position clocks 1.4 s apart at half speed, so a verdict across them needed 2.8 s, and each probe waited 2 s. During a majority's error a probe now waits 12 s.

@@ -40,7 +40,7 @@ final class ClockSynchronizer {
   }
 
   /** See {@link Replicator#followShards}. */
-  void followShards(long differenceMicros, long positionMicros) {
+  void followShards(long differenceMicros, long positionMicros, long serviceMicros) {
     // The members may hear different shards, so a large correction could separate them.
     shardCorrectionMicros =
         Math.clamp(
@@ -48,6 +48,7 @@ final class ClockSynchronizer {
             -ServiceClock.MAX_SMALL_CORRECTION_MICROS,
             ServiceClock.MAX_SMALL_CORRECTION_MICROS);
     reachedMicros = Math.max(reachedMicros, positionMicros);
+    clock.position.followSlowedClock(clock.getNowMicros(), positionMicros, serviceMicros);
   }
 
   void followPredecessor(long positionMicros) {
@@ -184,6 +185,12 @@ final class ClockSynchronizer {
     }
     steerServiceClock(now, minServiceOffset, maxServiceOffset);
     clock.position.steerClock(now, getTargetOffsetMicros(), reachedOffset);
+    for (PeerLink link : peers.getLinks()) {
+      if (link.getReport().isVoting()) {
+        ClockSample sample = link.getClockSample();
+        clock.position.followSlowedClock(now, sample.steeredMicros(), sample.serviceMicros());
+      }
+    }
   }
 
   /** The target comes from the unsteered wall clocks alone, so an error is never fed back. */

@@ -12,7 +12,7 @@ final class FailureDetector {
   private static final int MAX_BACKOFF_SHIFT = 3;
 
   /** Every verdict waits for the lowest position clock of a leader, which may lag by this much. */
-  private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
+  static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
 
   /** The members take a step of the service time within this time of each other. */
   private static final long CLOCK_SKEW_TIMEOUT_MICROS = 2_000_000;
@@ -116,12 +116,18 @@ final class FailureDetector {
   /**
    * Returns whether this member's position clock is too far behind both the stream's watermark and
    * a live peer's clock. The stream's leader may be unreachable, and slow disks extend its seals.
+   * It is false if a live majority has no such lead, because no majority then suspects this member.
    */
   boolean isClockBehindStream(StreamReplica stream) {
     return Positions.getMicros(stream.getWatermark()) - clock.getSteeredMicros()
             > MAX_CLOCK_SKEW_MICROS
         && IntStream.range(0, member.memberCount)
-            .anyMatch(peer -> getClockLeadMicros(peer) > MAX_CLOCK_SKEW_MICROS);
+            .anyMatch(peer -> getClockLeadMicros(peer) > MAX_CLOCK_SKEW_MICROS)
+        && IntStream.range(0, member.memberCount)
+                .filter(peer ->
+                    health.isLive(peer) && getClockLeadMicros(peer) <= MAX_CLOCK_SKEW_MICROS)
+                .count()
+            < member.majority;
   }
 
   /** Returns whether the owner leads the stream, and has been silent long enough for a fence. */
@@ -155,9 +161,7 @@ final class FailureDetector {
   /** Returns the position clock of {@code peer} minus this member's, or 0 unless it is live. */
   private long getClockLeadMicros(int peer) {
     PeerLink link = peers.getLink(peer);
-    return link.delay.hasSample() && health.isLive(peer)
-        ? clock.getNowMicros() + link.getSteeredOffsetMicros() - clock.getSteeredMicros()
-        : 0;
+    return link.delay.hasSample() && health.isLive(peer) ? link.getClockLeadMicros(clock) : 0;
   }
 
   private long getWatermarkLagMicros(StreamReplica stream) {

@@ -298,8 +298,9 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
-  public void followShards(long differenceMicros, long positionMicros) {
-    synchronizer.followShards(differenceMicros, positionMicros);
+  public void followShards(long differenceMicros, long positionMicros, long serviceMicros) {
+    clock.updateNow();
+    synchronizer.followShards(differenceMicros, positionMicros, serviceMicros);
   }
 
   @Override

@@ -90,6 +90,11 @@ final class PeerLink {
     return incarnations;
   }
 
+  /** Returns the clocks of the frame that carried {@link #getReport}. */
+  ClockSample getClockSample() {
+    return clocks;
+  }
+
   long getReceivedAtMicros() {
     return receivedAtMicros;
   }
@@ -153,6 +158,11 @@ final class PeerLink {
   /** Returns the peer's steered clock minus the local monotonic clock. */
   long getSteeredOffsetMicros() {
     return clocks.steeredMicros() - clocks.monotonicMicros() + delay.getOffsetMicros();
+  }
+
+  /** Returns the peer's position clock minus this member's. It needs a recent sample. */
+  long getClockLeadMicros(MemberClock clock) {
+    return clock.getNowMicros() + getSteeredOffsetMicros() - clock.getSteeredMicros();
   }
 
   /** Returns the peer's service time minus the local monotonic clock. */

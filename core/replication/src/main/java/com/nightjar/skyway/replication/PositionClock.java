@@ -45,6 +45,25 @@ final class PositionClock {
   }
 
   /**
+   * Steps to another node's position clock if both lead their service times by over 1 s. Both then
+   * run at half speed, so their difference would otherwise last until the service time reaches
+   * them.
+   *
+   * <p>{@code positionMicros} and {@code serviceMicros} are that node's clocks as it reported them,
+   * without extrapolation, so the step never raises the highest clock of the cluster. A step above
+   * this clock's own lead is not taken, so a node that returns late cannot renew a long lead.
+   */
+  void followSlowedClock(long nowMicros, long positionMicros, long serviceMicros) {
+    long leadMicros = getOffsetMicros(nowMicros) - targetOffsetMicros;
+    long stepMicros = positionMicros - nowMicros - getOffsetMicros(nowMicros);
+    if (Math.min(leadMicros, positionMicros - serviceMicros) > SECOND_MICROS
+        && stepMicros > 0
+        && stepMicros <= leadMicros) {
+      offsetMicros += stepMicros;
+    }
+  }
+
+  /**
    * Steers toward the service time.
    *
    * @param reachedOffsetMicros the highest position clock of another node. This clock follows it by

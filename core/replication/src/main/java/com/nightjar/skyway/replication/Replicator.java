@@ -120,8 +120,9 @@ public interface Replicator {
    *
    * @param differenceMicros the median of all shards' service times, less this member's
    * @param positionMicros a time that another shard's position clock has reached
+   * @param serviceMicros that shard's service time at the same instant
    */
-  void followShards(long differenceMicros, long positionMicros);
+  void followShards(long differenceMicros, long positionMicros, long serviceMicros);
 
   /** Takes an operator's statement, and returns false if this member's state contradicts it. */
   boolean submitStatement(OperatorStatement statement);

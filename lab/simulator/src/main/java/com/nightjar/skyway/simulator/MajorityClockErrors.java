@@ -22,9 +22,6 @@ final class MajorityClockErrors {
   /** The most that a session may lead the position clock. */
   private static final long MAX_SKEW_MICROS = 5 * SECOND_MICROS;
 
-  /** A node that leads its group by more can find its watermarks too old to rejoin. */
-  private static final long MAX_NODE_LEAD_MICROS = SECOND_MICROS;
-
   /** The ends of valid flights, from just above the checker's tolerance to the booking horizon. */
   private static final List<Long> VALID_END_OFFSETS_SECONDS =
       List.of(20L, 100L, 1000L, 30 * 86_400L - 20);
@@ -91,11 +88,10 @@ final class MajorityClockErrors {
   }
 
   /**
-   * Corrects the clocks of {@link #addLeadingVoters} if the known issue
-   * positions-lead-after-clock-error applies, skips its wait, and returns whether it did.
+   * Corrects the clocks of {@code nodes} if the known issue positions-lead-after-clock-error
+   * applies, skips its wait, and returns whether it did.
    */
-  boolean resolveShardSkew(List<SimulatedNode> repairedNodes) {
-    List<SimulatedNode> nodes = addLeadingVoters(repairedNodes);
+  boolean resolveShardSkew(List<SimulatedNode> nodes) {
     if (!cluster.hasMajorityClockError() || getPositionSkewMicros(nodes) <= MAX_SKEW_MICROS) {
       return false;
     }
@@ -106,34 +102,26 @@ final class MajorityClockErrors {
   }
 
   /**
-   * Like {@link #resolveShardSkew}, if {@code node} cannot rejoin because its position clock leads
-   * both its service time and the position clock of a voter of its group among {@code nodes}.
+   * Returns the range of the groups' service times, as far as the median wall clock errors of the
+   * groups explain it. A minority of wrong clocks thus counts for nothing.
    */
-  boolean resolveNodeLead(SimulatedNode node, List<SimulatedNode> nodes) {
-    if (!cluster.hasMajorityClockError() || !isBlockedByPositionLead(node, nodes)) {
-      return false;
-    }
-    nodes.forEach(other -> other.getMachine().correctClock());
-    waitForServiceTime(nodes);
-    long nowMicros = cluster.getUnixMicros();
-    cluster.skipTime(2 * (Math.max(nowMicros, getPositionClocks(nodes).getMax()) - nowMicros));
-    return true;
-  }
-
-  /** Returns the range of the groups' service times, as far as wall clock errors explain it. */
   long getShardSkewMicros(List<SimulatedNode> nodes) {
     LongSummaryStatistics serviceTimes = new LongSummaryStatistics();
+    LongSummaryStatistics medianErrors = new LongSummaryStatistics();
     for (List<SimulatedNode> group : cluster.listGroups()) {
       listVoterRegistries(group.stream().filter(nodes::contains).toList()).stream()
           .mapToLong(registry -> registry.getReport().replication().serviceMicros())
           .max()
           .ifPresent(serviceTimes);
+      long[] errorsMicros =
+          group.stream()
+              .mapToLong(node -> node.getMachine().getClockErrorMicros())
+              .sorted()
+              .toArray();
+      medianErrors.accept(errorsMicros[(group.size() - 1) / 2]);
+      medianErrors.accept(errorsMicros[group.size() / 2]);
     }
-    LongSummaryStatistics wallClocks =
-        cluster.getMachines().stream()
-            .mapToLong(SimulatedMachine::getClockErrorMicros)
-            .summaryStatistics();
-    return Math.min(getRange(serviceTimes), getRange(wallClocks));
+    return Math.min(getRange(serviceTimes), getRange(medianErrors));
   }
 
   /** Skips the time in which the leading position clocks, at half speed, meet the others. */
@@ -166,43 +154,12 @@ final class MajorityClockErrors {
         MAX_SETTLING_MICROS);
   }
 
-  /**
-   * Returns {@code nodes}, and each voter that reaches a majority and has a later position clock.
-   */
-  private List<SimulatedNode> addLeadingVoters(List<SimulatedNode> nodes) {
-    long maxClockMicros = getPositionClocks(nodes).getMax();
-    return cluster.listAllNodes().stream()
-        .filter(node ->
-            nodes.contains(node)
-                || (node.getProcess() instanceof SimulatedProcess process
-                    && process.getStatus().replication().hasMajority()
-                    && process.getRegistry().getClockMicros() > maxClockMicros))
-        .toList();
-  }
-
-  private boolean isBlockedByPositionLead(SimulatedNode node, List<SimulatedNode> nodes) {
-    if (!(node.getProcess() instanceof SimulatedProcess process)
-        || !node.isVoting()
-        || !process.getStatus().healthProblem().equals("catching up")) {
-      return false;
-    }
-    long groupMicros =
-        getPositionClocks(cluster.listGroup(node).stream().filter(nodes::contains).toList())
-            .getMin();
-    long serviceMicros = process.getStatus().replication().serviceMicros();
-    return process.getRegistry().getClockMicros() - Math.max(groupMicros, serviceMicros)
-        > MAX_NODE_LEAD_MICROS;
-  }
-
   /** Returns the range of the voters' position clocks. */
   private static long getPositionSkewMicros(List<SimulatedNode> nodes) {
-    return getRange(getPositionClocks(nodes));
-  }
-
-  private static LongSummaryStatistics getPositionClocks(List<SimulatedNode> nodes) {
-    return listVoterRegistries(nodes).stream()
-        .mapToLong(StatusRegistry::getClockMicros)
-        .summaryStatistics();
+    return getRange(
+        listVoterRegistries(nodes).stream()
+            .mapToLong(StatusRegistry::getClockMicros)
+            .summaryStatistics());
   }
 
   private static long getRange(LongSummaryStatistics clocks) {

@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Files flights that are each new, so that no stored verdict answers them. */
 final class ProbePlans {
-  private static final int WAIT_MILLIS = 2000;
+  static final int WAIT_MILLIS = 2000;
 
   /** Position clocks that differ by up to 5 s, at half speed, delay a verdict by twice as much. */
   private static final int SKEWED_WAIT_MILLIS = WAIT_MILLIS + 10_000;

@@ -18,6 +18,9 @@ final class ProgressChecker {
   /** For this long a group may recover by itself before an operator acts on a known issue. */
   private static final long OPERATOR_DELAY_MICROS = 5_000_000;
 
+  /** Less than the silence of 1 s that a new suspension requires. */
+  private static final long SUSPENSION_NOTICE_MICROS = 500_000;
+
   private final Simulator simulator;
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
@@ -27,7 +30,6 @@ final class ProgressChecker {
   private final RecoveryExemptions exemptions;
   private final Set<SimulatedMachine> repairedMachines = new LinkedHashSet<>();
   private final Map<String, Long> counters = new TreeMap<>();
-  private boolean hasOperatorChecked;
 
   /** Must precede the faults, because it observes their reboots and suspensions. */
   ProgressChecker(
@@ -113,19 +115,46 @@ final class ProgressChecker {
     listRepairedNodes().forEach(SimulatedNode::startNode);
   }
 
-  /**
-   * Calls {@link #resolveKnownIssues}, at most once per group, if a repaired node does not vote.
-   */
+  /** Calls {@link #resolveKnownIssues} at most once per group, before the first probe. */
   private void waitForRecovery() {
-    if (!hasOperatorChecked
-        && !cluster
-            .getLoop()
-            .runUntil(
-                () -> listRepairedNodes().stream().allMatch(SimulatedNode::isVoting),
-                OPERATOR_DELAY_MICROS)) {
-      hasOperatorChecked = true;
+    List<SimulatedNode> suspendedVoters =
+        listRepairedNodes().stream()
+            .filter(node -> node.isVoting() && exemptions.isSuspended(node))
+            .toList();
+    long noticeDeadlineMicros = cluster.getLoop().getNowMicros() + SUSPENSION_NOTICE_MICROS;
+    if (!waitUntilAllVote(OPERATOR_DELAY_MICROS)) {
       cluster.listGroups().forEach(this::resolveKnownIssues);
+    } else if (!suspendedVoters.isEmpty()
+        && cluster.getLoop().getNowMicros() < noticeDeadlineMicros) {
+      cluster.getLoop().runFor(noticeDeadlineMicros - cluster.getLoop().getNowMicros());
+      resolveEarlierSuspensions(suspendedVoters);
     }
+  }
+
+  /**
+   * A node that was suspended before the repair votes until a frame tells it so. A group is exempt
+   * only if no other node of its majority has stopped voting.
+   */
+  private void resolveEarlierSuspensions(List<SimulatedNode> suspendedVoters) {
+    List<SimulatedNode> notifiedNodes =
+        suspendedVoters.stream().filter(node -> !node.isVoting()).toList();
+    if (notifiedNodes.isEmpty()
+        || waitUntilAllVote(OPERATOR_DELAY_MICROS - SUSPENSION_NOTICE_MICROS)) {
+      return;
+    }
+    for (List<SimulatedNode> group : cluster.listGroups()) {
+      if (selectRepairedNodes(group).stream()
+          .allMatch(node -> node.isVoting() || notifiedNodes.contains(node))) {
+        resolveKnownIssues(group);
+      }
+    }
+  }
+
+  private boolean waitUntilAllVote(long timeoutMicros) {
+    return cluster
+        .getLoop()
+        .runUntil(
+            () -> listRepairedNodes().stream().allMatch(SimulatedNode::isVoting), timeoutMicros);
   }
 
   /** Does what the README's known issues tell an operator to do, if one of them applies. */
@@ -176,18 +205,25 @@ final class ProgressChecker {
         selectRepairedNodes(cluster.getNodes()),
         "a verdict with the machines " + listRepairedIndexes(),
         node -> {
-          // A suspended node votes until a frame tells it of the suspension.
-          waitForRecovery();
           if (clocks.resolveShardSkew(listRepairedNodes())) {
             counters.put("runs_with_skewed_shards", 1L);
           }
-          if (clocks.resolveNodeLead(node, listRepairedNodes())) {
-            counters.put("runs_with_leading_node", 1L);
-          }
-          return probes.submitFlight(
-              node, cells, 86_400, clocks.getShardSkewMicros(listRepairedNodes()));
+          return probes.submitFlight(node, cells, 86_400, selectExtraWaitMicros());
         },
         answer -> answer.verdict() != null);
+  }
+
+  /**
+   * Returns the skew between the shards if it alone exceeds a probe's wait, and otherwise 0. A
+   * crossing plan waits for the slowest shard's clock, so no such probe could get its verdict.
+   */
+  private long selectExtraWaitMicros() {
+    long skewMicros = clocks.getShardSkewMicros(listRepairedNodes());
+    if (cluster.hasMajorityClockError() || skewMicros < 1000L * ProbePlans.WAIT_MILLIS) {
+      return 0;
+    }
+    counters.put("runs_with_extended_probe_wait", 1L);
+    return skewMicros;
   }
 
   private List<SimulatedNode> listRepairedNodes() {

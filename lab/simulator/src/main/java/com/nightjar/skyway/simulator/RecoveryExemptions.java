@@ -48,6 +48,11 @@ final class RecoveryExemptions {
             .anyMatch(micros -> vote.timeMicros() - micros < ABSENCE_TIMEOUT_MICROS);
   }
 
+  /** Returns whether a peer reports a suspension of {@code node} that the known issue covers. */
+  boolean isSuspended(SimulatedNode node) {
+    return suspendedNodes.contains(node);
+  }
+
   private void pollNodes() {
     long nowMicros = cluster.getLoop().getNowMicros();
     List<SimulatedNode> nodes = cluster.listAllNodes();

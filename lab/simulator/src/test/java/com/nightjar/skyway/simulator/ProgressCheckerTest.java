@@ -50,7 +50,37 @@ final class ProgressCheckerTest {
   }
 
   @Test
-  void waitsForShardWhoseClocksAreBehindBySeconds() {
+  void findsSuspensionThatFollowsRepair() {
+    script.getNode(0, 2).replaceDisk(script.getNode(0, 2).createEmptyDisk());
+    script.getNode(0, 2).startNode();
+    script.loop.runFor(5 * ScriptedCluster.SECOND_MICROS);
+    // The checker replaces the filter at its start, so this fault begins just after the repair.
+    script.loop.scheduleTask(
+        1,
+        () -> {
+          script.cluster.getNodes().forEach(SimulatedNode::startNode);
+          script
+              .cluster
+              .getNetwork()
+              .setFilter((sender, receiver, _) -> sender == 1 || receiver == 1);
+        });
+    script.loop.scheduleTask(
+        ScriptedCluster.SECOND_MICROS,
+        () -> script.cluster.getNodes().forEach(node -> node.reportRefusedConnection(1)));
+    script.loop.scheduleTask(
+        3 * ScriptedCluster.SECOND_MICROS,
+        () ->
+            script
+                .cluster
+                .getNetwork()
+                .setFilter((sender, receiver, _) -> sender == 2 || receiver == 2));
+
+    assertThatThrownBy(checker::requireMajorityProgress).hasMessageStartingWith("NO_PROGRESS");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1200, 0", "2900, 1"})
+  void extendsProbeWaitOnlyIfShardSkewExceedsIt(long skewMillis, long expectedRunCount) {
     ScriptedCluster shards = new ScriptedCluster(1, 2);
     ProbePlans shardProbes = new ProbePlans(shards.cluster, shards.simulator.getHistory());
     ProgressChecker shardChecker =
@@ -59,11 +89,12 @@ final class ProgressCheckerTest {
             shardProbes,
             new MajorityClockErrors(shards.cluster, shardProbes),
             Map.of());
-    shards.getNode(0, 0).setClockError(-2_900_000);
+    shards.getNode(0, 0).setClockError(-1000 * skewMillis);
     shards.loop.runFor(20 * ScriptedCluster.SECOND_MICROS);
     shardChecker.requireMajorityProgress();
 
-    assertThat(shardChecker.getCounters()).isEmpty();
+    assertThat(shardChecker.getCounters().getOrDefault("runs_with_extended_probe_wait", 0L))
+        .isEqualTo(expectedRunCount);
   }
 
   private void crashMajority(int silenceSeconds, int rebootPercent) {

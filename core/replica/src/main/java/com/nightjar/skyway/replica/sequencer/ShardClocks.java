@@ -62,7 +62,8 @@ final class ShardClocks {
       samples[config.topology().getShard(senderNode)] =
           new Sample(response.serviceMicros(), response.requestedAtMicros(), nowMicros);
     }
-    replicator.followShards(findMedianDifferenceMicros(nowMicros), response.positionMicros());
+    replicator.followShards(
+        findMedianDifferenceMicros(nowMicros), response.positionMicros(), response.serviceMicros());
   }
 
   /** Counts only the difference that a sample proves, so equal clocks give exactly 0. */

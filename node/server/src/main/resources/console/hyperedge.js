@@ -25,10 +25,11 @@ function describeRole(plan, id, { conflict, figures }) {
   if (conflict.rule === "target_inactive") {
     return plan.replaces?.includes(conflict.target) ? "replaces the target" : "target";
   }
-  if (conflict.rule === "capacity" || conflict.rule === "noise") {
-    return conflict.rule === "noise"
-      ? `${plan.noise_db} dB`
-      : formatQuantity(plan.units ?? 1, "unit");
+  if (conflict.rule === "noise") {
+    return plan.noise_db === undefined ? "default level" : `${plan.noise_db} dB`;
+  }
+  if (conflict.rule === "capacity") {
+    return formatQuantity(plan.units ?? 1, "unit");
   }
   const prefix = conflict.rule === "freeze" ? "freeze" : "corridor_";
   return (

@@ -45,11 +45,17 @@ export function createArea(cells, slotMillis, airspace) {
 }
 
 /** The node evaluates the schedules of closures only, and lists those in force in `closedParts`. */
-function isOffSchedule(id, constraint, closedParts) {
-  return (
-    constraint.schedule &&
-    isClosure(constraint) &&
-    !closedParts.some(({ plan, cells }) => plan === id && constraint.cells.includes(cells[0]))
+function isOffSchedule(id, constraint, closedParts, gridCells, airspace) {
+  if (!constraint.schedule || !isClosure(constraint)) {
+    return false;
+  }
+  const cells = constraint.cells.filter((cell) => gridCells.has(cell));
+  const layers = constraint.layers ?? [...Array(airspace.layer_count).keys()];
+  const includesAll = (values, subset) =>
+    new Set([...values, ...subset]).size === new Set(values).size;
+  return !closedParts.some(
+    (part) =>
+      part.plan === id && includesAll(part.layers, layers) && includesAll(part.cells, cells),
   );
 }
 
@@ -88,7 +94,7 @@ export async function readSlot(grid, slotMillis, airspace) {
       ({ id, constraint, cells }) =>
         overlapsWindow(constraint, area) &&
         cells.some((cell) => gridCells.has(cell)) &&
-        !isOffSchedule(id, constraint, occupancy.closed),
+        !isOffSchedule(id, constraint, occupancy.closed, gridCells, airspace),
     );
   return {
     entries: occupancy.entries,

@@ -20,7 +20,14 @@ import {
   formatTime,
   formatWindow,
 } from "./format.js";
-import { createArea, isClosure, listCorridors, readSlot } from "./map-data.js";
+import {
+  createArea,
+  isClosure,
+  listCells,
+  listCorridors,
+  overlapsWindow,
+  readSlot,
+} from "./map-data.js";
 
 const MAX_LISTED_COUNT = 100;
 const MAX_CELL_PLAN_COUNT = 1000;
@@ -125,15 +132,20 @@ export function describeSlot(
 
 /** Describes a cell of /v1/grid in one slot. */
 export async function describeCell({ cell }, slotMillis, { airspace, identity }) {
+  const area = createArea([cell], slotMillis, airspace);
   const [{ entries, constraints, getCapacity }, listing] = await Promise.all([
     readSlot({ cells: [{ cell }] }, slotMillis, airspace),
     callApi("/v1/active-plans", {
       query: { limit: MAX_CELL_PLAN_COUNT },
-      body: createArea([cell], slotMillis, airspace),
+      body: area,
     }),
   ]);
   const corridors = listCorridors(airspace).filter((corridor) => corridor.cells.includes(cell));
-  const flights = listing.plans.filter(({ plan }) => plan.reservations?.length > 0);
+  const flights = listing.plans.filter(({ plan }) =>
+    plan.reservations?.some(
+      (part) => overlapsWindow(part, area) && listCells(part, airspace).includes(cell),
+    ),
+  );
   const describeClosure = ({ layers, end, schedule }) =>
     createNotice(
       layers?.length < airspace.layer_count ? `Layers ${layers.join(", ")} closed` : "Closed",

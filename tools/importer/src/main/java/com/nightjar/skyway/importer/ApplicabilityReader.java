@@ -78,8 +78,13 @@ final class ApplicabilityReader {
     if (!entry.hasField("startTime") && !entry.hasField("endTime")) {
       return new Period.DailyInterval(days, MIDNIGHT, MIDNIGHT);
     }
+    JsonField startTime = entry.getField("startTime");
+    if (startTime.readText().startsWith("24:")) {
+      // ISO 8601 makes 24:00 the end of a day, but the date pattern "kk" prints it for the start.
+      days.addAll(days.stream().map(day -> day.plus(1)).toList());
+    }
     return new Period.DailyInterval(
-        days, readTimeOfDay(entry.getField("startTime")), readTimeOfDay(entry.getField("endTime")));
+        days, readTimeOfDay(startTime), readTimeOfDay(entry.getField("endTime")));
   }
 
   private static OffsetTime readTimeOfDay(JsonField time) {

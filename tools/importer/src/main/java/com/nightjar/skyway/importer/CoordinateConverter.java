@@ -46,7 +46,8 @@ public final class CoordinateConverter {
                 options.groundElevationMeters(),
                 AreaRole.RESERVATION,
                 options.margins(),
-                options.ignoredAttributes()));
+                options.ignoredAttributes()),
+            MAX_CELL_COUNT);
     try {
       List<Feature> features = FeatureReader.readJsonFeatures(new JsonField("", document), context);
       if (features.size() != 1
@@ -60,7 +61,7 @@ public final class CoordinateConverter {
           coverFlight(
               features.getFirst(),
               context,
-              new CellCover(airspace.getCellResolution(), MAX_CELL_COUNT),
+              context.createCellCover(),
               new LayerConverter(context),
               PlanValidator.MAX_TRIPLE_COUNT);
       return new Result(

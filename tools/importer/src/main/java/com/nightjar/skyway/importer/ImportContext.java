@@ -12,23 +12,36 @@ import java.util.function.Supplier;
 /**
  * The inputs that all stages of one import share, and the problems that they report.
  *
+ * @param maxCellCount the limit of each {@link CellCover}
  * @param isFootprintOnly whether heights, times and restrictions are left unread
  * @param markers the points of a file that has closures
  */
 record ImportContext(
     Airspace airspace,
     ImportOptions options,
+    int maxCellCount,
     boolean isFootprintOnly,
     Set<String> warnings,
     List<RequestException> zoneErrors,
     List<ClosureGeometry.Marker> markers) {
-  ImportContext(Airspace airspace, ImportOptions options) {
-    this(airspace, options, false, new LinkedHashSet<>(), new ArrayList<>(), new ArrayList<>());
+  ImportContext(Airspace airspace, ImportOptions options, int maxCellCount) {
+    this(
+        airspace,
+        options,
+        maxCellCount,
+        false,
+        new LinkedHashSet<>(),
+        new ArrayList<>(),
+        new ArrayList<>());
   }
 
   /** Returns a context that reads only footprints, and reports to this one. */
   ImportContext createFootprintContext() {
-    return new ImportContext(airspace, options, true, warnings, zoneErrors, markers);
+    return new ImportContext(airspace, options, maxCellCount, true, warnings, zoneErrors, markers);
+  }
+
+  CellCover createCellCover() {
+    return new CellCover(airspace.getCellResolution(), maxCellCount);
   }
 
   void addWarning(String warning) {

@@ -37,8 +37,8 @@ public final class Importer {
   /** {@code now} is the time from which the 30-day horizon is measured. */
   public Importer(Airspace airspace, ImportOptions options, Instant now) {
     this.now = now;
-    context = new ImportContext(airspace, options);
-    cellCover = new CellCover(airspace.getCellResolution(), CellCover.MAX_CELL_COUNT);
+    context = new ImportContext(airspace, options, CellCover.MAX_CELL_COUNT);
+    cellCover = context.createCellCover();
     layers = new LayerConverter(context);
   }
 

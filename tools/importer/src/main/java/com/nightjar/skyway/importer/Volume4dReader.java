@@ -126,8 +126,7 @@ final class Volume4dReader {
    * outline.
    */
   private void requireCoveredLines(List<JsonField> lines, List<Feature.Area> areas) {
-    CellCover cover =
-        new CellCover(context.airspace().getCellResolution(), CellCover.MAX_CELL_COUNT);
+    CellCover cover = context.createCellCover();
     Set<Long> flightCells = new HashSet<>();
     for (Feature.Area area : areas) {
       area.volumes()

@@ -70,6 +70,18 @@ class CoordinateConverterTest {
   }
 
   @Test
+  void appliesItsCellLimitToTheCheckOfACentreLine() {
+    String document =
+        """
+        {"path": %s, "volumes": [{"volume": {"outline_circle": {
+          "center": {"lat": 47.4, "lng": 8.5}, "radius": {"value": 200000, "units": "M"}}}}]}
+        """
+            .formatted(LINE);
+    assertThatThrownBy(() -> convertToTriples(document, 45))
+        .hasMessageContaining("limit of 5000 cells");
+  }
+
+  @Test
   void countsACellOnceHoweverManyLegsTouchIt() throws IOException {
     List<List<Double>> positions =
         IntStream.range(0, 2000).mapToObj(index -> List.of(8.5 + index / 4e4, 47.4)).toList();

@@ -46,6 +46,15 @@ class ZoneImportTest {
   private final ImportFixture fixture = new ImportFixture();
 
   @Test
+  void closesBothDaysOfAScheduleThatStartsAt2400() throws IOException {
+    List<Plan> plans = fixture.importText(ED_269.replace("22:00:00.00+01:00", "24:00:00+01:00"));
+    assertThat(List.of("2027-01-08T23:00", "2027-01-09T23:00", "2027-01-10T00:59"))
+        .allMatch(time -> isClosed(plans, time));
+    assertThat(List.of("2027-01-09T22:59", "2027-01-10T01:00", "2027-01-10T23:00"))
+        .noneMatch(time -> isClosed(plans, time));
+  }
+
+  @Test
   void convertsFeetAndAnOvernightSchedule() throws IOException {
     List<Plan> plans = fixture.importText(ED_269);
     assertThat(List.of("2027-01-09T21:00", "2027-01-10T00:59", "2027-01-16T23:59"))

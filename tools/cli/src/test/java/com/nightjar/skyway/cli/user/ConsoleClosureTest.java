@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
 import static com.nightjar.skyway.api.PlanStatus.ADMITTED;
+import static com.nightjar.skyway.api.PlanStatus.EXCLUDED;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.formatConstraint;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.formatFlight;
 import static com.nightjar.skyway.cli.user.ConsoleFixture.formatRing;
@@ -15,7 +16,9 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Window;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -228,6 +231,51 @@ final class ConsoleClosureTest {
         "location.hash = '#/airspace?center=%s&time=%s'".formatted(cellText, fixture.slotStart));
     browser.waitForText("#cell-panel", "Closed", "0 units");
     browser.waitForText("#slot-panel", "1 cell of capacity 0");
+  }
+
+  @Test
+  void omitsThePartsOfAPlanThatDoNotApplyToTheCell() throws Exception {
+    String freeze =
+        "{\"type\": \"freeze\", \"cells\": [\"%s\"], \"start\": 0"
+            .formatted(Cells.formatCell(cell));
+    String otherDay = fixture.slotStart.atOffset(ZoneOffset.UTC).getDayOfWeek().plus(3).name();
+    String constraints =
+        """
+        "constraints": [%s, "layers": [0]}, %s, "layers": [2, 3], "schedule": {"time_zone": "Z",
+          "periods": [{"days": ["%s"], "start": "08:00", "end": "18:00"}]}}]
+        """
+            .formatted(freeze, freeze, otherDay.substring(0, 3).toLowerCase(Locale.ROOT));
+    fixture.submitPlan("pilot", "zones", ADMITTED, constraints, formatFlight(5));
+
+    showFixtureSlot();
+
+    assertThat(browser.waitForText("#cell-panel", "Layers 0 closed"))
+        .doesNotContain("Layers 2, 3 closed")
+        .contains("No flight");
+  }
+
+  @Test
+  void drawsAFlightWithTheDefaultNoiseLevel() throws Exception {
+    String cells = "\"cells\": [\"%s\"]".formatted(Cells.formatCell(cell));
+    fixture.submitPlan(
+        "authority",
+        "quiet",
+        ADMITTED,
+        formatConstraint("\"noise_cap\", \"limit_db\": 40, " + cells));
+    PlanId id =
+        fixture.submitPlan(
+            "acme",
+            "loud",
+            EXCLUDED,
+            formatFlight(0).replace("\"cells\": " + formatRing(0), cells));
+    browser.evaluateScript("location.hash = '#/plans?id=%s'".formatted(id));
+    assertThat(browser.waitForText(".hyperedge", "sets the limit")).contains("default level");
+  }
+
+  private void showFixtureSlot() {
+    browser.evaluateScript(
+        "location.hash = '#/airspace?center=%s&time=%s'"
+            .formatted(Cells.formatCell(cell), fixture.slotStart));
   }
 
   private static void shiftBrowserClock(int seconds) {

@@ -41,6 +41,8 @@ final class ConsoleFixture {
           "authority constraints",
           "inspector",
           "authority",
+          "pilot",
+          "plans constraints",
           "city",
           "constraints",
           "ambulance",

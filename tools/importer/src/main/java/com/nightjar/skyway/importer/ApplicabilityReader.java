@@ -41,7 +41,7 @@ final class ApplicabilityReader {
               .formatted(name));
     }
     List<Period.DailyInterval> schedule =
-        dependsOnDaylight
+        dependsOnDaylight || entries.stream().anyMatch(ApplicabilityReader::isBlank)
             ? List.of()
             : entries.stream().map(ApplicabilityReader::readDailyInterval).toList();
     return isPermanent(period.getField("permanent"))
@@ -50,6 +50,13 @@ final class ApplicabilityReader {
             period.getField("startDateTime").readOptionalTime(),
             period.getField("endDateTime").readOptionalTime(),
             schedule);
+  }
+
+  /** An entry without values restricts no time. */
+  private static boolean isBlank(JsonField entry) {
+    return entry.getField("day").listOptionalElements().isEmpty()
+        && !entry.hasField("startTime")
+        && !entry.hasField("endTime");
   }
 
   private static boolean isPermanent(JsonField permanent) {

@@ -55,6 +55,17 @@ class ZoneImportTest {
   }
 
   @Test
+  void closesAZoneAtAllTimesIfItsScheduleIsBlank() throws IOException {
+    String zone =
+        ED_269.replaceFirst(
+            "\\{\"day\".*?}", "{\"day\": [], \"startTime\": null, \"endTime\": null}");
+    List<Plan> plans = fixture.importText(zone);
+    assertThat(List.of("2027-01-09T20:59", "2027-01-11T12:00"))
+        .allMatch(time -> isClosed(plans, time));
+    assertThat(isClosed(plans, "2027-01-17T00:00")).isFalse();
+  }
+
+  @Test
   void convertsFeetAndAnOvernightSchedule() throws IOException {
     List<Plan> plans = fixture.importText(ED_269);
     assertThat(List.of("2027-01-09T21:00", "2027-01-10T00:59", "2027-01-16T23:59"))

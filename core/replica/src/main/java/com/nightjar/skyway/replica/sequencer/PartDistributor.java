@@ -95,7 +95,8 @@ final class PartDistributor {
       extraPartLeadMicros = Math.min(maxLeadMicros, extraPartLeadMicros + PART_LEAD_STEP_MICROS);
     }
     long bound = rejection.bound();
-    if (Positions.getMicros(bound) - nowMicros > PartRedirects.MAX_LEAD_MICROS) {
+    if (Positions.getMicros(bound) - nowMicros > PartRedirects.MAX_LEAD_MICROS
+        || (isRedirected && attempt.restampCount() > 0)) {
       // The remembered lead falls short, and the stream advances until the next part arrives.
       long roundTripMicros = nowMicros - attempt.stampMicros() + 2 * config.flushIntervalMicros();
       bound +=

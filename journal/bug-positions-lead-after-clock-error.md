@@ -15,6 +15,9 @@ After a majority's clocks had been up to 5 minutes ahead and were corrected, a f
 If only some shards or nodes took the step, a plan across shards waits for the slowest clock, and a node that leads its group does not serve. `crossingPlanWaitsAfterClocksOfOneShardWereAhead` expects the wait.
 Letting all position clocks follow each other beyond the service time would end it, but spread the 503 to shards whose clocks were always right. That was only reasoned.
 
+A shard that restarts while its clocks are minutes behind can also find its streams closed that far ahead. Crossing plans then wait for its clock.
+The simulator does not exempt that. It fails such a seed, and names this issue as a possible cause.
+
 ## A node that takes a backward step late
 
 Seeds 87005568 and 87006870 at 63b99c83. A node that was cut off while the service time stepped back by minutes refused every plan with 503, for minutes after the partition.

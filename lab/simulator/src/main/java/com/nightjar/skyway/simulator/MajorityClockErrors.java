@@ -3,6 +3,8 @@ package com.nightjar.skyway.simulator;
 import com.nightjar.skyway.checker.Violation;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -124,6 +126,21 @@ final class MajorityClockErrors {
     return Math.min(getRange(serviceTimes), getRange(medianErrors));
   }
 
+  /**
+   * Returns whether, after a majority's clock error, any voter's position clock or applied position
+   * is over 5 s ahead of the lowest position clock of {@code nodes}. It exempts no failure.
+   */
+  boolean hasPositionLead(List<SimulatedNode> nodes) {
+    long minClockMicros = getPositionClocks(nodes).getMin();
+    return cluster.hasMajorityClockError()
+        && listVoterRegistries(cluster.listAllNodes()).stream()
+            .mapToLong(registry ->
+                Math.max(
+                    registry.getClockMicros(),
+                    Positions.getMicros(registry.getMaximum(PartitionProgress::appliedPosition))))
+            .anyMatch(micros -> micros - minClockMicros > MAX_SKEW_MICROS);
+  }
+
   /** Skips the time in which the leading position clocks, at half speed, meet the others. */
   void skipPositionSkew(List<SimulatedNode> nodes) {
     long skewMicros = getPositionSkewMicros(nodes);
@@ -156,10 +173,13 @@ final class MajorityClockErrors {
 
   /** Returns the range of the voters' position clocks. */
   private static long getPositionSkewMicros(List<SimulatedNode> nodes) {
-    return getRange(
-        listVoterRegistries(nodes).stream()
-            .mapToLong(StatusRegistry::getClockMicros)
-            .summaryStatistics());
+    return getRange(getPositionClocks(nodes));
+  }
+
+  private static LongSummaryStatistics getPositionClocks(List<SimulatedNode> nodes) {
+    return listVoterRegistries(nodes).stream()
+        .mapToLong(StatusRegistry::getClockMicros)
+        .summaryStatistics();
   }
 
   private static long getRange(LongSummaryStatistics clocks) {

@@ -52,7 +52,13 @@ final class ProgressChecker {
     failOtherMachines();
     repairMajorities();
     waitForRecovery();
-    requireVerdicts();
+    try {
+      requireVerdicts();
+    } catch (PromiseViolation violation) {
+      throw clocks.hasPositionLead(listRepairedNodes())
+          ? violation.addHint("possibly the known issue positions-lead-after-clock-error")
+          : violation;
+    }
     cluster.getNetwork().setFilter((_, _, _) -> false);
     cluster.getNetwork().setConnectedMachines(Set.of());
     cluster.listAllNodes().forEach(SimulatedNode::startNode);

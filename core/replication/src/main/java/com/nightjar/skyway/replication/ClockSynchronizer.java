@@ -26,6 +26,12 @@ final class ClockSynchronizer {
   /** The highest position clock that another shard has reported since the last flush. */
   private long reachedMicros;
 
+  /**
+   * The highest wall clock offset that may be right, if the members' wall clocks do not demand a
+   * forward step of the service time. Otherwise {@link Long#MIN_VALUE}.
+   */
+  private long maxPlausibleOffset = Long.MIN_VALUE;
+
   private long shardCorrectionMicros;
   private long predecessorMicros;
   private boolean isServiceTimeConfirmed;
@@ -49,6 +55,7 @@ final class ClockSynchronizer {
             ServiceClock.MAX_SMALL_CORRECTION_MICROS);
     reachedMicros = Math.max(reachedMicros, positionMicros);
     clock.position.followSlowedClock(clock.getNowMicros(), positionMicros, serviceMicros);
+    followWithinWallClocks(positionMicros);
   }
 
   void followPredecessor(long positionMicros) {
@@ -87,6 +94,7 @@ final class ClockSynchronizer {
 
   void steerClocks() {
     isServiceTimeConfirmed = false;
+    maxPlausibleOffset = Long.MIN_VALUE;
     if (member.hasRecoveryQuorum) {
       followPeers(clock.getNowMicros());
     } else {
@@ -189,7 +197,24 @@ final class ClockSynchronizer {
       if (link.getReport().isVoting()) {
         ClockSample sample = link.getClockSample();
         clock.position.followSlowedClock(now, sample.steeredMicros(), sample.serviceMicros());
+        // The peer may follow a shard from which this member gets no samples.
+        if (sample.steeredMicros() - sample.serviceMicros() > CONFIRMATION_TOLERANCE_MICROS) {
+          followWithinWallClocks(sample.steeredMicros());
+        }
       }
+    }
+  }
+
+  /**
+   * Steps the position clock beyond the service time, to at most {@link #maxPlausibleOffset}. A
+   * bare majority with one wrong wall clock takes no step of the service time, but the other shards
+   * do. {@code positionMicros} is another node's clock as reported, without extrapolation.
+   */
+  private void followWithinWallClocks(long positionMicros) {
+    long now = clock.getNowMicros();
+    long offset = Math.min(positionMicros - now, maxPlausibleOffset);
+    if (offset > clock.service.getOffsetMicros() + CONFIRMATION_TOLERANCE_MICROS) {
+      clock.position.stepClock(now, offset);
     }
   }
 
@@ -203,6 +228,9 @@ final class ClockSynchronizer {
     long offset = clock.service.getOffsetMicros();
     long target = sortAndGetMedian(count);
     isServiceTimeConfirmed = isOffsetConfirmed(count, 0);
+    if (offsets[count - member.majority] <= offset + ServiceClock.MAX_SMALL_CORRECTION_MICROS) {
+      maxPlausibleOffset = offsets[member.majority - 1];
+    }
     long spreadMicros = offsets[member.majority - 1] - offsets[count - member.majority];
     if (Math.max(spreadMicros, Math.abs(target - offset))
         > ServiceClock.MAX_SMALL_CORRECTION_MICROS) {

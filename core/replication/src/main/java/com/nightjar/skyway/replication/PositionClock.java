@@ -63,6 +63,11 @@ final class PositionClock {
     }
   }
 
+  /** Steps forward to {@code newOffsetMicros}, and keeps the target of the last steering. */
+  void stepClock(long nowMicros, long newOffsetMicros) {
+    offsetMicros += Math.max(0, newOffsetMicros - getOffsetMicros(nowMicros));
+  }
+
   /**
    * Steers toward the service time.
    *

@@ -23,13 +23,15 @@ final class ForwardingScheduleTest {
   void decidesCrossingPlanWhileStampingRegionLacksOtherShard(int stampingRegion) {
     script.cluster.setClocksAhead(script.cluster.getNodes(), -60 * SECOND_MICROS);
     script.loop.runFor(30 * SECOND_MICROS);
-    // homeNode receives frames only from stampingRegion, so its clocks miss the correction.
-    int blockedSender = script.getNode(0, 3 - stampingRegion).getIndex();
+    // homeNode receives frames only from stampingRegion, and no clock samples of shard 1, so its
+    // clocks miss the correction.
+    List<Integer> blockedSenders =
+        List.of(script.getNode(0, 3 - stampingRegion).getIndex(), script.getNode(1, 0).getIndex());
     script
         .cluster
         .getNetwork()
-        .setFilter(
-            (sender, receiver, _) -> sender == blockedSender && receiver == homeNode.getIndex());
+        .setFilter((sender, receiver, _) ->
+            blockedSenders.contains(sender) && receiver == homeNode.getIndex());
     script.cluster.getNodes().stream()
         .filter(node -> !node.equals(homeNode))
         .forEach(node -> node.getMachine().correctClock());

@@ -1,13 +1,16 @@
 # After a downtime, a capacity change starts in the past
 
-Reports: rules 15, layout 19
-Status: fixed
+Reports: rules 15, layout 19, final record 2
+Status: partly fixed
 
 Independent testers (models) of the rules and of configuration changes lowered a capacity after a downtime, before `confirm-time`. The change was
 refused because of a flight that had ended hours ago.
 
 A change without `start` holds from the slot of its position, and positions lag after a downtime. Taking the filing time instead would reinterpret
 stored changes at replay. So while positions lag, `config airspace` states the present slot of the service time as `start`. It treats all past starts
-as equal when it checks whether the change is already applied. A change that a program posts without `start` still holds from its position.
+as equal when it checks whether the change is already applied.
 
 Test: `ExitCodeClusterTest.capacityChangeStartsAtServiceTimeWhilePositionsLag`. The cost is one more read.
+
+**Open.** A change that a program posts without `start` still holds from its position, as an independent tester (a model) of the core showed. The node cannot add a start, which is part of the id.
+The fix needs a new rule version, and was not tried. `lab/known-bugs/recovery/posted_capacity_change_starts_in_the_past.py` shows it.

@@ -118,7 +118,7 @@ public final class AnalysisService {
                   context,
                   () ->
                       RelatedPlans.collectPlans(
-                              plan, airspace.get(), new StoreSource(context, plan.position()))
+                              plan, airspace.get(), new StoreSource(context, plan))
                           .thenCombineAsync(
                               configurations.awaitConfiguration(plan.position()),
                               (related, configuration) ->
@@ -134,22 +134,24 @@ public final class AnalysisService {
   private final class StoreSource implements RelatedPlans.Source {
     private final RequestContext context;
     private final ReadBound bound;
+    private final long horizonNanos;
     private final List<PlanRecord> records = new ArrayList<>();
     private long byteCount;
 
-    StoreSource(RequestContext context, long position) {
+    StoreSource(RequestContext context, DecidedPlan plan) {
       this.context = context;
-      bound = ReadBound.ofExact(position);
+      bound = ReadBound.ofExact(plan.position());
+      // Cells matter only while a lower flight reserves them. The factor allows for the clock of
+      // the node that checked its end.
+      horizonNanos =
+          TimeUnit.MICROSECONDS.toNanos(
+                  Math.max(plan.getFiledMicros(), Positions.getMicros(plan.position())))
+              + TimeUnit.SECONDS.toNanos(2 * PlanValidator.MAX_FUTURE_SECONDS);
     }
 
     @Override
     public CompletableFuture<List<PlanRecord>> listAreaPlans(
         CellSet cells, List<String> corridors, Window window) {
-      // Cells matter only while a lower flight reserves them. The factor allows for a lagging
-      // position.
-      long horizonNanos =
-          TimeUnit.MICROSECONDS.toNanos(Positions.getMicros(bound.position()))
-              + TimeUnit.SECONDS.toNanos(2 * PlanValidator.MAX_FUTURE_SECONDS);
       List<PlanFilter> filters = new ArrayList<>();
       if (cells.size() > 0 && window.startNanos() < horizonNanos) {
         filters.add(

@@ -116,13 +116,30 @@ function showIdentity({ cluster, identity }) {
   );
 }
 
+async function readLayout() {
+  return { cluster: await callApi("/v1/cluster"), airspace: await callApi("/v1/airspace") };
+}
+
+function formatLayout({ cluster, airspace }) {
+  return JSON.stringify([cluster.topology, airspace.corridor_networks]);
+}
+
+/** The pages and the monitor keep the nodes and corridors of `context`. */
+async function restartIfLayoutChanged(context, signal) {
+  // The monitor reports a node that does not answer.
+  const layout = await readLayout().catch(() => context);
+  if (!signal.aborted && formatLayout(layout) !== formatLayout(context)) {
+    stopConsole();
+    await startConsole();
+  }
+}
+
 async function startConsole() {
   signInController.abort();
   signInController = new AbortController();
   const { signal } = signInController;
   try {
-    const cluster = await callApi("/v1/cluster");
-    const airspace = await callApi("/v1/airspace");
+    const { cluster, airspace } = await readLayout();
     await synchronizeClock();
     signal.throwIfAborted();
     // The monitor reports a node that does not answer.
@@ -130,6 +147,7 @@ async function startConsole() {
     saveToken();
     const monitor = new ClusterMonitor(cluster, signal);
     const context = { cluster, airspace, monitor, identity: readIdentity() };
+    repeatWhileVisible(() => restartIfLayoutChanged(context, signal), signal);
     showIdentity(context);
     monitor.addListener(() => showHealth(monitor), signal);
     window.addEventListener("hashchange", () => showPage(context), { signal });

@@ -272,6 +272,23 @@ final class ConsoleClosureTest {
     assertThat(browser.waitForText(".hyperedge", "sets the limit")).contains("default level");
   }
 
+  @Test
+  void showsACorridorThatIsAddedWhileThePageIsOpen() throws Exception {
+    browser.driver.executeScript(
+        """
+        const sendRequest = window.fetch;
+        const network = { name: "added", corridors: [{ name: "new-lane", cells: [arguments[0]] }] };
+        window.fetch = async (url, options) => {
+          const response = await sendRequest(url, options);
+          return url.startsWith("/v1/airspace")
+            ? Response.json({ ...(await response.json()), corridor_networks: [network] })
+            : response;
+        };
+        """,
+        Cells.formatCell(cell));
+    assertThat(browser.waitForText("#cell-panel", "Corridors")).contains("new-lane");
+  }
+
   private void showFixtureSlot() {
     browser.evaluateScript(
         "location.hash = '#/airspace?center=%s&time=%s'"

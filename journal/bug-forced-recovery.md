@@ -49,8 +49,14 @@ Each search starts after an outage in which one disk has an entry that another l
 
 The last row was the code's rule. A member now ignores every frame from before its forced recovery; `WitnessScheduleTest.takesNoEntryFromCopyOfDiskThatMissedForcedRecovery` failed before.
 
-Three schedules fail in the model with the present rules. They were not tried on nodes, and are not fixed.
+## Repeated and overlapping recoveries
 
-- Two survivors that cannot reach each other are forced at once, and one member answers both. The later one then meets a conflicting entry, at which a node stops.
-- A member answers, and fetches from a returned old disk before it hears of the recovery. It stops likewise.
-- A second recovery is forced before any entry of the first one's epoch has reached its majority, and a missing member already leads in that epoch. The epoch then does not rise, and that leader lacks a later commit.
+The model found three further schedules, and `ForcedScheduleTest` reproduced each on the real replicator. Two are [open](bug-overlapping-forced-recoveries.md).
+
+In the third, a second recovery is forced before any entry of the first one's epoch has reached its disks, while a missing member already leads in that epoch.
+The epoch came from the logs' tails, and a member that had heard of the first recovery only joined it. So the missing member was not superseded, and both histories used the same ballots.
+When it returned, a member stopped on conflicting committed entries.
+
+A forced recovery now always starts the epoch above every promise. A forced member that a reachable peer's recovery includes waits for that peer, so that several forced survivors still start one epoch.
+`secondRecoverySupersedesLeaderOfEpochWhoseEntriesItLacks` failed before, and the model fails with the earlier rule (`EPOCH_FROM_TAIL`).
+The cost: a survivor that is forced again before its first entry now starts a further epoch. A disk that missed both is superseded even if it ends at the origin.

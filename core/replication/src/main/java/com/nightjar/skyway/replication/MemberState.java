@@ -61,9 +61,6 @@ final class MemberState {
   /** Like a promise, this member's own forced recovery is reported only once it is durable. */
   ForcedRecovery reportedForcedRecovery = ForcedRecovery.NONE;
 
-  /** This process has adopted a peer's forced recovery. */
-  boolean hasJoinedForcedRecovery;
-
   /** See {@link Replicator#setFirstStartBlocked}. */
   boolean isFirstStartBlocked;
 
@@ -170,7 +167,6 @@ final class MemberState {
     if (recovery.isAfter(forcedRecovery)) {
       forcedRecovery = recovery;
       reportedForcedRecovery = recovery;
-      hasJoinedForcedRecovery = true;
     }
   }
 

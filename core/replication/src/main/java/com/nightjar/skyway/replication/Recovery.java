@@ -268,6 +268,7 @@ final class Recovery {
         member.isForced
             && quorum.hasMajority()
             && findForcedObstacle(quorum).isEmpty()
+            && !isIncludedByForcedPeer()
             && satisfied.containsAll(listReachableAnswers())
             && !new RecoveryQuorum(member, listReachableAnswers()).isComplete(hasPromise())
             && now - startedAtMicros >= FORCED_DELAY_MICROS;
@@ -280,22 +281,26 @@ final class Recovery {
     return false;
   }
 
-  /** The missing disks may hold any ballot of the current epoch. */
+  /** Returns whether a reachable peer has forced a recovery that this member can finish from. */
+  private boolean isIncludedByForcedPeer() {
+    return listReachableAnswers().stream()
+        .mapToInt(answer ->
+            member.selectCurrentMembers(
+                answer.link.getReport().recovery().forcedMask(), answer.link.getIncarnations()))
+        .anyMatch(mask -> MemberMasks.containsMember(mask, member.memberIndex));
+  }
+
+  /** The missing disks may hold any ballot of a promised epoch, also if no log here has one. */
   private void startEpoch() {
-    long epoch = 0;
-    for (StreamReplica stream : streams) {
-      stream.raisePromise(Ballots.createNextEpoch(stream.log.getLastBallot(), stream.stream));
-      epoch = Math.max(epoch, Ballots.getEpoch(stream.getPromisedBallot()));
-    }
+    long ballot = streams.stream().mapToLong(StreamReplica::getPromisedBallot).max().orElseThrow();
+    streams.forEach(stream -> stream.raisePromise(Ballots.createNextEpoch(ballot, stream.stream)));
     ForcedRecovery previous = member.forcedRecovery;
-    if (!member.hasJoinedForcedRecovery || epoch > previous.epoch()) {
-      member.forcedRecovery =
-          new ForcedRecovery(
-              Math.max(epoch, previous.epoch()),
-              Math.max(clock.getServiceMicros(), previous.timeMicros() + 1),
-              Math.max(lossBound.orElseThrow(), previous.lossBound()),
-              ForcedRecovery.hashTails(streams));
-    }
+    member.forcedRecovery =
+        new ForcedRecovery(
+            Math.max(Ballots.getEpoch(ballot) + 1, previous.epoch()),
+            Math.max(clock.getServiceMicros(), previous.timeMicros() + 1),
+            Math.max(lossBound.orElseThrow(), previous.lossBound()),
+            ForcedRecovery.hashTails(streams));
   }
 
   /**

@@ -9,6 +9,9 @@ final class CatchUp {
   private static final long SNAPSHOT_REPEAT_MICROS = 500_000;
   private static final long SNAPSHOT_PEER_TIMEOUT_MICROS = 30_000_000;
 
+  /** About as many plans as the partitions may hold unapplied. */
+  static final long MAX_LOG_BYTES_DURING_SNAPSHOT = 64 << 20;
+
   private final MemberState member;
   private final MemberClock clock;
   private final PeerGroup peers;
@@ -52,6 +55,22 @@ final class CatchUp {
 
   boolean isAnyStreamLagging() {
     return fetchers.stream().anyMatch(StreamFetcher::isLagging);
+  }
+
+  /**
+   * Returns whether the logs must not grow until a snapshot has arrived. No entry is applied or
+   * dropped before then. Without a peer that has the snapshot, only entries can help.
+   */
+  boolean isLogFull() {
+    if (snapshotPeer < 0) {
+      return false;
+    }
+    long byteCount = 0;
+    for (StreamFetcher fetcher : fetchers) {
+      StreamLog log = fetcher.stream.log;
+      byteCount += log.getPackedEntries().getByteCountAfter(log.getBase().index());
+    }
+    return byteCount > MAX_LOG_BYTES_DURING_SNAPSHOT;
   }
 
   void acceptFetchedSegment(Segment segment) {

@@ -452,7 +452,7 @@ final class GroupReplicator implements Replicator {
     member.originPosition = Math.max(member.originPosition, report.originPosition());
     member.adoptForcedRecovery(report.recovery().forcedRecovery());
     frame.offers().forEach(catchUp::acceptOffer);
-    if (!writer.isBacklogFull()) {
+    if (!writer.isBacklogFull() && !catchUp.isLogFull()) {
       for (Segment segment : frame.segments()) {
         if (frame.isFetchResponse()) {
           catchUp.acceptFetchedSegment(segment);
@@ -497,8 +497,9 @@ final class GroupReplicator implements Replicator {
 
   private void requestEntries() {
     catchUp.installOfferedBases();
+    boolean canRequest = writer.canAcceptCatchUp() && !catchUp.isLogFull();
     for (StreamFetcher fetcher : catchUp.getFetchers()) {
-      int source = fetcher.selectSource(writer.canAcceptCatchUp());
+      int source = fetcher.selectSource(canRequest);
       if (source >= 0) {
         sender.queueRequest(source, fetcher.createRequest());
       }

@@ -43,7 +43,9 @@ The tester noted too that an old disk loses the count of resumptions, so the rep
 The first two landed versions also suspended nobody for a refused connection, which a firewall can cause. A disk that was lost beside a stopped node then needed a forced recovery, so that was undone.
 A record that expires would be safe only if every attestation and forced recovery waited for as long; that was not built.
 
-The rule with one voter's absence passed five exhaustive searches of 3 members; the shared absence, which only restricts it, was not modelled. The less strict one of the last row had passed 18 searches and 230,000 seeds without paused machines.
+`recovery-model-restarts.patch` has the present rules, with the shared absence. Of its 130 checks, 129 give the expected result: no violation with these rules, and one with each weakened rule.
+Seed 69922 of 3 members breaks a lemma: two members are attested while the missing one runs, which the statement denies, and a disk is then erased. The other 999,999 seeds of 3 to 12 members pass.
+Two weakened rules left the list, because no search breaks them once an absence is required: to resume from an unfinished recovery, and with f + 1 members.
 The model still loses an entry if a node is attested on a new machine while its earlier process is only paused and holds an absence. By reasoning, the proxy that it held before had the same effect.
 The statement of `cluster attest` therefore now includes that no earlier machine runs again.
 

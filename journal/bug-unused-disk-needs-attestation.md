@@ -12,6 +12,7 @@ An independent tester (a model), area layout, showed that this lost an acknowled
 
 **Tests.** `HandoverScheduleTest.copyFromBeforeChangeIsNoWitness` and the tester's `layout/copy_from_before_change_is_no_witness.py` fail without the fix.
 Five other schedules, and the random seeds after their repair, now have `UnusedDiskOperator`. It acts only if all members run, at most f are witnesses, and one is truly unused. It erases old copies before it attests.
+`recovery-model-layouts.patch` still has the earlier rule, and counts a copy of an unused disk as an old one. The present rule only restricts it.
 
 **Open.** The group waits for the operator: `layout/new_group_waits_after_one_erased_disk.py` shows it, and passes with `--attest`. No automatic rule on these disks is safe.
 If the remaining witness was down when the node first voted, the two cases leave the same disks. A veto by witnesses that saw the vote would therefore only make the loss rarer, and was not built.

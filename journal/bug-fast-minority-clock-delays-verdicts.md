@@ -19,4 +19,6 @@ The seed fails without the first. It was not tried on real nodes.
 **Cost.** None was found. No format or message changes.
 
 **What remains.** A seal cannot be undone. If the fast voter has sealed every other stream, verdicts wait once until the position clocks reach those seals: 25 s in the seed.
-That belongs to the [known issue](bug-positions-lead-after-clock-error.md).
+That belongs to the [known issue](bug-positions-lead-after-clock-error.md), and `delaysVerdictUntilClocksReachSealsOfFastSurrogate` expects it.
+Seed 93000520 at d943cf33 fails so: after a pause of all nodes, the fast voter led both other streams for a moment, and sealed them 56 s ahead.
+A fast voter could wait longer before it becomes a candidate. That was only reasoned.

@@ -106,6 +106,29 @@ final class PositionLeadScheduleTest {
     correctClocksAndCheckPromises(script);
   }
 
+  /** Expects the known issue positions-lead-after-clock-error: both streams are sealed ahead. */
+  @Test
+  void delaysVerdictUntilClocksReachSealsOfFastSurrogate() {
+    ScriptedCluster script = new ScriptedCluster(3, 1);
+    List<SimulatedNode> nodes = script.cluster.getNodes();
+    script.cluster.setClocksAhead(nodes, CLOCK_ERROR_MICROS);
+    script.loop.runFor(11 * SECOND_MICROS);
+    script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 0 && receiver == 2);
+    nodes.get(1).getMachine().correctClock();
+    nodes.get(0).getMachine().correctClock();
+    script.loop.runFor(11 * SECOND_MICROS);
+    // After a pause of all nodes, each stream has an election.
+    script.cluster.skipTime(2 * CLOCK_ERROR_MICROS);
+    script.loop.runFor(3 * SECOND_MICROS);
+
+    var submission = script.sendPlan(nodes.get(1), script.createFlight(1, script.getCell(0)));
+    script.loop.runUntil(submission::isAnswered, 15 * SECOND_MICROS);
+    assertThat(submission.result == null ? null : submission.result.verdict()).isNull();
+    script.loop.runFor(CLOCK_ERROR_MICROS);
+    assertTimelyVerdict(script, nodes.get(1));
+    correctClocksAndCheckPromises(script);
+  }
+
   /**
    * Two nodes take a forward step, and one of them restarts with a correct clock after {@code
    * errorSeconds}. The other receives no frames from the third, and so keeps its service time.

@@ -16,7 +16,7 @@ class ForcedScheduleTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void secondRecoverySupersedesLeaderOfEpochWhoseEntriesItLacks(boolean isSurvivorRestarted) {
-    SimulatedGroup group = stopWithUnequalLogs(3);
+    SimulatedGroup group = stopWithUnequalLogs(3, false);
     SimulatedMember survivor = group.getMember(0);
     SimulatedMember erased = group.getMember(1);
     SimulatedMember leader = group.getMember(2);
@@ -48,7 +48,7 @@ class ForcedScheduleTest {
 
   @Test
   void forcedMemberWaitsForPeerWhoseRecoveryIncludesIt() {
-    SimulatedGroup group = stopWithUnequalLogs(3);
+    SimulatedGroup group = stopWithUnequalLogs(3, false);
     SimulatedMember first = group.getMember(1);
     SimulatedMember survivor = group.getMember(0);
     first.snapshotMicros = 3 * SECOND_MICROS;
@@ -65,7 +65,7 @@ class ForcedScheduleTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void laterOfTwoSimultaneousRecoveriesStopsIfItsFramesAreLost(boolean areFramesLost) {
-    SimulatedGroup group = stopWithUnequalLogs(3);
+    SimulatedGroup group = stopWithUnequalLogs(3, false);
     SimulatedMember later = group.getMember(0);
     SimulatedMember earlier = group.getMember(2);
     group.network.isolateMember(0, true, true);
@@ -94,7 +94,32 @@ class ForcedScheduleTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void answeringMemberStopsIfItFetchesFromReturnedDisk(boolean hasDiskReturned) {
-    SimulatedGroup group = stopWithUnequalLogs(5);
+    SimulatedGroup group = forceWhileMemberIsCutOff(hasDiskReturned, 2 * SECOND_MICROS);
+
+    if (hasDiskReturned) {
+      requireStopAtConflict(group);
+    } else {
+      group.verifyConvergence();
+    }
+  }
+
+  /** With true, it expects the known issue overlapping-forced-recoveries. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answeringMemberKeepsLostEntryIfPeersHaveDroppedConflictingOne(boolean hasDiskReturned) {
+    SimulatedGroup group = forceWhileMemberIsCutOff(hasDiskReturned, 12 * SECOND_MICROS);
+
+    if (hasDiskReturned) {
+      assertThatThrownBy(group::verifyConvergence)
+          .hasMessageStartingWith("equal stores is violated for 1 ");
+    } else {
+      group.verifyConvergence();
+    }
+  }
+
+  /** Member 1 answers the forced member 4, and then reaches only member 0 for cutMicros. */
+  private static SimulatedGroup forceWhileMemberIsCutOff(boolean hasDiskReturned, long cutMicros) {
+    SimulatedGroup group = stopWithUnequalLogs(5, true);
     SimulatedMember survivor = group.getMember(4);
     survivor.startProcess(true);
     group.members.subList(1, 4).forEach(SimulatedMember::startProcess);
@@ -106,25 +131,24 @@ class ForcedScheduleTest {
     if (hasDiskReturned) {
       group.getMember(0).startProcess();
     }
-    group.runFor(2 * SECOND_MICROS);
+    group.runFor(cutMicros);
+    group.getMember(0).crashProcess();
     group.network.healLinks();
-
-    if (hasDiskReturned) {
-      requireStopAtConflict(group);
-    } else {
-      group.verifyConvergence();
-    }
+    return group;
   }
 
   /**
    * Returns a stopped group in which only the first and the last member have disks. The first has
-   * committed horizons that the last lacks.
+   * committed horizons that the last lacks, and with {@code hasLostEntry} a payload too.
    */
-  private static SimulatedGroup stopWithUnequalLogs(int memberCount) {
+  private static SimulatedGroup stopWithUnequalLogs(int memberCount, boolean hasLostEntry) {
     SimulatedGroup group = SimulatedGroup.startGroup(memberCount);
     group.appendIntervalMicros = 0;
     group.runFor(2 * SECOND_MICROS);
     group.members.getLast().crashProcess();
+    if (hasLostEntry) {
+      group.checker.acceptLoss(commitEntry(group, group.getMember(0)));
+    }
     group.runFor(SECOND_MICROS);
     group.members.forEach(SimulatedMember::crashProcess);
     group

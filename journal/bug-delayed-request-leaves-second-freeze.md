@@ -17,3 +17,10 @@ finds it inactive. Reusing the first run's window would have ended the closure t
 
 **Killed runs.** A killed command recorded nothing. Both commands now record the window before the request, and remove it after a refusal, which costs one file write for each run.
 `ExitCodeClusterTest.delayedRequestOfKilledRunLeavesNoSecondFreeze` failed before.
+
+**Concurrent runs.** A tester (a model) of that change found two regressions. A run that ended deleted the record of a later one; it now removes only the windows up to its own.
+And a run whose freeze a later one had cancelled said that the area was open; it still exits with 1, but names the active freezes, which costs a listing.
+`ExitCodeClusterTest.closureKeepsRecordOfLaterRun` and `overtakenClosureNamesFreezeOfLaterRun` failed before. The file has no lock, so a run that starts during another's rewrite of it can still lose its record.
+
+**Saved future freezes.** The same tester killed a `declare --start +2m` whose freeze was admitted, and the repetition neither cancelled nor named it. A recorded freeze that is not yet in force is now cancelled
+whether or not it was saved, and `declare` names the flight's other declarations in its area. `repeatedDeclarationCancelsSavedFreezeThatIsNotYetInForce` and `declarationNamesEarlierOneThatStaysInForce` failed before.

@@ -17,3 +17,6 @@ An independent tester (a model), area clients, repeated `close-area` while a dro
 `AirborneClusterTest.repeatedExitPassesNoOlderFreezeBesideItsPosition` failed before.
 
 That omitted a later closure with a backdated start. A freeze that was filed after a target with the same exit now counts too. `AirborneClusterTest.exitPassesLaterBackdatedFreezeOverAircraft` failed before.
+
+A tester (a model) of that change passed an older freeze once the authority had amended it. A freeze that replaces a plan no longer counts as filed later, at the cost of [an open case](bug-backdated-closure-blocks-exit.md).
+`AirborneClusterTest.exitPassesNoAmendmentOfOlderFreezeBesideItsPosition` failed before.

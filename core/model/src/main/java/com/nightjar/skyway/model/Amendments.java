@@ -2,13 +2,16 @@ package com.nightjar.skyway.model;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,19 +100,97 @@ public final class Amendments {
     boolean hasStarted = hasStarted(amendment, filedAt);
     Window remainder =
         hasStarted ? window : new Window(Instant.EPOCH.until(filedAt).toNanos(), window.endNanos());
-    List<Reservation> passed =
-        hasStarted ? clipReservations(statedRoute, new Window(0, window.startNanos())) : List.of();
-    return Stream.concat(
-            Stream.ofNullable(statedShiftNanos),
-            Stream.of(window.endNanos() - getEndNanos(targetRoute)))
-        .map(shiftNanos -> shiftReservations(targetRoute, shiftNanos))
-        .filter(route ->
-            Set.copyOf(clipReservations(route, remainder))
-                .equals(Set.copyOf(amendment.reservations())))
-        .findFirst()
-        .map(route -> clipReservations(route, new Window(0, window.endNanos())))
-        .orElseGet(
-            () -> Stream.concat(passed.stream(), amendment.reservations().stream()).toList());
+    Predicate<List<Reservation>> matchesAmendment =
+        route -> hasEqualRemainder(route, amendment.reservations(), remainder);
+    long endChangeNanos = window.endNanos() - getEndNanos(targetRoute);
+    // An amendment that keeps the end only records the total of an earlier shift.
+    if (endChangeNanos == 0 && matchesAmendment.test(targetRoute)) {
+      return targetRoute;
+    }
+    if (statedShiftNanos != null && matchesAmendment.test(statedRoute)) {
+      return clipReservations(statedRoute, new Window(0, window.endNanos()));
+    }
+    List<Reservation> shiftedRoute = shiftReservations(targetRoute, endChangeNanos);
+    Window past = new Window(0, window.startNanos());
+    if (!matchesAmendment.test(shiftedRoute)) {
+      List<Reservation> passed = hasStarted ? clipReservations(statedRoute, past) : List.of();
+      return Stream.concat(passed.stream(), amendment.reservations().stream()).toList();
+    }
+    // In the last leg a shift equals a change of the end, so the route has the past of both.
+    return mayOnlyChangeEnd(amendment, filedAt, statedRoute)
+        ? mergeReservations(
+            shiftedRoute, clipReservations(extendRoute(statedRoute, window.endNanos()), past))
+        : shiftedRoute;
+  }
+
+  /**
+   * Returns whether {@code amendment} omits passed slots, and may extend or shorten {@code
+   * targetRoute} without moving it.
+   */
+  public static boolean mayOnlyChangeEnd(
+      Plan amendment, Instant filedAt, List<Reservation> targetRoute) {
+    Window window = Objects.requireNonNull(amendment.findFlightWindow());
+    long commonEndNanos = Math.min(getEndNanos(targetRoute), window.endNanos());
+    return hasStarted(amendment, filedAt)
+        && hasEqualRemainder(
+            extendRoute(targetRoute, window.endNanos()),
+            amendment.reservations(),
+            commonEndNanos > window.startNanos()
+                ? new Window(window.startNanos(), commonEndNanos)
+                : window);
+  }
+
+  private static boolean hasEqualRemainder(
+      List<Reservation> route, List<Reservation> otherRoute, Window remainder) {
+    return Set.copyOf(clipReservations(route, remainder))
+        .equals(Set.copyOf(clipReservations(otherRoute, remainder)));
+  }
+
+  /** Makes the last reservations of {@code route} end no earlier than {@code endNanos}. */
+  private static List<Reservation> extendRoute(List<Reservation> route, long endNanos) {
+    long routeEndNanos = getEndNanos(route);
+    return route.stream()
+        .map(reservation ->
+            reservation.window().endNanos() == routeEndNanos
+                ? extendReservation(reservation, reservation.window().startNanos(), endNanos)
+                : reservation)
+        .toList();
+  }
+
+  /** Each of {@code additions} extends an adjoining reservation of its cells, if there is one. */
+  private static List<Reservation> mergeReservations(
+      List<Reservation> route, List<Reservation> additions) {
+    List<Reservation> merged = new ArrayList<>(route);
+    for (Reservation addition : additions) {
+      Window window = addition.window();
+      IntStream.range(0, merged.size())
+          .filter(index -> adjoinsReservation(merged.get(index), addition))
+          .findFirst()
+          .ifPresentOrElse(
+              index ->
+                  merged.set(
+                      index,
+                      extendReservation(merged.get(index), window.startNanos(), window.endNanos())),
+              () -> merged.add(addition));
+    }
+    return List.copyOf(merged);
+  }
+
+  private static boolean adjoinsReservation(Reservation reservation, Reservation other) {
+    return reservation.window().startNanos() <= other.window().endNanos()
+        && other.window().startNanos() <= reservation.window().endNanos()
+        && reservation.layerMask() == other.layerMask()
+        && reservation.cells().equals(other.cells());
+  }
+
+  private static Reservation extendReservation(
+      Reservation reservation, long startNanos, long endNanos) {
+    return new Reservation(
+        reservation.cells(),
+        reservation.layerMask(),
+        new Window(
+            Math.min(reservation.window().startNanos(), startNanos),
+            Math.max(reservation.window().endNanos(), endNanos)));
   }
 
   /** Allows for a filer's clock that is up to 1 s ahead of {@code time}. */

@@ -28,18 +28,37 @@ final class RouteReader {
     }
     Plan target = getPlan(versions.removeFirst());
     List<Reservation> route = target.reservations();
-    for (PlanAnswer version : versions) {
+    while (versions.pollFirst() instanceof PlanAnswer version) {
       Plan plan = getPlan(version);
       Long shiftNanos =
           plan.options().annotations().totalShiftNanos() instanceof Long totalNanos
               ? totalNanos - readTotalShiftNanos(client, target)
-              : null;
+              : findRecordedShiftNanos(client, target, plan, versions.peekFirst());
       route =
           Amendments.restoreRoute(
               plan, Objects.requireNonNull(version.filedAt()), route, shiftNanos);
       target = plan;
     }
     return route;
+  }
+
+  /**
+   * Returns how far {@code plan} moves the end of {@code target}, if {@code next} only records that
+   * as a shift.
+   */
+  private static @Nullable Long findRecordedShiftNanos(
+      SkywayClient client, Plan target, Plan plan, @Nullable PlanAnswer next) {
+    long shiftNanos = getEndNanos(plan) - getEndNanos(target);
+    return next != null
+            && getPlan(next).options().annotations().totalShiftNanos() instanceof Long totalNanos
+            && getEndNanos(getPlan(next)) == getEndNanos(plan)
+            && totalNanos - readTotalShiftNanos(client, target) == shiftNanos
+        ? shiftNanos
+        : null;
+  }
+
+  private static long getEndNanos(Plan plan) {
+    return Objects.requireNonNull(plan.findFlightWindow()).endNanos();
   }
 
   private static long readTotalShiftNanos(SkywayClient client, Plan plan) {

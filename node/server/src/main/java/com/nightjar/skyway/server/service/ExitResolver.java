@@ -141,12 +141,16 @@ final class ExitResolver {
     return true;
   }
 
-  /** A {@code target} that is newer than {@code record} must already have passed {@code freeze}. */
+  /**
+   * A {@code target} must already have passed {@code freeze} if it is newer than {@code record}, or
+   * if that is an amendment, since the freeze may then predate the exit.
+   */
   private boolean isFiledDuringExit(
       PlanRecord record, Constraint.Freeze freeze, DecidedPlan target) {
     Plan.Options options = target.plan().decodePlan().options();
     return exit.equals(options.exit())
-        && (record.getPosition() > target.position()
+        && ((record.getPosition() > target.position()
+                && record.decided().plan().decodePlan().replaces().isEmpty())
             || (options.annotations().exitFreezeWindows().contains(freeze.window())
                 && TimeUnit.MICROSECONDS.toNanos(record.decided().getFiledMicros())
                     > exit.timeNanos()));

@@ -130,14 +130,20 @@ final class AreaClosure {
         && otherCells.stream().anyMatch(cells::contains);
   }
 
-  private static SubmitAnswer joinAnswer(CompletableFuture<SubmitAnswer> future) {
+  private SubmitAnswer joinAnswer(CompletableFuture<SubmitAnswer> future) {
     try {
       return future.join();
     } catch (CompletionException error) {
       if (error.getCause() instanceof InactivePlanException inactive) {
+        // A concurrent run of the command may have cancelled it in favour of its own.
+        List<PlanId> activeIds =
+            listActivePlans().stream().filter(this::freezesArea).map(ListedPlan::id).toList();
         throw RequestException.createInvalid(
-            "the identical freeze %s was cancelled, so the area is open; choose another --reference",
-            inactive.getId());
+            "the identical freeze %s was cancelled, so %s; choose another --reference",
+            inactive.getId(),
+            activeIds.isEmpty()
+                ? "the area is open"
+                : "only these freezes are active in the area: " + activeIds);
       }
       throw error.getCause() instanceof RuntimeException cause ? cause : error;
     }

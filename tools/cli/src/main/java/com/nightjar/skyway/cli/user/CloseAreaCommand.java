@@ -14,6 +14,7 @@ import com.nightjar.skyway.server.security.Scope;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,12 +156,15 @@ public final class CloseAreaCommand implements Callable<Integer> {
           plans.stream()
               .filter(plan -> closure.reservesArea(plan) && !flightById.containsKey(plan.id()))
               .toList();
+      List<ListedPlan> candidates =
+          flights.stream().filter(flight -> isWithdrawing && !isEmergency(flight)).toList();
       Map<PlanId, FlightState> states =
-          withdrawals.withdrawFlights(
-              flights.stream()
-                  .filter(
-                      flight -> isWithdrawing && !isEmergency(flight) && !hasConstraints(flight))
-                  .toList());
+          new HashMap<>(
+              withdrawals.withdrawFlights(
+                  candidates.stream().filter(flight -> !hasConstraints(flight)).toList()));
+      states.putAll(
+          withdrawals.readStates(
+              candidates.stream().filter(CloseAreaCommand::hasConstraints).toList()));
       for (ListedPlan flight : flights) {
         FlightState state =
             states.getOrDefault(

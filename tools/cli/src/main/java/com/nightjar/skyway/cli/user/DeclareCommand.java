@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
@@ -74,7 +75,8 @@ public final class DeclareCommand implements Callable<Integer> {
         throw error;
       }
       if (exitCode == CommandLine.ExitCode.OK) {
-        cancelEarlierDeclarations(client, client.computePlanId(declaration), freeze, undecidedFile);
+        cancelEarlierDeclarations(
+            client, client.computePlanId(declaration), answer.id(), freeze, undecidedFile);
       } else if (exitCode != Output.EXIT_UNDECIDED) {
         undecidedFile.removeWindow(freeze.window());
       }
@@ -84,14 +86,26 @@ public final class DeclareCommand implements Callable<Integer> {
 
   /** The declaration is saved, so no failure is a refusal. */
   private void cancelEarlierDeclarations(
-      SkywayClient client, PlanId id, Constraint.Freeze freeze, UndecidedFreezeFile undecidedFile) {
+      SkywayClient client,
+      PlanId id,
+      PlanId flightId,
+      Constraint.Freeze freeze,
+      UndecidedFreezeFile undecidedFile) {
     try {
-      var _ =
+      List<ListedPlan> plans = client.listActivePlans(freeze.cells(), freeze.window());
+      List<PlanId> cancelledIds =
           new RepeatedFreezes(client, times)
-              .cancelEarlierFreezes(
-                  client.listActivePlans(freeze.cells(), freeze.window()),
-                  List.of(id),
-                  undecidedFile);
+              .cancelEarlierFreezes(plans, List.of(id), undecidedFile);
+      for (ListedPlan listed : plans) {
+        if (!listed.id().equals(id)
+            && !cancelledIds.contains(listed.id())
+            && listed.plan() instanceof Plan plan
+            && flightId.equals(plan.options().contingencyFor())) {
+          output.printWarning(
+              "declaration %s of this flight also stays active until it ends or is cancelled"
+                  .formatted(listed.id()));
+        }
+      }
     } catch (RequestException error) {
       throw new RequestException(
           ErrorCode.OUTCOME_UNKNOWN,

@@ -68,6 +68,7 @@ final class FlightChange {
             targetNanos,
             isShifted,
             part -> isNamedShifted || hasUnrecordedShiftSince(part, shift, originalId));
+    requireNoGap(partShifts, shift, originalId);
     if (isNamedShifted
         && parts.stream()
             .allMatch(
@@ -116,7 +117,7 @@ final class FlightChange {
       List<Part> route = direction > 0 ? sortedParts : sortedParts.reversed();
       Part neighbor = named;
       long neighborNanos = namedNanos;
-      // The shift that restores all boundaries between the named part and this one.
+      // The shift that restores the boundaries back to a part that is named or holds airspace.
       long aligningNanos = namedNanos;
       for (Part part : route.subList(route.indexOf(named) + 1, route.size())) {
         PartBoundary boundary =
@@ -124,15 +125,23 @@ final class FlightChange {
         aligningNanos -= direction * boundary.getGapChangeNanos();
         long missingNanos = getMissingNanos(part, targetNanos);
         long shiftNanos = isShifted.test(part) ? 0 : missingNanos;
+        boolean isComparable = !hasResizedStart(direction > 0 ? part : neighbor);
+        // An overlap may be intended, so a boundary never moves two parts further apart.
         if (missingNanos != 0
             && holdsAirspace(part, now)
+            && isComparable
+            && direction * (aligningNanos - shiftNanos) < 0
             && (aligningNanos == 0
                 ? mayBeShifted.test(part)
                 : aligningNanos == shift.toNanos() && isOnlyChangeSinceNamed(shift))) {
           shiftNanos = aligningNanos;
         }
-        if (mustMoveTogether(part, neighbor, boundary, direction * (shiftNanos - neighborNanos))) {
+        long addedGapNanos = direction * (shiftNanos - neighborNanos);
+        if (mustMoveTogether(part, neighbor, boundary, isComparable, addedGapNanos)) {
           shiftNanos = neighborNanos;
+        }
+        if (holdsAirspace(part, now)) {
+          aligningNanos = shiftNanos;
         }
         shiftNanosById.put(part.id(), shiftNanos);
         neighbor = part;
@@ -142,8 +151,41 @@ final class FlightChange {
     return part -> Objects.requireNonNull(shiftNanosById.get(part.id()));
   }
 
+  /** Returns whether a version changes only the start, and thus the gap to the earlier part. */
+  private boolean hasResizedStart(Part part) {
+    return part.versions().keySet().stream()
+        .anyMatch(id ->
+            findTargetId(part, id) instanceof PlanId targetId
+                && getWindow(part, id).endNanos() == getWindow(part, targetId).endNanos()
+                && findWindowShiftNanos(part, id) == null);
+  }
+
+  /** Refuses {@code partShifts} if it keeps a gap that another client's {@code shift} opened. */
+  private void requireNoGap(ToLongFunction<Part> partShifts, Duration shift, PlanId originalId) {
+    List<Part> route = sortByTime().stream().filter(part -> holdsAirspace(part, now)).toList();
+    for (int index = 1; index < route.size(); index++) {
+      Part earlier = route.get(index - 1);
+      Part later = route.get(index);
+      // Only a delay of the later part or an advance of the earlier one opens a gap.
+      Part moved = shift.isPositive() ? later : earlier;
+      long openedNanos = shift.abs().toNanos();
+      if (isNewer(moved.id(), shift.isPositive() ? earlier.id() : later.id())
+          && isNewer(moved.id(), originalId)
+          && countUnrecordedShifts(moved, moved.id(), shift) > 0
+          && readBoundary(earlier, later)
+              .reduceGap(openedNanos)
+              .opensGap(
+                  openedNanos + partShifts.applyAsLong(later) - partShifts.applyAsLong(earlier),
+                  client.getAirspace())) {
+        throw RequestException.createInvalid(
+            "another client's shift by %s opened a gap between parts %s and %s, and their histories do not show which part lacks it; amend that part with --route",
+            shift, earlier.id(), later.id());
+      }
+    }
+  }
+
   private boolean mustMoveTogether(
-      Part part, Part neighbor, PartBoundary boundary, long addedGapNanos) {
+      Part part, Part neighbor, PartBoundary boundary, boolean isComparable, long addedGapNanos) {
     boolean hasEqualTotals =
         part.getFlightShiftNanos(part.id()) == neighbor.getFlightShiftNanos(neighbor.id());
     if (!hasEqualTotals && !(holdsAirspace(part, now) && holdsAirspace(neighbor, now))) {
@@ -155,7 +197,7 @@ final class FlightChange {
         !hasEqualTotals
             && findTargetId(newer, newer.id()) instanceof PlanId targetId
             && newer.getTotalShiftNanos(targetId) != newer.getTotalShiftNanos(newer.id());
-    return (boundary.getGapChangeNanos() == 0 && !isInterrupted)
+    return (isComparable && boundary.getGapChangeNanos() == 0 && !isInterrupted)
         || boundary.opensGap(addedGapNanos, client.getAirspace());
   }
 
@@ -210,7 +252,7 @@ final class FlightChange {
 
   /**
    * Returns whether another client has begun {@code shift} with this part, but not with {@code
-   * originalId}.
+   * originalId}. A possible extension does not count, so that the part keeps its end.
    */
   private boolean hasUnrecordedShift(Part part, Duration shift, PlanId originalId) {
     return !shift.isZero()
@@ -218,7 +260,16 @@ final class FlightChange {
         && readPosition(part.id()).compareTo(readPosition(originalId)) > 0
         && sumWindowShiftNanos(part, part.id()) != sumWindowShiftNanos(named, originalId)
         && countUnrecordedShifts(part, part.id(), shift)
-            > countUnrecordedShifts(named, originalId, shift);
+            > countUnrecordedShifts(named, originalId, shift)
+        && !(shift.isPositive() && mayOnlyChangeEnd(part));
+  }
+
+  private boolean mayOnlyChangeEnd(Part part) {
+    return findTargetId(part, part.id()) instanceof PlanId targetId
+        && Amendments.mayOnlyChangeEnd(
+            part.getPlan(),
+            Objects.requireNonNull(readAnswer(part.id()).filedAt()),
+            Objects.requireNonNull(part.versions().get(targetId)).reservations());
   }
 
   /**

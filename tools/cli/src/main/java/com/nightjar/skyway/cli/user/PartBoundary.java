@@ -22,6 +22,11 @@ record PartBoundary(Window earlier, Window later, long linkedGapNanos) {
         && getGapNanos() + addedGapNanos > Math.max(0, linkedGapNanos);
   }
 
+  /** Returns the boundary with a gap that is {@code nanos} shorter. */
+  PartBoundary reduceGap(long nanos) {
+    return new PartBoundary(earlier.shiftWindow(nanos), later, linkedGapNanos);
+  }
+
   private long getGapNanos() {
     return later.startNanos() - earlier.endNanos();
   }

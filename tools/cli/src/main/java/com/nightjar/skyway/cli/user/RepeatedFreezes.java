@@ -49,24 +49,27 @@ final class RepeatedFreezes {
         }
       }
     }
-    undecidedFile.drainWindows(window -> {
-      for (ListedPlan listed : ownPlans) {
-        Plan own = Objects.requireNonNull(listed.plan());
-        Plan earlier = changeWindow(own, window);
-        PlanId id = client.computePlanId(earlier);
-        // The cancellation of a freeze that has not been in force opens nothing.
-        boolean isInTransit =
-            times.matchesEarlierRun(window)
-                && window.overlapsWindow(own.constraints().getFirst().window())
-                && activePlans.stream().noneMatch(plan -> plan.id().equals(id));
-        if (!cancelledIds.contains(id)
-            && (isInTransit || repeatsFreeze(own, earlier))
-            && resendFreeze(earlier)) {
-          cancelFreeze(id, earlier);
-          cancelledIds.add(id);
-        }
-      }
-    });
+    undecidedFile.drainWindows(
+        times.createWindow(),
+        window -> {
+          for (ListedPlan listed : ownPlans) {
+            Plan own = Objects.requireNonNull(listed.plan());
+            Plan earlier = changeWindow(own, window);
+            PlanId id = client.computePlanId(earlier);
+            // The cancellation of a freeze that has not been in force opens nothing.
+            boolean hasNotBeenInForce =
+                times.matchesEarlierRun(window)
+                    && window.overlapsWindow(own.constraints().getFirst().window())
+                    && (client.getAirspace().getStartSlot(window) > readCurrentSlot()
+                        || activePlans.stream().noneMatch(plan -> plan.id().equals(id)));
+            if (!cancelledIds.contains(id)
+                && (hasNotBeenInForce || repeatsFreeze(own, earlier))
+                && resendFreeze(earlier)) {
+              cancelFreeze(id, earlier);
+              cancelledIds.add(id);
+            }
+          }
+        });
     return cancelledIds;
   }
 
@@ -102,13 +105,14 @@ final class RepeatedFreezes {
     Window window = times.createWindow();
     Plan moved = changeWindow(earlier, window);
     Airspace airspace = client.getAirspace();
-    long firstSlot =
-        Math.max(
-            airspace.getStartSlot(freeze.window()),
-            airspace.getStartSlot(client.readServiceTime().getEpochSecond()));
+    long firstSlot = Math.max(airspace.getStartSlot(freeze.window()), readCurrentSlot());
     return times.matchesEarlierRun(freeze.window())
         && airspace.getStartSlot(window) <= firstSlot
         && client.computePlanId(moved).equals(client.computePlanId(own));
+  }
+
+  private long readCurrentSlot() {
+    return client.getAirspace().getStartSlot(client.readServiceTime().getEpochSecond());
   }
 
   /** An exclusion means that another plan has replaced the freeze. */

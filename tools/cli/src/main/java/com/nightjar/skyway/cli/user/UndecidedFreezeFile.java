@@ -58,8 +58,11 @@ final class UndecidedFreezeFile {
     return "[" + window.startNanos() + "," + window.endNanos() + "]\n";
   }
 
-  /** Passes each window to {@code visitor}, and deletes the file unless that fails. */
-  void drainWindows(Consumer<Window> visitor) {
+  /**
+   * Passes each window up to {@code ownWindow} to {@code visitor}, and removes it unless that
+   * fails. A later window belongs to a concurrent run, whose freeze this run cannot cancel.
+   */
+  void drainWindows(Window ownWindow, Consumer<Window> visitor) {
     try {
       if (Files.exists(path)) {
         WINDOW_PATTERN
@@ -67,8 +70,10 @@ final class UndecidedFreezeFile {
             .results()
             .map(
                 match -> new Window(Long.parseLong(match.group(1)), Long.parseLong(match.group(2))))
-            .forEach(visitor);
-        Files.deleteIfExists(path);
+            .filter(window ->
+                window.startNanos() <= ownWindow.startNanos()
+                    && window.endNanos() <= ownWindow.endNanos())
+            .forEach(visitor.andThen(this::removeWindow));
       }
     } catch (IOException error) {
       output.printWarning("the freezes of earlier runs may become active: " + error);

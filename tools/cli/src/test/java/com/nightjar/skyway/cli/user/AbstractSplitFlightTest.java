@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -210,5 +211,43 @@ abstract class AbstractSplitFlightTest {
             part.reservations(), Window.ofSeconds(startSeconds, startSeconds + 120)),
         List.of(),
         List.of());
+  }
+
+  void amendCurrentVersion(Plan part, String option) throws IOException {
+    CommandResult result =
+        cluster.runAs(part.operator(), "amend", readCurrentId(part).toString(), option);
+    assertThat(result.exitCode()).as("%s", result).isZero();
+  }
+
+  PlanId readCurrentId(Plan part) {
+    PlanId id = authority.computePlanId(part);
+    return Objects.requireNonNullElse(authority.readPlan(id).current(), id);
+  }
+
+  static String formatReleaseOption(Plan part, long releasedSeconds) {
+    return "--release-after="
+        + Instant.ofEpochSecond(part.findFlightWindow().getEndSeconds() - releasedSeconds);
+  }
+
+  List<Window> listActiveWindows(Plan label) {
+    return clients.listActiveIds(label).stream()
+        .map(id -> authority.readPlan(id).plan().findFlightWindow())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** Returns a flight that fills layer 0 of another cell in each slot. */
+  static Plan createRoute(int latitude, long startOffsetSeconds, int slotCount) {
+    long startSeconds = Instant.now().getEpochSecond() / 60 * 60 + startOffsetSeconds;
+    List<Reservation> route =
+        LongStream.range(0, slotCount)
+            .mapToObj(slot ->
+                new Reservation(
+                    CellSet.of(Cells.H3.latLngToCell(latitude, -100 + slot / 100.0, 9)),
+                    1,
+                    Window.ofSeconds(startSeconds + 60 * slot, startSeconds + 60 * slot + 60)))
+            .toList();
+    return new Plan(
+        "operator-" + latitude, "route", 4, Noise.UNSTATED, false, route, List.of(), List.of());
   }
 }

@@ -210,6 +210,37 @@ class AirborneClusterTest {
   }
 
   @Test
+  void exitPassesNoAmendmentOfOlderFreezeBesideItsPosition() {
+    long origin = getCells(37.9).getCell(0);
+    long neighbor = getCells(37.91).getCell(0);
+    long target = getCells(37.92).getCell(0);
+    Window window = createWindow(-120, 300);
+    List<Reservation> held = List.of(new Reservation(CellSet.of(origin, neighbor), 0b10, window));
+    Plan flight = createFlight("acme", "a", 37.9, 0, 1).withEffects(held, List.of(), List.of());
+    PlanId id = submitAdmitted(acme, flight);
+    Constraint freeze = new Constraint.Freeze(window, CellSet.of(neighbor, target));
+    Plan closure =
+        createFlight("authority", "older", 37.9, 0, 1)
+            .withEffects(List.of(), List.of(freeze), List.of());
+    PlanId closureId = submitAdmitted(authority, closure);
+    FreezeExit exit = new FreezeExit(origin, 1, createWindow(0, 1).startNanos());
+    Plan leaving = createAmendments(id, flight).leaveFreeze("exit", exit, held);
+    Amendments amendments = createAmendments(submitAdmitted(acme, leaving), leaving);
+    submitAdmitted(
+        authority,
+        closure.withEffects(
+            List.of(), List.of(freeze.withWindow(createWindow(-120, 600))), List.of(closureId)));
+
+    Plan diversion =
+        amendments.leaveFreeze(
+            "diversion",
+            exit,
+            List.of(new Reservation(CellSet.of(origin, target), 0b10, createWindow(0, 300))));
+
+    assertThat(acme.submitPlan(diversion).status()).isEqualTo(PlanStatus.EXCLUDED);
+  }
+
+  @Test
   void repeatedExitPassesNoOlderFreezeBesideItsPosition() {
     long origin = getCells(37.6).getCell(0);
     long neighbor = getCells(37.61).getCell(0);

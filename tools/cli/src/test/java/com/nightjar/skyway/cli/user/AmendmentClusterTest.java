@@ -6,8 +6,6 @@ import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FlightParts;
@@ -21,9 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -576,43 +572,5 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
             .toList();
     amendCurrentVersion(part, "--shift-s=" + shiftSeconds);
     assertThat(listActiveWindows(part)).hasSize(2).containsExactlyInAnyOrderElementsOf(expected);
-  }
-
-  private void amendCurrentVersion(Plan part, String option) throws IOException {
-    CommandResult result =
-        cluster.runAs(part.operator(), "amend", readCurrentId(part).toString(), option);
-    assertThat(result.exitCode()).as("%s", result).isZero();
-  }
-
-  private PlanId readCurrentId(Plan part) {
-    PlanId id = authority.computePlanId(part);
-    return Objects.requireNonNullElse(authority.readPlan(id).current(), id);
-  }
-
-  private static String formatReleaseOption(Plan part, long releasedSeconds) {
-    return "--release-after="
-        + Instant.ofEpochSecond(part.findFlightWindow().getEndSeconds() - releasedSeconds);
-  }
-
-  private List<Window> listActiveWindows(Plan label) {
-    return clients.listActiveIds(label).stream()
-        .map(id -> authority.readPlan(id).plan().findFlightWindow())
-        .filter(Objects::nonNull)
-        .toList();
-  }
-
-  /** Returns a flight that fills layer 0 of another cell in each slot. */
-  private static Plan createRoute(int latitude, long startOffsetSeconds, int slotCount) {
-    long startSeconds = Instant.now().getEpochSecond() / 60 * 60 + startOffsetSeconds;
-    List<Reservation> route =
-        LongStream.range(0, slotCount)
-            .mapToObj(slot ->
-                new Reservation(
-                    CellSet.of(Cells.H3.latLngToCell(latitude, -100 + slot / 100.0, 9)),
-                    1,
-                    Window.ofSeconds(startSeconds + 60 * slot, startSeconds + 60 * slot + 60)))
-            .toList();
-    return new Plan(
-        "operator-" + latitude, "route", 4, Noise.UNSTATED, false, route, List.of(), List.of());
   }
 }

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -260,6 +262,113 @@ class ExitCodeClusterTest {
     assertThat(clients.listActiveIds(delayedPlans.getFirst())).hasSize(1);
   }
 
+  /** The second run starts and ends while the request of the first is in transit. */
+  @Test
+  void closureKeepsRecordOfLaterRun(@TempDir Path directory) throws Exception {
+    String[] command = {
+      "close-area", "--at=73,-100", "--end=+2h", "--session-file=" + directory.resolve("sessions")
+    };
+    List<Plan> delayedPlans = new CopyOnWriteArrayList<>();
+    SubmissionProxy failingProxy =
+        clients.createProxy(
+            "authority",
+            plan -> {
+              delayedPlans.add(plan);
+              throw SubmissionProxy.createFailure(ErrorCode.OUTCOME_UNKNOWN);
+            });
+    assertThat(runOverlappingCommands(failingProxy, command).exitCode()).isZero();
+    Thread.sleep(Duration.ofMillis(1500));
+
+    assertThat(clients.createProxy("authority", _ -> {}).runCommand(command).exitCode()).isZero();
+
+    assertThatThrownBy(() -> clients.submitPlan(delayedPlans.getFirst()))
+        .isInstanceOf(InactivePlanException.class);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void overtakenClosureNamesFreezeOfLaterRun(@TempDir Path directory) throws IOException {
+    String[] command = {
+      "close-area",
+      "--at=74,-100",
+      "--end=+2h",
+      "--reference=overtaken",
+      "--session-file=" + directory.resolve("sessions")
+    };
+
+    CommandResult result =
+        runOverlappingCommands(clients.createProxy("authority", _ -> {}), command);
+
+    List<PlanId> activeIds =
+        clients.listActiveIds(SecureCluster.createFlight("authority", "overtaken", 74, 1, false));
+    assertThat(activeIds).hasSize(1);
+    assertThat(result.errors())
+        .contains(activeIds.getFirst().toString())
+        .doesNotContain("the area is open");
+  }
+
+  @Test
+  void repeatedDeclarationCancelsSavedFreezeThatIsNotYetInForce(@TempDir Path directory)
+      throws Exception {
+    Plan flight = createAirborneFlight(75);
+    String[] command = {
+      "declare",
+      clients.submitPlan(flight).id().toString(),
+      "--at=75,-100",
+      "--start=+3m",
+      "--end=+10m",
+      "--session-file=" + directory.resolve("sessions")
+    };
+    runWithLostAnswer(flight.operator(), command);
+
+    // The repetition starts in a later slot.
+    CommandResult result =
+        new SubmissionProxy(
+                clients.getClient(flight.operator()),
+                cluster.cluster.getTopology().nodes().getFirst(),
+                _ -> {},
+                (target, answer) ->
+                    target.equals("/v1/recovery")
+                        ? ((ObjectNode) answer)
+                            .put("service_time", Instant.now().plusSeconds(60).toString())
+                        : answer)
+            .runCommand(command);
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(clients.listActiveIds(flight.withReference("a (contingency)"))).hasSize(1);
+  }
+
+  @Test
+  void declarationNamesEarlierOneThatStaysInForce() throws IOException {
+    Plan flight = createAirborneFlight(77);
+    String id = clients.submitPlan(flight).id().toString();
+    cluster.runAs(flight.operator(), "declare", id, "--at=77,-100");
+    PlanId earlierId = clients.listActiveIds(flight.withReference("a (contingency)")).getFirst();
+
+    CommandResult result =
+        cluster.runAs(flight.operator(), "declare", id, "--at=77,-100", "--start=+2m");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(result.errors()).contains(earlierId.toString());
+  }
+
+  @Test
+  void closureListsAirborneFlightWithConstraintAsStarted() throws IOException {
+    Plan flight = createAirborneFlight(76);
+    Constraint freeze =
+        new Constraint.Freeze(
+            flight.findFlightWindow(), CellSet.of(Cells.H3.latLngToCell(76.1, -100, 9)));
+    PlanId id =
+        clients
+            .submitPlan(flight.withEffects(flight.reservations(), List.of(freeze), List.of()))
+            .id();
+
+    CommandResult result =
+        cluster.runAs("authority", "close-area", "--at=76,-100", "--end=+2h", "--withdraw");
+
+    assertThat(result.output()).containsPattern("started +" + id);
+  }
+
   @Test
   void withdrawalIsNotTakenForRepeatedRelease() throws IOException {
     PlanId id = clients.submitPlan(SecureCluster.createFlight("releaser", "a", 36, 1, false)).id();
@@ -375,6 +484,25 @@ class ExitCodeClusterTest {
             });
     assertThat(proxy.runCommand(command).exitCode()).isEqualTo(Output.EXIT_UNDECIDED);
     Thread.sleep(Duration.ofMillis(1500));
+  }
+
+  /** Runs {@code command} again through {@code laterProxy} before the first request arrives. */
+  private static CommandResult runOverlappingCommands(SubmissionProxy laterProxy, String... command)
+      throws IOException {
+    AtomicBoolean isFirstRequest = new AtomicBoolean(true);
+    return clients
+        .createProxy(
+            "authority",
+            _ -> {
+              if (isFirstRequest.getAndSet(false)) {
+                assertThatNoException()
+                    .isThrownBy(() -> {
+                      Thread.sleep(Duration.ofMillis(1500));
+                      laterProxy.runCommand(command);
+                    });
+              }
+            })
+        .runCommand(command);
   }
 
   private static Plan createAirborneFlight(int latitude) {

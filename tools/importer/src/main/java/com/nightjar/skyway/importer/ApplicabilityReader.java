@@ -40,8 +40,20 @@ final class ApplicabilityReader {
           "\"%s\" is closed day and night: its startEvent or endEvent depends on daylight"
               .formatted(name));
     }
+    boolean hasBlankEntry =
+        !dependsOnDaylight && entries.stream().anyMatch(ApplicabilityReader::isBlank);
+    if (hasBlankEntry) {
+      context.addWarning(
+          "\"%s\" is closed day and night: its schedule has an entry without values"
+              .formatted(name));
+    }
+    if (entries.stream().anyMatch(ApplicabilityReader::startsAtHour24)) {
+      context.addWarning(
+          "\"%s\" has a startTime of 24:00, which is read as both midnights of its day"
+              .formatted(name));
+    }
     List<Period.DailyInterval> schedule =
-        dependsOnDaylight || entries.stream().anyMatch(ApplicabilityReader::isBlank)
+        dependsOnDaylight || hasBlankEntry
             ? List.of()
             : entries.stream().map(ApplicabilityReader::readDailyInterval).toList();
     return isPermanent(period.getField("permanent"))
@@ -57,6 +69,10 @@ final class ApplicabilityReader {
     return entry.getField("day").listOptionalElements().isEmpty()
         && !entry.hasField("startTime")
         && !entry.hasField("endTime");
+  }
+
+  private static boolean startsAtHour24(JsonField entry) {
+    return entry.getField("startTime").node().asText().strip().startsWith("24:");
   }
 
   private static boolean isPermanent(JsonField permanent) {
@@ -85,13 +101,12 @@ final class ApplicabilityReader {
     if (!entry.hasField("startTime") && !entry.hasField("endTime")) {
       return new Period.DailyInterval(days, MIDNIGHT, MIDNIGHT);
     }
-    JsonField startTime = entry.getField("startTime");
-    if (startTime.readText().startsWith("24:")) {
+    if (startsAtHour24(entry)) {
       // ISO 8601 makes 24:00 the end of a day, but the date pattern "kk" prints it for the start.
       days.addAll(days.stream().map(day -> day.plus(1)).toList());
     }
     return new Period.DailyInterval(
-        days, readTimeOfDay(startTime), readTimeOfDay(entry.getField("endTime")));
+        days, readTimeOfDay(entry.getField("startTime")), readTimeOfDay(entry.getField("endTime")));
   }
 
   private static OffsetTime readTimeOfDay(JsonField time) {

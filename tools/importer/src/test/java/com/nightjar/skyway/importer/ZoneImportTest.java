@@ -48,6 +48,7 @@ class ZoneImportTest {
   @Test
   void closesBothDaysOfAScheduleThatStartsAt2400() throws IOException {
     List<Plan> plans = fixture.importText(ED_269.replace("22:00:00.00+01:00", "24:00:00+01:00"));
+    assertThat(fixture.warnings).anyMatch(warning -> warning.contains("both midnights"));
     assertThat(List.of("2027-01-08T23:00", "2027-01-09T23:00", "2027-01-10T00:59"))
         .allMatch(time -> isClosed(plans, time));
     assertThat(List.of("2027-01-09T22:59", "2027-01-10T01:00", "2027-01-10T23:00"))
@@ -60,6 +61,7 @@ class ZoneImportTest {
         ED_269.replaceFirst(
             "\\{\"day\".*?}", "{\"day\": [], \"startTime\": null, \"endTime\": null}");
     List<Plan> plans = fixture.importText(zone);
+    assertThat(fixture.warnings).anyMatch(warning -> warning.contains("without values"));
     assertThat(List.of("2027-01-09T20:59", "2027-01-11T12:00"))
         .allMatch(time -> isClosed(plans, time));
     assertThat(isClosed(plans, "2027-01-17T00:00")).isFalse();

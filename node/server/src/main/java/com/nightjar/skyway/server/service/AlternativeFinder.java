@@ -5,6 +5,7 @@ import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanValidator;
@@ -79,12 +80,21 @@ final class AlternativeFinder {
                   plans.authorizeTargets(pinned, flight),
                   (resolved, targets) ->
                       new AlternativeSearch(
-                          airspace.get(), replica, this, pinned, resolved, targets, delaySlotCount))
+                          airspace.get(),
+                          replica,
+                          this,
+                          pinned,
+                          resolved,
+                          targets.stream().map(DecidedPlan::plan).toList(),
+                          delaySlotCount))
               .thenCompose(search -> search.findAlternatives(position));
         });
   }
 
-  /** Yields a position at which every partition of {@code flight} can answer. */
+  /**
+   * Yields a position at which every partition of {@code flight} can answer, and which covers its
+   * targets.
+   */
   CompletableFuture<Long> readPosition(RequestContext context, Plan flight) {
     CompletableFuture<CheckAnswer> check = plans.checkPlan(context, flight);
     replica.flushRequests();

@@ -4,7 +4,6 @@ import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -48,7 +47,11 @@ final class AmendmentChain {
   private final RequestContext context;
   private final ReadBound bound;
   private @Nullable PlanId nextId;
-  private @Nullable EncodedPlan previous;
+  private @Nullable DecidedPlan previous;
+
+  /** An upper bound of the position of the plan that replaces {@link #previous}. */
+  private long maxReplacementPosition;
+
   private @Nullable PlanId current;
   private int length;
   private long through;
@@ -124,6 +127,11 @@ final class AmendmentChain {
             ErrorCode.UNAVAILABLE, readPlan(query, ReadBound.NONE), error -> readCopy(query, error))
         .thenCompose(result ->
             needsBound(result) ? readPlan(query, bound) : CompletableFuture.completedFuture(result))
+        // The answer to a resubmission names the first replacement, which may be above the bound.
+        .thenCompose(result ->
+            length == 2 && isReplacementAbove(result)
+                ? readPlan(query, ReadBound.ofSession(maxReplacementPosition))
+                : CompletableFuture.completedFuture(result))
         .thenCompose(result -> addStub(query.id(), result))
         .thenApply(result -> {
           boolean continues = visitPlan(result);
@@ -176,12 +184,23 @@ final class AmendmentChain {
         && (!isLocal || result.through() < context.session());
   }
 
+  /**
+   * Returns whether the replacement of {@link #previous} is above the position of {@code result},
+   * which its home partition gave. An archive removes no replacement of a plan that it keeps.
+   */
+  private boolean isReplacementAbove(ReadResult<PlanState> result) {
+    return previous != null
+        && result.value().decided() == null
+        && result.through() < maxReplacementPosition
+        && !replica.getArchivedRange().isRemoved(previous.position());
+  }
+
   private boolean continuesFlight(DecidedPlan decided) {
     Plan plan = decided.plan().decodePlan();
     if (previous != null) {
-      plan = PlanStubs.alignReference(plan, decided.getId(), previous);
+      plan = PlanStubs.alignReference(plan, decided.getId(), previous.plan());
     }
-    return (previous == null || !PreemptionPlans.withdrawsTarget(plan, previous))
+    return (previous == null || !PreemptionPlans.withdrawsTarget(plan, previous.plan()))
         && plan.findEnclosingWindow() != null;
   }
 
@@ -194,6 +213,11 @@ final class AmendmentChain {
   private boolean visitPlan(ReadResult<PlanState> result) {
     PlanState state = result.value();
     DecidedPlan decided = state.decided();
+    if (previous != null && isReplacementAbove(result)) {
+      // The result covers the bound, so the previous amendment is active there.
+      current = previous.getId();
+      return false;
+    }
     if (decided == null || decided.verdict().status() != Status.ADMITTED) {
       return false;
     }
@@ -205,7 +229,8 @@ final class AmendmentChain {
     if (!continuesFlight(decided)) {
       return false;
     }
-    previous = decided.plan();
+    previous = decided;
+    maxReplacementPosition = result.through();
     nextId = state.replacedBy();
     if (nextId == null) {
       current = decided.getId();

@@ -233,12 +233,25 @@ public final class PlanService {
             : CompletableFuture.allOf();
     return check
         .thenCompose(_ -> authorizeTargets(context, plan))
-        .thenCompose(targets -> sendDryRun(context, plan, createDryRun(plan, encodedPlan, targets)))
+        .thenCompose(targets -> {
+          // An engine takes a target above the dry run's position for inactive.
+          long session =
+              targets.stream()
+                  .mapToLong(DecidedPlan::position)
+                  .reduce(context.session(), Math::max);
+          return runDryRun(
+              context.withSession(session), plan, createDryRun(plan, encodedPlan, targets));
+        });
+  }
+
+  private CompletableFuture<CheckAnswer> runDryRun(
+      RequestContext context, Plan plan, Query.DryRun dryRun) {
+    return sendDryRun(context, plan, dryRun)
         .thenCompose(result ->
             disclosure
                 .redactVerdict(context, result.value(), result.through())
                 .thenCombine(
-                    resolveId(context, encodedPlan, result.through()),
+                    resolveId(context, dryRun.plan(), result.through()),
                     (verdict, saved) -> {
                       PlanStatus status = PlanStatus.of(verdict.status());
                       PlanId replacedBy = saved.replacedBy();
@@ -391,7 +404,7 @@ public final class PlanService {
             .thenCompose(decided ->
                 decided.isEmpty()
                     ? authorizeTargets(context, plan)
-                    : CompletableFuture.completedFuture(List.<EncodedPlan>of()));
+                    : CompletableFuture.completedFuture(List.<DecidedPlan>of()));
   }
 
   private boolean needsSuspensionCheck(Plan plan) {
@@ -407,16 +420,17 @@ public final class PlanService {
     return PlanCodec.encodePlan(plan, current);
   }
 
-  Query.DryRun createDryRun(Plan plan, EncodedPlan encoded, List<EncodedPlan> targets) {
+  Query.DryRun createDryRun(Plan plan, EncodedPlan encoded, List<DecidedPlan> targets) {
+    List<EncodedPlan> targetPlans = targets.stream().map(DecidedPlan::plan).toList();
     return new Query.DryRun(
         encoded,
-        Arrays.stream(Zones.listPlanZones(encoded.id(), plan, targets, airspace.get()))
+        Arrays.stream(Zones.listPlanZones(encoded.id(), plan, targetPlans, airspace.get()))
             .boxed()
             .toList());
   }
 
   /** Returns the targets. One is reported as unknown only once a majority has confirmed that. */
-  CompletableFuture<List<EncodedPlan>> authorizeTargets(RequestContext context, Plan plan) {
+  CompletableFuture<List<DecidedPlan>> authorizeTargets(RequestContext context, Plan plan) {
     return replica
         .readDecidedPlans(
             context, plan.replaces(), new ReadBound(context.session(), ReadBound.Mode.LATEST))
@@ -436,7 +450,7 @@ public final class PlanService {
                         "replaces has " + id + ", which is not a decided plan");
                   }
                   context.caller().authorizeReplacing(target);
-                  return target.plan();
+                  return target;
                 })
                 .toList());
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
@@ -22,12 +23,29 @@ import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.server.http.TestServer;
 import com.nightjar.skyway.server.security.Caller;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class AmendmentChainTest {
+  private static final DecidedPlan FLIGHT = decidePlan(TestServer.createFlight("acme", "a", 1), 1);
+  private static final DecidedPlan FIRST_AMENDMENT =
+      decidePlan(TestServer.createFlight("acme", "a", 2), 2);
+  private static final DecidedPlan SECOND_AMENDMENT =
+      decidePlan(TestServer.createFlight("acme", "a", 3), 7);
+  private static final RequestContext CONTEXT =
+      new RequestContext(Caller.UNRESTRICTED, 0, Runnable::run, 0);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @AutoClose("shutdownNow")
+  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+
   @Test
   @SuppressWarnings("unchecked") // Every query reads one plan.
   void endsAtCancellationWhoseShardHasStoppedBelowReadPosition() {
@@ -168,6 +186,86 @@ final class AmendmentChainTest {
                 flight.getId(),
                 9))
         .isCompletedWithValue(isCancellation ? null : PlanId.REDACTED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Consistency.class)
+  void namesAmendmentWhoseReplacementIsAboveItsHomePartition(Consistency consistency) {
+    ReplicaCalls replica = createLaggingReplica(/* isStale= */ false, /* catchesUp= */ false);
+    RequestContext context = CONTEXT.withConsistency(consistency);
+
+    assertThat(AmendmentChain.followChain(replica, context, FLIGHT.getId(), 4))
+        .succeedsWithin(TIMEOUT)
+        .isEqualTo(new AmendmentChain.Result(FIRST_AMENDMENT.getId(), AppliedSet.of(4)));
+    assertThat(AmendmentChain.findCurrent(replica, context, FLIGHT.getId(), 1))
+        .succeedsWithin(TIMEOUT)
+        .isEqualTo(FIRST_AMENDMENT.getId());
+  }
+
+  @Test
+  void namesAmendmentOnlyForLocalReadIfHomePartitionOfReplacementIsStale() {
+    ReplicaCalls replica = createLaggingReplica(/* isStale= */ true, /* catchesUp= */ false);
+
+    assertThat(AmendmentChain.followChain(replica, CONTEXT, FLIGHT.getId(), 4))
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withCauseInstanceOf(RequestException.class);
+    assertThat(AmendmentChain.findCurrent(replica, CONTEXT, FLIGHT.getId(), 1))
+        .succeedsWithin(TIMEOUT)
+        .isEqualTo(PlanId.REDACTED);
+    assertThat(
+            AmendmentChain.followChain(
+                replica, CONTEXT.withConsistency(Consistency.LOCAL), FLIGHT.getId(), 4))
+        .succeedsWithin(TIMEOUT)
+        .isEqualTo(new AmendmentChain.Result(FIRST_AMENDMENT.getId(), AppliedSet.of(4)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForReplacementOfResubmittedPlan(boolean catchesUp) {
+    assertThat(
+            AmendmentChain.findCurrent(
+                createLaggingReplica(/* isStale= */ false, catchesUp),
+                CONTEXT,
+                FIRST_AMENDMENT.getId(),
+                FIRST_AMENDMENT.position()))
+        .succeedsWithin(TIMEOUT)
+        .isEqualTo(catchesUp ? SECOND_AMENDMENT.getId() : PlanId.REDACTED);
+  }
+
+  /** The home partition of {@link #SECOND_AMENDMENT} is at position 4, and the others are at 9. */
+  @SuppressWarnings("unchecked") // Every query reads one plan.
+  private ReplicaCalls createLaggingReplica(boolean isStale, boolean catchesUp) {
+    Object replica =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicaService.class},
+            (_, method, arguments) -> {
+              if (!method.getName().equals("runQuery")) {
+                return method.getName().equals("getConfiguration") ? Configuration.INITIAL : null;
+              }
+              var handler = (ResponseHandler<ReadResult<PlanState>>) arguments[2];
+              PlanId id = ((Query.PlanById) arguments[0]).id();
+              if (id.equals(FLIGHT.getId())) {
+                handler.onResult(
+                    new ReadResult<>(9, new PlanState(FLIGHT, false, FIRST_AMENDMENT.getId())));
+              } else if (id.equals(FIRST_AMENDMENT.getId())) {
+                handler.onResult(
+                    new ReadResult<>(
+                        9, new PlanState(FIRST_AMENDMENT, false, SECOND_AMENDMENT.getId())));
+              } else if (((ReadBound) arguments[1]).position() <= 4) {
+                handler.onResult(new ReadResult<>(4, new PlanState(null, false, null), isStale, 0));
+              } else if (catchesUp) {
+                handler.onResult(new ReadResult<>(9, new PlanState(SECOND_AMENDMENT, false, null)));
+              } else {
+                handler.onError(new RequestException(ErrorCode.UNAVAILABLE, "no majority"));
+              }
+              return null;
+            });
+    return new ReplicaCalls(
+        (ReplicaService) replica,
+        TestServer.AIRSPACE,
+        new ReadScheduler(thread, System::nanoTime, () -> 0));
   }
 
   private static DecidedPlan decidePlan(Plan plan, long position) {

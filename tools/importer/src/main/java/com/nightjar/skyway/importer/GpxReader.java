@@ -14,10 +14,12 @@ final class GpxReader {
   private static final AllowList ROOT_CHILDREN =
       AllowList.parseNames(
           DESCRIPTIVE_NAMES + "metadata author email time keywords bounds wpt rte trk");
-  private static final AllowList ROUTE_CHILDREN =
-      AllowList.parseNames(DESCRIPTIVE_NAMES + "number rtept");
-  private static final AllowList TRACK_CHILDREN =
-      AllowList.parseNames(DESCRIPTIVE_NAMES + "number trkseg");
+
+  /** GPX 1.0 has no {@code extensions}, so its writers add the line's {@code color} here. */
+  private static final String LINE_NAMES = DESCRIPTIVE_NAMES + "number color ";
+
+  private static final AllowList ROUTE_CHILDREN = AllowList.parseNames(LINE_NAMES + "rtept");
+  private static final AllowList TRACK_CHILDREN = AllowList.parseNames(LINE_NAMES + "trkseg");
   private static final AllowList SEGMENT_CHILDREN = AllowList.parseNames("trkpt extensions");
   private static final AllowList POINT_CHILDREN =
       AllowList.parseNames(

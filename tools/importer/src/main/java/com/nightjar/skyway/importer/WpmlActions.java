@@ -15,6 +15,15 @@ final class WpmlActions {
           """);
   private static final double PANORAMA_SECONDS = 120;
 
+  /** The state of the aircraft during the actions of a group. */
+  private enum Trigger {
+    STATIONARY,
+
+    /** The actions get the time of a stop, but must not be ones that need a stop. */
+    POSSIBLY_STATIONARY,
+    MOVING
+  }
+
   private WpmlActions() {}
 
   /** A group's time at all its waypoints is charged to its first, which delays all later ones. */
@@ -45,17 +54,20 @@ final class WpmlActions {
   }
 
   private static Waypoint.Hold readGroup(XmlElement group) {
-    boolean isStationary =
+    Trigger trigger =
         group
             .findChild("actionTrigger")
-            .map(trigger -> trigger.getField("actionTriggerType"))
+            .map(element -> element.getField("actionTriggerType"))
             .map(type ->
                 switch (type.text()) {
-                  case "reachPoint" -> true;
-                  case "betweenAdjacentPoints", "multipleTiming", "multipleDistance" -> false;
+                  case "reachPoint" -> Trigger.STATIONARY;
+                  case "betweenAdjacentPointsIncludeFirstPoint" -> Trigger.POSSIBLY_STATIONARY;
+                  case "betweenAdjacentPoints", "multipleTiming", "multipleDistance" ->
+                      Trigger.MOVING;
                   default -> throw type.createError("a trigger of WPML 1.0");
                 })
-            .orElse(true);
+            .orElse(Trigger.STATIONARY);
+    boolean isStationary = trigger == Trigger.STATIONARY;
     double seconds = 0;
     double hoverSeconds = 0;
     for (XmlElement action : group.listChildren("action")) {
@@ -71,7 +83,7 @@ final class WpmlActions {
             "a camera or gimbal action, or hover with the trigger reachPoint");
       }
     }
-    return isStationary
+    return trigger != Trigger.MOVING
         ? new Waypoint.Hold(hoverSeconds, hoverSeconds + seconds, 0)
         : Waypoint.Hold.NONE;
   }

@@ -99,6 +99,20 @@ class RouteFormatTest {
         .contains(createTriple(47.4, 8.52, 45, 150), createTriple(47.4, 8.52, 45, 900));
   }
 
+  /** The trigger may act at the first point, so it gets the time of one that stops there. */
+  @Test
+  void readsWpmlTriggerThatIncludesFirstPoint() throws IOException {
+    String hover =
+        WPML.replace(
+            "<w:actionGroup>",
+            "<w:actionGroup><w:actionTrigger><w:actionTriggerType>betweenAdjacentPointsIncludeFirstPoint</w:actionTriggerType></w:actionTrigger>");
+    String photo = hover.replace(">hover<", ">takePhoto<");
+
+    assertThat(fixture.importText(photo))
+        .isEqualTo(fixture.importText(WPML.replace(">hover<", ">takePhoto<")));
+    assertRefusal("hover with the trigger reachPoint", hover);
+  }
+
   @Test
   void readsGpxElevationsAsTheOptionsSay() throws IOException {
     fixture.start = null;

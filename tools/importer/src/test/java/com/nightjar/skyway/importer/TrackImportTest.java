@@ -95,6 +95,27 @@ class TrackImportTest {
     }
   }
 
+  @Test
+  void ignoresOnlyTheColorAmongPrivateElementsOfGpx10() throws IOException {
+    fixture.start = NOW;
+    fixture.altitudeMeters = 45.0;
+    fixture.speed = 10.0;
+    String route = GPX_ROUTE.formatted("", "", "");
+    String track =
+        route
+            .replace("rtept", "trkpt")
+            .replace("<rte>", "<trk><trkseg>")
+            .replace("</rte>", "</trkseg></trk>");
+    String color =
+        "<p:color xmlns:p='http://www.topografix.com/GPX/Private/TopoGrafix/0/1'>c0c0c0</p:color>";
+    for (String document : List.of(route, track)) {
+      String colored = document.replaceFirst("<rte>|<trk>", "$0" + color);
+      assertThat(fixture.importText(colored)).isEqualTo(fixture.importText(document));
+      assertThatThrownBy(() -> fixture.importText(colored.replace("color", "hover")))
+          .hasMessageContaining("p:hover is not supported");
+    }
+  }
+
   /** At 2.5 m/s², each of the 58 right angles costs almost 6 s. */
   @Test
   void allowsForTheCornersOfADrawnSurvey() throws IOException {

@@ -10,6 +10,7 @@ import com.nightjar.skyway.analysis.CertificateAnswer;
 import com.nightjar.skyway.analysis.order.PartialOrder;
 import com.nightjar.skyway.analysis.order.PlanOrder;
 import com.nightjar.skyway.analysis.order.PlanOrderAnswer;
+import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
@@ -34,7 +35,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Certificates and parts of the partial order, from a secure cluster of two shards. */
+/**
+ * Certificates, parts of the partial order and active plans, from a secure cluster of two shards.
+ */
 class CertificateClusterTest {
   private static final long START_SECONDS = Instant.now().getEpochSecond() + 3600;
   private static SecureCluster cluster;
@@ -118,6 +121,24 @@ class CertificateClusterTest {
                   .related())
           .isNull();
       assertThatThrownBy(() -> readOrder(acme, rivalFlight)).isInstanceOf(RequestException.class);
+    }
+  }
+
+  @Test
+  void activePlansIncludeConstraintOfCorridorThroughArea() throws IOException {
+    PlanId first = authority.submitPlan(createFlight("authority", "before", 0, 1)).id();
+    PlanId clause = authority.submitPlan(createClause("south", 1, "s0", "s1")).id();
+    PlanId last = authority.submitPlan(createFlight("authority", "after", 0, 1)).id();
+    Window window = Window.ofSeconds(START_SECONDS, START_SECONDS + 60);
+
+    assertThat(authority.listActivePlans(getCells(0), window))
+        .extracting(ListedPlan::id)
+        .containsExactly(first, clause, last);
+    try (SkywayClient acme = SkywayClient.connect(cluster.createConfig("acme", 0))) {
+      acme.getSession().advanceToken(authority.readPlan(last).session());
+      assertThat(acme.listActivePlans(getCells(0), window))
+          .extracting(ListedPlan::id)
+          .containsExactly(clause);
     }
   }
 

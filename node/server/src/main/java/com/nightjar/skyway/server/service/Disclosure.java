@@ -69,6 +69,13 @@ final class Disclosure {
   /** Redacts the cores of readable plans, and reduces each other plan to its public part. */
   CompletableFuture<List<PlanRecord>> redactRecords(
       RequestContext context, List<PlanRecord> records) {
+    return redactRecords(context, records, () -> findVisibleReplacements(context, records));
+  }
+
+  private CompletableFuture<List<PlanRecord>> redactRecords(
+      RequestContext context,
+      List<PlanRecord> records,
+      Supplier<CompletableFuture<Predicate<PlanId>>> findReplacements) {
     if (context.caller().mayReadAll() || records.isEmpty()) {
       return CompletableFuture.completedFuture(records);
     }
@@ -76,9 +83,25 @@ final class Disclosure {
             context,
             records.stream().map(record -> record.decided().verdict()),
             records.getLast().getPosition())
-        .thenCombine(findVisibleReplacements(context, records), Predicate::or)
+        .thenCombine(findReplacements.get(), Predicate::or)
         .thenApply(isVisible ->
             new MappedList<>(records, record -> redactRecord(context.caller(), record, isVisible)));
+  }
+
+  /**
+   * Like {@link #redactRecords(RequestContext, List)}, but it also redacts the replacements if one
+   * is unavailable. A feed has already advanced past {@code records}, so it must report them.
+   */
+  CompletableFuture<List<PlanRecord>> redactFeedRecords(
+      RequestContext context, List<PlanRecord> records) {
+    return redactRecords(
+        context,
+        records,
+        () ->
+            RemovedPlans.recoverFrom(
+                ErrorCode.UNAVAILABLE,
+                findVisibleReplacements(context, records),
+                _ -> CompletableFuture.completedFuture(_ -> false)));
   }
 
   /** Yields {@code replacedBy}, or {@link PlanId#REDACTED} if that is another operator's flight. */
@@ -93,7 +116,6 @@ final class Disclosure {
             isVisible -> isVisible.test(replacedBy) ? replacedBy : PlanId.REDACTED);
   }
 
-  /** A withdrawal must be reported even while the shard of its replacement does not answer. */
   private CompletableFuture<Predicate<PlanId>> findVisibleReplacements(
       RequestContext context, List<PlanRecord> records) {
     List<Replacement> replacements =
@@ -105,14 +127,11 @@ final class Disclosure {
     if (replacements.isEmpty()) {
       return CompletableFuture.completedFuture(_ -> false);
     }
-    return RemovedPlans.recoverFrom(
-        ErrorCode.UNAVAILABLE,
-        findVisibleIds(
-            context,
-            replacements.stream().map(Replacement::id).distinct().toList(),
-            ReadBound.ofSession(
-                replacements.stream().mapToLong(Replacement::position).max().orElseThrow())),
-        _ -> CompletableFuture.completedFuture(_ -> false));
+    return findVisibleIds(
+        context,
+        replacements.stream().map(Replacement::id).distinct().toList(),
+        ReadBound.ofSession(
+            replacements.stream().mapToLong(Replacement::position).max().orElseThrow()));
   }
 
   private CompletableFuture<Predicate<PlanId>> findVisibleMembers(

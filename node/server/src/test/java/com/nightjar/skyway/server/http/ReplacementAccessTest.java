@@ -8,9 +8,11 @@ import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import com.nightjar.skyway.server.security.Scope;
@@ -113,6 +115,24 @@ final class ReplacementAccessTest {
   }
 
   @Test
+  void listingFailsIfOwnAmendmentIsUnavailable() throws Exception {
+    saveUnavailableAmendment();
+
+    acme.sendGet("/v1/plans").assertError(503, "no majority");
+    acme.sendPost("/v1/inquiry", TestClient.AREA).assertError(503, "no majority");
+  }
+
+  /** Expects the known issue feed-redacts-own-amendment. */
+  @Test
+  void feedRedactsOwnAmendmentThatIsUnavailable() throws Exception {
+    saveUnavailableAmendment();
+
+    try (TestClient.Feed feed = acme.openFeed("?after=0000000000000000")) {
+      assertThat(feed.readPlanEvent().plan().replacedBy()).isEqualTo(PlanId.REDACTED);
+    }
+  }
+
+  @Test
   void replacesConstraintsOnlyWithTheirScope() throws Exception {
     TestClient constrainer = connectClient("acme", Scope.CONSTRAINTS);
     Plan freeze =
@@ -137,6 +157,20 @@ final class ReplacementAccessTest {
     acme.submitPlan(FLIGHT);
 
     assertThat(version).isCompletedWithValue(0L);
+  }
+
+  /** Amends {@link #FLIGHT}, and fails each later lookup of the amendment by its id. */
+  private void saveUnavailableAmendment() throws Exception {
+    PlanId id = acme.submitPlan(FLIGHT).id();
+    PlanId amendmentId =
+        acme.submitPlan(FLIGHT.withEffects(FLIGHT.reservations(), List.of(), List.of(id))).id();
+    server
+        .getReplica()
+        .interceptQueries((query, _) -> {
+          if (query.equals(new Query.PlanById(amendmentId))) {
+            throw new RequestException(ErrorCode.UNAVAILABLE, "no majority");
+          }
+        });
   }
 
   private TestClient connectClient(String operator, Scope... scopes) throws Exception {

@@ -74,6 +74,18 @@ class BackupChainTest {
         .hasMessageContainingAll(longer.toString(), last.toString(), "different chains");
   }
 
+  /** Expects the known issue restore-refuses-uncommitted-archive. */
+  @Test
+  void refusesFullBackupBesideUncommittedArchiveFile() throws IOException {
+    writeFullBackup("plans-0000000000000000.archive", 10);
+    Path full = writeFullBackup("full", 25);
+
+    assertThatThrownBy(() -> new BackupChain(List.of(directory)))
+        .hasMessageContaining("different chains");
+    assertThat(TestHistory.listPlans(new BackupChain(List.of(full))))
+        .isEqualTo(TestHistory.createTraffic(25).plans);
+  }
+
   @Test
   void namesLinkOfAnotherHistoryAtTheSamePosition() throws IOException {
     TestHistory other = TestHistory.createTraffic(9);

@@ -124,6 +124,10 @@ public final class BackupFile implements History {
     return lineage;
   }
 
+  public Path getPath() {
+    return file;
+  }
+
   @Override
   public String toString() {
     return file.toString();

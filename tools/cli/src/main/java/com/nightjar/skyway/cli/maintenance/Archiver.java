@@ -39,6 +39,8 @@ import java.util.concurrent.TimeUnit;
  * plans once it exists, because an interrupted run's change may still commit.
  */
 final class Archiver {
+  static final String PENDING_MARKER_NAME = ".pending";
+
   private static final long PROGRESS_INTERVAL_COUNT = 500_000;
 
   /** One change keeps, and releases, at most this many plans, so that it fits in a request. */
@@ -80,7 +82,7 @@ final class Archiver {
     this.output = output;
     cluster = new RunningCluster(client, null);
     file = findFile(directory, cluster.getAfter());
-    pendingMarker = directory.resolve(".pending");
+    pendingMarker = directory.resolve(PENDING_MARKER_NAME);
     // An engine evicts plans by the position clock, which may lag.
     long nowSeconds =
         Math.min(

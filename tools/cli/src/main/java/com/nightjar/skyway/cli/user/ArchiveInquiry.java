@@ -1,6 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
 import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.cli.maintenance.PendingArchive;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
@@ -30,8 +31,10 @@ final class ArchiveInquiry {
     Map<String, ListedPlan> planByPosition = new TreeMap<>();
     for (BackupFile file : archive.listFilesFrom(area.window().getStartSeconds(), archived)) {
       // A file that the cluster has not committed may have outdated copies of earlier plans.
-      long after = file.getAfter() < archived.through() ? Positions.ORIGIN : archived.through();
-      file.scanPlans(
+      boolean isCommitted = file.getAfter() < archived.through();
+      long after = isCommitted ? Positions.ORIGIN : archived.through();
+      History history = isCommitted ? PendingArchive.refreshIfPending(file, client) : file;
+      history.scanPlans(
           (History.RecordVisitor)
               record -> {
                 if (record.getPosition() > after

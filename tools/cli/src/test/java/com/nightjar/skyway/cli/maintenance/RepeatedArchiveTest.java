@@ -18,6 +18,8 @@ import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.server.security.Scope;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.Timeout;
 /** Runs of {@code archive} that follow a restore or a failed run, and the checks of its change. */
 @Timeout(300)
 class RepeatedArchiveTest extends ArchiveFixture {
+  private static final String FIRST_FILE_NAME = "plans-0000000000000000.archive";
+
   @Test
   void fileFromBeforeRestoreHidesNoLaterReplacement() throws Exception {
     OldHistory restored = new OldHistory();
@@ -72,15 +76,9 @@ class RepeatedArchiveTest extends ArchiveFixture {
   void changeThatCommitsAfterFailedRerunLosesNoReplacement() throws Exception {
     try (TestCluster source = restoreCluster("source", "old", 1, 1)) {
       // The first run wrote its file, and timed out while its change was in progress.
-      StateSummary summary =
-          StateSummary.EMPTY.addPlan(closure, List.of()).addPlan(flown, List.of());
-      Path file = archive.resolve("plans-0000000000000000.archive");
-      BackupFile.writeFile(
-          file,
-          new RunningCluster(new RunningCluster(source.client, null), flown.position(), summary));
-      Files.writeString(archive.resolve(".pending"), file.getFileName().toString());
+      StateSummary summary = writePendingFile(source);
       Path obstacle =
-          Files.createDirectories(archive.resolve("." + file.getFileName()).resolve("obstacle"));
+          Files.createDirectories(archive.resolve("." + FIRST_FILE_NAME).resolve("obstacle"));
       runArchive(1, 50);
       Files.delete(obstacle);
       PlanId withdrawal = source.client.submitPlan(createCancellation(flown.getId())).id();
@@ -88,6 +86,24 @@ class RepeatedArchiveTest extends ArchiveFixture {
           .isEqualTo(PlanStatus.ADMITTED);
 
       runArchive(0, 50);
+
+      assertThat(runInquiry(0, 98, "--archive=" + archive, "--json"))
+          .contains(withdrawal.toString());
+    }
+  }
+
+  @Test
+  void inquiryShowsWithdrawalDuringRunThatWasKilledAfterItsCommit() throws Exception {
+    try (TestCluster source = restoreCluster("source", "old", 1, 1)) {
+      StateSummary summary = writePendingFile(source);
+      PlanId withdrawal = source.client.submitPlan(createCancellation(flown.getId())).id();
+      assertThat(source.client.submitPlan(createChange(flown, summary, closure)).status())
+          .isEqualTo(PlanStatus.ADMITTED);
+      while (source.client.listRetainedAreaHistory(getCells(0), createWindow(98)).stream()
+          .anyMatch(plan -> plan.id().equals(flown.getId()))) {
+        Thread.sleep(200);
+      }
+      token = signToken(Scope.READ);
 
       assertThat(runInquiry(0, 98, "--archive=" + archive, "--json"))
           .contains(withdrawal.toString());
@@ -137,6 +153,16 @@ class RepeatedArchiveTest extends ArchiveFixture {
 
       assertThat(output.toString()).contains("9001 archived plans stay");
     }
+  }
+
+  /** Writes what a run leaves before it commits the plans through {@code flown}. */
+  private StateSummary writePendingFile(TestCluster source) throws IOException {
+    StateSummary summary = StateSummary.EMPTY.addPlan(closure, List.of()).addPlan(flown, List.of());
+    BackupFile.writeFile(
+        archive.resolve(FIRST_FILE_NAME),
+        new RunningCluster(new RunningCluster(source.client, null), flown.position(), summary));
+    Files.writeString(archive.resolve(".pending"), FIRST_FILE_NAME);
+    return summary;
   }
 
   private Plan createChange(DecidedPlan lastPlan, StateSummary summary, DecidedPlan... keptPlans) {

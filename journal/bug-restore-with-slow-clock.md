@@ -29,3 +29,6 @@ The first of these scripts then still failed in 2 of 6 runs: a node that stopped
 A shard is now known only by its position, or if all its nodes answer that it has not started, after the lowest position was known. That holds for the node's own shard too.
 `backup/unstarted_node_confirms_false_history_lost.py` failed before. Sessions in the extension now get `unavailable` for longer: while a node of an unstarted shard is down, or, if all founders
 of a shard stopped before they stored its position, until the next layout change. Nodes poll their peers meanwhile.
+
+**The files of a stopped cluster.** Found by reading: the list in docs/maintenance.md lacked `start-position`. On three nodes, `backup --data-root` without these files kept the short range, and the next restore answered
+a lost plan's session with 200; with them it answered `history_lost`. The list now has the file. The command does not require it, because a cluster that an earlier release restored has none. No automated test covers the list.

@@ -863,7 +863,7 @@ components:
               units: {type: integer, format: int64}
               capacity: {type: integer, format: int64, description: The capacity after caps.}
         applied_set: {$ref: "#/components/schemas/AppliedSet"}
-    Current: {type: string, description: "The active amendment of this plan, or of the inactive target that excluded it. A submission has `redacted` if an outage hides it."}
+    Current: {type: string, description: "The active amendment of this plan, or of the inactive target that excluded it. It is `redacted` if the token may not read it, and in a submission if an outage hides it."}
     FlightRequest:
       type: object
       required: [plan]

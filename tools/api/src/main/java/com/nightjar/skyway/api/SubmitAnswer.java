@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param active null unless the plan is admitted; false if {@code replacedBy} has replaced it
  * @param current the active amendment of this plan, or of the inactive target that excluded it;
- *     {@link PlanId#REDACTED} if an outage keeps the node from determining it
+ *     {@link PlanId#REDACTED} if an outage keeps the node from determining it, or the token may not
+ *     read it
  */
 public record SubmitAnswer(
     PlanId id,

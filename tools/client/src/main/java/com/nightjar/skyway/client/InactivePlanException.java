@@ -36,7 +36,8 @@ public final class InactivePlanException extends RuntimeException {
 
   /**
    * Returns the active amendment of the plan, or null if it was cancelled or withdrawn. It is
-   * {@link PlanId#REDACTED} if an outage keeps the node from determining it.
+   * {@link PlanId#REDACTED} if an outage keeps the node from determining it, or the token may not
+   * read it.
    */
   public @Nullable PlanId findCurrent() {
     return current;

@@ -80,8 +80,8 @@ final class AmendmentChain {
 
   /**
    * Yields null if {@code id} is null, or if the flight was cancelled or withdrawn, and {@link
-   * PlanId#REDACTED} if the end of the chain is unavailable. It reads at or above {@code position},
-   * with the session and consistency of {@code context}.
+   * PlanId#REDACTED} if the end of the chain is unavailable or private. It reads at or above {@code
+   * position}, with the session and consistency of {@code context}.
    */
   static CompletableFuture<@Nullable PlanId> findCurrent(
       ReplicaCalls replica, RequestContext context, @Nullable PlanId id, long position) {
@@ -210,12 +210,16 @@ final class AmendmentChain {
         && state.replacedBy() == null;
   }
 
+  private PlanId redactId(DecidedPlan decided) {
+    return Disclosure.isIdVisible(context.caller(), decided) ? decided.getId() : PlanId.REDACTED;
+  }
+
   private boolean visitPlan(ReadResult<PlanState> result) {
     PlanState state = result.value();
     DecidedPlan decided = state.decided();
     if (previous != null && isReplacementAbove(result)) {
       // The result covers the bound, so the previous amendment is active there.
-      current = previous.getId();
+      current = redactId(previous);
       return false;
     }
     if (decided == null || decided.verdict().status() != Status.ADMITTED) {
@@ -233,7 +237,7 @@ final class AmendmentChain {
     maxReplacementPosition = result.through();
     nextId = state.replacedBy();
     if (nextId == null) {
-      current = decided.getId();
+      current = redactId(decided);
       through = Math.min(through, Math.max(result.through(), decided.position()));
     }
     return true;

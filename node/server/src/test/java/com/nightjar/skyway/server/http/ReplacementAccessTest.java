@@ -133,6 +133,34 @@ final class ReplacementAccessTest {
   }
 
   @Test
+  void redactsCurrentFlightWithoutScopePlans() throws Exception {
+    TestClient constrainer = connectClient("acme", Scope.CONSTRAINTS);
+    Plan freeze =
+        FLIGHT.withEffects(
+            List.of(),
+            List.of(new Constraint.Freeze(TestServer.WINDOW, CellSet.of(TestServer.CELL))),
+            List.of());
+    PlanId id = constrainer.submitPlan(freeze).id();
+    PlanId flightId =
+        connectClient("acme", Scope.PLANS, Scope.CONSTRAINTS)
+            .submitPlan(FLIGHT.withEffects(FLIGHT.reservations(), List.of(), List.of(id)))
+            .id();
+
+    for (TestClient.Reply reply :
+        List.of(
+            constrainer.sendGet("/v1/plans/" + id),
+            constrainer.sendPost("/v1/plans", freeze),
+            constrainer.sendPost("/v1/plans/check", freeze),
+            constrainer.sendPost("/v1/plans", TestServer.createCancellation("acme", id)))) {
+      assertThat(reply.response().body())
+          .contains("\"current\":\"redacted\"")
+          .doesNotContain(flightId.toString());
+    }
+    assertThat(acme.sendGet("/v1/plans/" + id).parseSuccess(PlanAnswer.class).current())
+        .isEqualTo(flightId);
+  }
+
+  @Test
   void replacesConstraintsOnlyWithTheirScope() throws Exception {
     TestClient constrainer = connectClient("acme", Scope.CONSTRAINTS);
     Plan freeze =

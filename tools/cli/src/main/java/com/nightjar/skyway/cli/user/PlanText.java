@@ -54,7 +54,7 @@ final class PlanText {
 
   static String describeCurrent(PlanId current) {
     return current.equals(PlanId.REDACTED)
-        ? "the flight may have an active amendment, which the node cannot read now"
+        ? "the flight may have an active amendment, which the node cannot read now or this token may not read"
         : "the current plan is " + current;
   }
 

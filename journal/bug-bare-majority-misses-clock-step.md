@@ -16,5 +16,5 @@ The service time stays as it was. Taking it from another shard would let that sh
 **Test.** `UndeterminedTimeScheduleTest.decidesCrossingPlansAfterAllMachinesWereSuspended` failed before. The other two tests check the bounds. It was not tried on real nodes.
 The fix also lets the slow node of `ForwardingScheduleTest` catch up, so that test now blocks its clock samples too, and still fails without its own fix.
 
-**Cost.** Such a group now [disputes its service time](bug-wrong-clocks-refuse-valid-requests.md), so an invalid window gets 503, and each node judges tokens by its own wall clock, including the wrong one.
+**Cost.** Such a group now [disputes its service time](bug-wrong-clocks-refuse-valid-requests.md), so an invalid window gets 503. At first a slow node also [accepted expired tokens](bug-slow-clock-accepts-expired-token.md).
 If the wrong clock is ahead while a majority of another shard's clocks is ahead too, the group shares that shard's [position lead](bug-positions-lead-after-clock-error.md).

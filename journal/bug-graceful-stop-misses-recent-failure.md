@@ -12,6 +12,9 @@ Commit a1b6ce0f made a resumption require an absence or a proxy for each missing
 
 **Fix.** A leaving member counts a peer, and its proxies, only once it has echoed a frame of the handover. No quorum changes.
 
-**Test.** `SuspensionTest.awaitsProxyOfMemberThatFailedJustBeforeHandover` fails in all three cases without the fix.
+An independent tester (a model) of the core then showed that a node whose stream had a surrogate skipped the wait: `GenerationRuntime` read a status report from before the handover. It now waits for a later report.
 
-**Cost.** A handover lasts at least one round trip to the farthest peer. A peer that fails after its echo is like one that fails during the restart, which stays a known issue.
+**Test.** `SuspensionTest.awaitsProxyOfMemberThatFailedJustBeforeHandover` fails in all three cases without the fix.
+`lab/known-bugs/recovery/graceful_stop_skips_echo_under_surrogate.py` failed in 4 of 7 runs without the second change, and in 0 of 6 with it.
+
+**Cost.** A handover lasts at least one round trip to the farthest peer, and at least about 100 ms. A peer that fails after its echo is like one that fails during the restart, which stays a known issue.

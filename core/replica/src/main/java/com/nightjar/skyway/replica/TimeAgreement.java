@@ -9,5 +9,11 @@ public enum TimeAgreement {
   /**
    * Both the position clock and a wall clock contradict it, as after a step of most wall clocks.
    */
-  DISPUTED
+  DISPUTED,
+  /** As {@link #DISPUTED}, with the position clock ahead: the time is at least the service time. */
+  DISPUTED_AS_EARLY;
+
+  public boolean isDisputed() {
+    return this == DISPUTED || this == DISPUTED_AS_EARLY;
+  }
 }

@@ -34,6 +34,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,9 +43,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's replica in one generation: its files, threads and peer connections. */
 final class GenerationRuntime {
+  /** The report at the start of a handover, and the next one, can precede its processing. */
+  private static final int MAX_STALE_REPORT_COUNT = 2;
+
   /** A later frame of the forced member can still include this one. */
   private static final int MAX_SUPERSEDED_CHECK_COUNT = 6;
 
+  private final Set<Long> handoverReportTimes = ConcurrentHashMap.newKeySet();
   private final Layout layout;
   private final ReplicaConfig config;
   private final FailureLatch failure;
@@ -303,10 +309,12 @@ final class GenerationRuntime {
   /** A peer should take the stream, and the proxies that let this node restart. */
   boolean isHandoverPending() {
     ReplicationStatus status = service.getStatus().replication();
+    handoverReportTimes.add(status.serviceMicros());
     return config.getRegionCount() > 1
         && status.isVoting()
         && status.hasMajority()
-        && (status.streams().get(config.getRegion()).leader() == config.getRegion()
+        && (handoverReportTimes.size() <= MAX_STALE_REPORT_COUNT
+            || status.streams().get(config.getRegion()).leader() == config.getRegion()
             || status.recovery().isAwaitingProxies());
   }
 

@@ -89,9 +89,12 @@ final class QueuedReplicaService implements ReplicaService {
     if (!report.replication().isVoting()) {
       return TimeAgreement.UNKNOWN;
     }
-    return workers.getRegistry().isServiceTimeDisputed()
-        ? TimeAgreement.DISPUTED
-        : TimeAgreement.CONFIRMED;
+    if (!workers.getRegistry().isServiceTimeDisputed()) {
+      return TimeAgreement.CONFIRMED;
+    }
+    return report.clockOffsetMicros() > report.serviceOffsetMicros()
+        ? TimeAgreement.DISPUTED_AS_EARLY
+        : TimeAgreement.DISPUTED;
   }
 
   @Override

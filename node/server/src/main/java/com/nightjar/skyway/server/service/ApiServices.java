@@ -2,7 +2,6 @@ package com.nightjar.skyway.server.service;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.replica.ReplicaService;
-import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.server.admission.AdmissionGate;
 import com.nightjar.skyway.server.admission.RequestCost;
 import com.nightjar.skyway.server.security.ApiSecurity;
@@ -140,8 +139,11 @@ public record ApiServices(
   }
 
   private static @Nullable Instant findConfirmedTime(ReplicaService replica) {
-    return replica.getTimeAgreement() == TimeAgreement.CONFIRMED
-        ? Instant.EPOCH.plus(replica.getServiceMicros(), ChronoUnit.MICROS)
-        : null;
+    Instant serviceTime = Instant.EPOCH.plus(replica.getServiceMicros(), ChronoUnit.MICROS);
+    return switch (replica.getTimeAgreement()) {
+      case CONFIRMED -> serviceTime;
+      case DISPUTED_AS_EARLY -> Instant.now().isBefore(serviceTime) ? serviceTime : null;
+      case UNKNOWN, DISPUTED -> null;
+    };
   }
 }

@@ -4,7 +4,6 @@ import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.ReplicaService;
-import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.replication.OperatorStatement;
 import com.nightjar.skyway.replication.RecoveryStatus;
 import com.nightjar.skyway.replication.ReplicationStatus;
@@ -31,7 +30,7 @@ public final class RecoveryService {
         recovery.hasRun(),
         recovery.suspendedMembers(),
         Instant.EPOCH.plus(status.serviceMicros(), ChronoUnit.MICROS),
-        replica.getTimeAgreement() == TimeAgreement.DISPUTED ? true : null,
+        replica.getTimeAgreement().isDisputed() ? true : null,
         TimeUnit.MICROSECONDS.toSeconds(status.clockLagMicros()),
         status.recoveryDetail(),
         null);

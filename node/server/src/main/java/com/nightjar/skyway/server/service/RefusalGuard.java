@@ -12,7 +12,6 @@ import com.nightjar.skyway.model.TokenIssuers;
 import com.nightjar.skyway.model.TokenKeySet;
 import com.nightjar.skyway.replica.NodeStatus;
 import com.nightjar.skyway.replica.ReplicaService;
-import com.nightjar.skyway.replica.TimeAgreement;
 import com.nightjar.skyway.server.security.Authenticator;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.security.Scope;
@@ -148,7 +147,7 @@ public final class RefusalGuard {
           if (!isReached) {
             throw createUnconfirmedError("the node has no majority or is catching up", refusal);
           }
-          if (replica.getTimeAgreement() == TimeAgreement.DISPUTED
+          if (replica.getTimeAgreement().isDisputed()
               && (refusal.getCode() == ErrorCode.INVALID_REQUEST
                   || refusal.getCode() == ErrorCode.UNAUTHENTICATED)) {
             throw createUnconfirmedError("the nodes' clocks disagree", refusal);

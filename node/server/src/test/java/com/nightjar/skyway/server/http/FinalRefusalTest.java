@@ -128,6 +128,16 @@ final class FinalRefusalTest {
   }
 
   @Test
+  void ignoresWallClockBehindServiceTimeThatIsDisputedAsEarly() throws Exception {
+    server.getReplica().setTimeAgreement(TimeAgreement.DISPUTED_AS_EARLY);
+    server.getReplica().setServiceSeconds(Instant.now().getEpochSecond() - 7000);
+    assertThat(acme.sendGet("/v1/state").getStatus()).isEqualTo(200);
+
+    server.getReplica().setServiceSeconds(Instant.now().getEpochSecond() + 7000);
+    acme.sendGet("/v1/state").assertError(503, "clocks");
+  }
+
+  @Test
   void refusesNoWindowFinallyByDisputedServiceTime() throws Exception {
     server.getReplica().setFailure(RequestException.createInvalid("the window is too old"));
     acme.sendPost("/v1/plans", FLIGHT).assertError(400, "window");

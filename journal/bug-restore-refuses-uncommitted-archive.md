@@ -1,14 +1,16 @@
-# `restore` refuses a full backup together with the file of an interrupted `archive`
+# `restore` refuses a full backup together with the file of a later or interrupted `archive`
 
 Reports: none
-Status: open
+Status: fixed
 
-Found by reading. If `archive` stops between writing its file and the end of its commit, a later full backup starts inside that file. `restore` with the archive directory and that backup
-then says that "they belong to different chains". No plan is lost: the backup restores alone, and with the earlier files if no part of the last was committed.
-Completing `archive` and taking another backup also avoids it.
+Found by reading. A full backup starts at or inside an archive file if it predates the end of that file's commit. `restore` with the archive directory and that backup
+said that "they belong to different chains". No plan was lost, because the backup restores alone.
 
-**Cause.** `BackupChain` refuses every overlap.
+**Cause.** `BackupChain` refused every overlap.
 
-**No fix was attempted.** It must cut the file at the backup's start and compare the digests there, and still refuse two backups that were named by mistake.
+**Fix.** `restore` reads archive files only up to the start of a full backup that reaches their end, and compares the digests there. It still refuses every other overlap.
+`inquiry` and `verify` are unchanged, because a later archive file can know a replacement that the backup lacks.
 
-**Test.** `BackupChainTest.refusesFullBackupBesideUncommittedArchiveFile` expects the refusal.
+**Test.** `RepeatedArchiveTest.restoresFromBackupThatStartsAtOrInsideArchiveFile` failed before. `BackupChainTest.restoreRefusesOverlapThatNoFullBackupCovers` checks the refusals.
+
+**Cost.** None. An archive file is recognized by the suffix that `archive` gives it.

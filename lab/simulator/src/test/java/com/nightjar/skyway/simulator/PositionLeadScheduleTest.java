@@ -106,7 +106,7 @@ final class PositionLeadScheduleTest {
     correctClocksAndCheckPromises(script);
   }
 
-  /** Expects the known issue positions-lead-after-clock-error: both streams are sealed ahead. */
+  /** Expects the known issue fast-minority-clock-delays-verdicts: both streams are sealed ahead. */
   @Test
   void delaysVerdictUntilClocksReachSealsOfFastSurrogate() {
     ScriptedCluster script = new ScriptedCluster(3, 1);

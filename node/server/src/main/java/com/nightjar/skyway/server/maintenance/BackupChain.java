@@ -20,10 +20,16 @@ import org.jspecify.annotations.Nullable;
  * ends.
  */
 public final class BackupChain implements History {
+  public static final String ARCHIVE_SUFFIX = ".archive";
+
   private final List<BackupFile> files = new ArrayList<>();
 
   /** Opens files, and directories of them, in any order. It refuses a gap or an overlap. */
   public BackupChain(List<Path> paths) throws IOException {
+    this(paths, /* prefersFullBackup= */ false);
+  }
+
+  private BackupChain(List<Path> paths, boolean prefersFullBackup) throws IOException {
     for (Path path : paths) {
       for (Path file : listFiles(path)) {
         files.add(new BackupFile(file));
@@ -31,6 +37,12 @@ public final class BackupChain implements History {
     }
     if (files.isEmpty()) {
       throw new IOException(paths + " has no file");
+    }
+    if (prefersFullBackup) {
+      List<BackupFile> allFiles = List.copyOf(files);
+      files.removeIf(file ->
+          allFiles.stream()
+              .anyMatch(other -> other.getAfter() <= file.getAfter() && coversEnd(other, file)));
     }
     files.sort(
         Comparator.comparingLong(BackupFile::getAfter).thenComparingLong(BackupFile::getThrough));
@@ -40,8 +52,18 @@ public final class BackupChain implements History {
               .formatted(files.getFirst(), Positions.formatPosition(files.getFirst().getAfter())));
     }
     for (int index = 1; index < files.size(); index++) {
-      requireAdjacent(files.get(index - 1), files.get(index));
+      if (!prefersFullBackup || !coversEnd(files.get(index), files.get(index - 1))) {
+        requireAdjacent(files.get(index - 1), files.get(index));
+      }
     }
+  }
+
+  /**
+   * Like the constructor, but it reads archive files only up to the start of the full backup, which
+   * may predate their commit.
+   */
+  public static BackupChain openForRestore(List<Path> paths) throws IOException {
+    return new BackupChain(paths, /* prefersFullBackup= */ true);
   }
 
   /**
@@ -125,7 +147,7 @@ public final class BackupChain implements History {
 
   @Override
   public StateSummary scanPlans(Visitor visitor) throws IOException {
-    StateSummary summary = files.getFirst().scanPlans(visitor);
+    StateSummary summary = scanFile(0, visitor);
     for (int index = 1; index < files.size(); index++) {
       BackupFile file = files.get(index);
       if (!file.getBase().summary().equals(summary)) {
@@ -138,13 +160,46 @@ public final class BackupChain implements History {
                     summary.formatDigest()));
       }
       summary =
-          file.scanPlans(plan -> {
-            if (plan.position() > file.getAfter()) {
-              visitor.visitPlan(plan);
-            }
-          });
+          scanFile(
+              index,
+              plan -> {
+                if (plan.position() > file.getAfter()) {
+                  visitor.visitPlan(plan);
+                }
+              });
     }
     return summary;
+  }
+
+  /** Visits the plans of a file up to the start of the next, and returns the summary there. */
+  private StateSummary scanFile(int index, Visitor visitor) throws IOException {
+    BackupFile file = files.get(index);
+    long end = index + 1 < files.size() ? files.get(index + 1).getAfter() : file.getThrough();
+    if (end == file.getThrough()) {
+      return file.scanPlans(visitor);
+    }
+    DigestCheck prefix = new DigestCheck(visitor, file.getBase());
+    file.scanPlans(
+        (RecordVisitor)
+            record -> {
+              if (record.getPosition() <= end) {
+                prefix.visitRecord(record);
+              }
+            });
+    return prefix.getSummary();
+  }
+
+  /** Returns whether {@code backup} is a full backup with the last plans of an archive file. */
+  private static boolean coversEnd(BackupFile backup, BackupFile archive) {
+    return isArchiveFile(archive)
+        && !isArchiveFile(backup)
+        && !backup.isIncremental()
+        && backup.getAfter() < archive.getThrough()
+        && archive.getThrough() <= backup.getThrough();
+  }
+
+  private static boolean isArchiveFile(BackupFile file) {
+    return file.getPath().toString().endsWith(ARCHIVE_SUFFIX);
   }
 
   private IOException createMissingStartError() {

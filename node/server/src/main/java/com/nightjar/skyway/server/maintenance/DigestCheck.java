@@ -36,6 +36,10 @@ public final class DigestCheck implements History.RecordVisitor {
     visitor.visitRecord(record);
   }
 
+  StateSummary getSummary() {
+    return summary;
+  }
+
   /** Returns the summary of the visited plans, if it has {@code expectedDigest}. */
   public StateSummary requireDigest(String expectedDigest, String sourceDescription)
       throws IOException {

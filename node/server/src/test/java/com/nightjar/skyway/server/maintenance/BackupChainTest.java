@@ -74,16 +74,18 @@ class BackupChainTest {
         .hasMessageContainingAll(longer.toString(), last.toString(), "different chains");
   }
 
-  /** Expects the known issue restore-refuses-uncommitted-archive. */
   @Test
-  void refusesFullBackupBesideUncommittedArchiveFile() throws IOException {
-    writeFullBackup("plans-0000000000000000.archive", 10);
-    Path full = writeFullBackup("full", 25);
+  void restoreRefusesOverlapThatNoFullBackupCovers() throws IOException {
+    Path archive = writeFullBackup("plans-0000000000000000.archive", 20);
+    Path shorter = writeFullBackup("shorter", 10);
+    Path longer = writeFullBackup("longer", 25);
+    Path increment = writeIncrement("increment", TestHistory.createTraffic(10), history);
 
-    assertThatThrownBy(() -> new BackupChain(List.of(directory)))
-        .hasMessageContaining("different chains");
-    assertThat(TestHistory.listPlans(new BackupChain(List.of(full))))
-        .isEqualTo(TestHistory.createTraffic(25).plans);
+    for (List<Path> paths :
+        List.of(List.of(archive, shorter), List.of(shorter, longer), List.of(archive, increment))) {
+      assertThatThrownBy(() -> BackupChain.openForRestore(paths))
+          .hasMessageContaining("different chains");
+    }
   }
 
   @Test

@@ -19,6 +19,7 @@ import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.maintenance.History;
 import com.nightjar.skyway.storage.DurableFiles;
@@ -98,7 +99,8 @@ final class Archiver {
    * it.
    */
   private static Path findFile(Path directory, long after) throws IOException {
-    Path newFile = directory.resolve("plans-" + Positions.formatPosition(after) + ".archive");
+    Path newFile =
+        directory.resolve("plans-" + Positions.formatPosition(after) + BackupChain.ARCHIVE_SUFFIX);
     if (Files.isDirectory(directory) && Files.notExists(newFile)) {
       TreeSet<Path> files = new TreeSet<>();
       try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, "plans-*.archive")) {

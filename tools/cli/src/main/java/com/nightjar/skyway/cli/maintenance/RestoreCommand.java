@@ -46,7 +46,7 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, GeneralSecurityException {
     successor.buildSuccessor(
         ClusterDirectory.open(clusterDirectory),
-        new BackupChain(backupPaths),
+        BackupChain.openForRestore(backupPaths),
         topologyFile,
         null,
         spec.commandLine().getOut());

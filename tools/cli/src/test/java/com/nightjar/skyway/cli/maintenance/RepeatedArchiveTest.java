@@ -13,6 +13,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RetentionEdit;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.StateSummary;
@@ -107,6 +108,32 @@ class RepeatedArchiveTest extends ArchiveFixture {
 
       assertThat(runInquiry(0, 98, "--archive=" + archive, "--json"))
           .contains(withdrawal.toString());
+    }
+  }
+
+  @Test
+  void restoresFromBackupThatStartsAtOrInsideArchiveFile() throws Exception {
+    try (TestCluster _ = restoreCluster("source", "old", 1, 1)) {
+      runArchive(0, 50);
+      runOnSource(0, "backup", "--output=" + directory.resolve("inside"));
+    }
+    Files.move(directory.resolve("source"), directory.resolve("first"));
+    Files.delete(archive.resolve(FIRST_FILE_NAME));
+    try (TestCluster _ = restoreCluster("source", "old", 1, 1)) {
+      runArchive(0, 10);
+    }
+
+    for (String backupName : List.of("old", "inside")) {
+      Path backup = Files.copy(directory.resolve(backupName), archive.resolve(backupName));
+      try (TestCluster restored = restoreCluster("from-" + backupName, "archive", 1, 1)) {
+        assertThatThrownBy(() -> restored.client.submitPlan(booking.plan().decodePlan()))
+            .hasMessageContaining("replaced by " + cancellation.getId());
+        for (DecidedPlan plan : List.of(closure, flown, excluded, cancellation)) {
+          assertThat(restored.client.submitPlan(plan.plan().decodePlan()).position())
+              .isEqualTo(Positions.formatPosition(plan.position()));
+        }
+      }
+      Files.delete(backup);
     }
   }
 

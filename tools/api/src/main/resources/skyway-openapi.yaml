@@ -156,7 +156,7 @@ paths:
   /v1/active-plans:
     post:
       operationId: listActivePlans
-      summary: Lists the active plans that reserve or constrain an area, or constrain a corridor through it.
+      summary: Lists the active plans that reserve or constrain an area.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Consistency"

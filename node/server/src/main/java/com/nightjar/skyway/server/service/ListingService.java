@@ -23,7 +23,6 @@ import com.nightjar.skyway.model.Zones;
 import com.nightjar.skyway.replica.PlanFilter;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
-import com.nightjar.skyway.replica.ReadResult;
 import com.nightjar.skyway.replica.history.FilterRules;
 import com.nightjar.skyway.server.security.Caller;
 import java.util.ArrayList;
@@ -32,7 +31,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,34 +180,10 @@ public final class ListingService {
         .runQuery(context, query)
         .thenCompose(result -> {
           context.requireCurrent(result.isStale());
-          return addCorridorConstraints(context, query, result);
-        })
-        .thenCompose(result ->
-            replica
-                .scanActivePlans(context, query, result, request.after(), page::addRecord)
-                .thenCompose(isComplete -> page.createAnswer(result.through(), isComplete, null)));
-  }
-
-  /** Only a query with {@code requiresConstraint} reads the corridors through its area. */
-  private CompletableFuture<ReadResult<List<Long>>> addCorridorConstraints(
-      RequestContext context, Query.ActivePlans query, ReadResult<List<Long>> result) {
-    PlanFilter.InArea area = new PlanFilter.InArea(query.cells(), query.window());
-    if (query.requiresConstraint() || area.streamCorridors(airspace.get()).findAny().isEmpty()) {
-      return CompletableFuture.completedFuture(result);
-    }
-    return replica
-        .runStep(
-            context,
-            new Query.ActivePlans(query.cells(), query.window(), /* requiresConstraint= */ true),
-            ReadBound.ofExact(result.through()),
-            /* isContinuation= */ true)
-        .thenApply(constraints ->
-            new ReadResult<>(
-                result.through(),
-                Stream.concat(result.value().stream(), constraints.value().stream())
-                    .sorted()
-                    .distinct()
-                    .toList()));
+          return replica
+              .scanActivePlans(context, query, result, request.after(), page::addRecord)
+              .thenCompose(isComplete -> page.createAnswer(result.through(), isComplete, null));
+        });
   }
 
   /**

@@ -18,5 +18,5 @@ An independent tester (a model), area clients, repeated `close-area` while a dro
 
 That omitted a later closure with a backdated start. A freeze that was filed after a target with the same exit now counts too. `AirborneClusterTest.exitPassesLaterBackdatedFreezeOverAircraft` failed before.
 
-A tester (a model) of that change passed an older freeze once the authority had amended it. A freeze that replaces a plan no longer counts as filed later, at the cost of [an open case](bug-backdated-closure-blocks-exit.md).
+A tester (a model) of that change passed an older freeze once the authority had amended it. A freeze that replaces a plan counts as filed later only if [its earlier versions](bug-backdated-closure-blocks-exit.md) do.
 `AirborneClusterTest.exitPassesNoAmendmentOfOlderFreezeBesideItsPosition` failed before.

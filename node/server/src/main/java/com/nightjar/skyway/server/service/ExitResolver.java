@@ -6,21 +6,29 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +60,11 @@ final class ExitResolver {
 
   /** The freezes in the route's cells that do not cover the position, restricted to those cells. */
   private final Set<Map.Entry<Closure, Constraint.CellConstraint>> freezesOnRoute = new HashSet<>();
+
+  /** The closures that were in force at the exit's time, and cover the aircraft only now. */
+  private final Set<Closure> closuresOverPresence = new LinkedHashSet<>();
+
+  private final Map<Closure, Set<PlanId>> planIdsByClosure = new HashMap<>();
 
   ExitResolver(Plan plan, FreezeExit exit, Airspace airspace) {
     this.plan = plan;
@@ -94,8 +107,85 @@ final class ExitResolver {
                       Positions.ORIGIN,
                       record -> addFreezes(record, cells, presence, targetById.values()));
               replica.flushRequests();
-              return scan;
+              return scan.thenCompose(
+                  _ -> addBackdatedClosures(replica, context, bound, targetById.values()));
             }));
+  }
+
+  /**
+   * Adds the closures whose first version is newer than that of the exit. Those versions may lie in
+   * other shards, so they are read only for a closure that would otherwise exclude the plan.
+   */
+  private CompletableFuture<?> addBackdatedClosures(
+      ReplicaCalls replica,
+      RequestContext context,
+      ReadBound bound,
+      Collection<DecidedPlan> targets) {
+    List<Closure> candidates = listBindingClosures(targets);
+    if (candidates.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    ExitHistory history = new ExitHistory(replica, context, bound, exit, airspace);
+    return history
+        .readExitPosition(plan.replaces())
+        .thenCompose(_ ->
+            Futures.visitAll(
+                candidates.iterator(),
+                closure ->
+                    history
+                        .isFiledAfterExit(Objects.requireNonNull(planIdsByClosure.get(closure)))
+                        .thenApply(isNewer -> isNewer && closuresOverPosition.add(closure))))
+        .thenCompose(passesAll ->
+            !passesAll && history.getReadError() instanceof RequestException error
+                ? replica.failUnlessDecided(
+                    context, PlanCodec.encodePlan(plan, airspace).id(), error)
+                : CompletableFuture.allOf());
+  }
+
+  /**
+   * Returns those of {@link #closuresOverPresence} that exclude the plan unless the exit passes
+   * them.
+   */
+  private List<Closure> listBindingClosures(Collection<DecidedPlan> targets) {
+    List<Map.Entry<Closure, Constraint.CellConstraint>> freezes =
+        freezesOnRoute.stream()
+            .filter(entry ->
+                closuresOverPresence.contains(entry.getKey())
+                    && !closuresOverPosition.contains(entry.getKey()))
+            .toList();
+    if (freezes.isEmpty()) {
+      return List.of();
+    }
+    Footprint route = new Footprint(plan.withAnnotations(PlanAnnotations.NONE), airspace);
+    Map<Footprint.CellSlot, Long> heldLayers = new HashMap<>();
+    route.getLayerMasks().keySet().forEach(location -> heldLayers.put(location, 0L));
+    for (DecidedPlan target : targets) {
+      Plan flight = target.plan().decodePlan();
+      if (flight.units() >= plan.units()) {
+        new Footprint(flight, airspace)
+            .getLayerMasks()
+            .forEach((location, layers) ->
+                heldLayers.computeIfPresent(location, (_, mask) -> mask | layers));
+      }
+    }
+    return freezes.stream()
+        .filter(entry -> bindsRoute(entry.getValue(), route, heldLayers))
+        .map(Map.Entry::getKey)
+        .distinct()
+        .toList();
+  }
+
+  private boolean bindsRoute(
+      Constraint.CellConstraint freeze, Footprint route, Map<Footprint.CellSlot, Long> heldLayers) {
+    return heldLayers.entrySet().stream()
+        .anyMatch(entry -> {
+          long cell = entry.getKey().cell();
+          long slot = entry.getKey().slot();
+          return freeze.cells().contains(cell)
+              && freeze.coversSlot(slot, airspace)
+              && route.isBoundBy(
+                  freeze, Conflict.createFreeze(slot, cell, List.of()), entry.getValue());
+        });
   }
 
   /** Returns what the targets that are already on this exit reserve in the current slot. */
@@ -128,11 +218,17 @@ final class ExitResolver {
           closuresOverPosition.add(closure);
         } else {
           // The aircraft cannot state a new exit yet for a freeze that has come into force since.
-          if ((targets.stream().anyMatch(target -> isFiledDuringExit(record, freeze, target))
-                  || !freeze.coversSlot(airspace.getStartSlot(exit.getWindow()), airspace))
-              && Closures.coversFlight(freeze, presence, airspace)) {
-            closuresOverPosition.add(closure);
+          if (Closures.coversFlight(freeze, presence, airspace)) {
+            if (targets.stream().anyMatch(target -> isFiledDuringExit(record, freeze, target))
+                || !freeze.coversSlot(airspace.getStartSlot(exit.getWindow()), airspace)) {
+              closuresOverPosition.add(closure);
+            } else {
+              closuresOverPresence.add(closure);
+            }
           }
+          planIdsByClosure
+              .computeIfAbsent(closure, _ -> new HashSet<>())
+              .add(record.decided().getId());
           freezesOnRoute.add(
               Map.entry(closure, freeze.withCells(cells.intersectCells(freeze.cells()))));
         }

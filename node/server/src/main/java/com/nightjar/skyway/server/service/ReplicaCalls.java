@@ -106,6 +106,11 @@ final class ReplicaCalls {
     return replica.getConfigurationThrough();
   }
 
+  /** Returns whether positions lag behind the service time. */
+  boolean hasClockLag() {
+    return replica.getStatus().replication().clockLagMicros() > 0;
+  }
+
   long getTimeNanos() {
     return TimeUnit.MICROSECONDS.toNanos(replica.getServiceMicros());
   }
@@ -313,6 +318,20 @@ final class ReplicaCalls {
               planById.put(plan.getId(), plan);
             })
         .thenApply(_ -> planById);
+  }
+
+  /**
+   * Fails with {@code error}, from a read for the annotations of plan {@code id}, unless the plan
+   * is decided and so needs none.
+   */
+  CompletableFuture<Void> failUnlessDecided(
+      RequestContext context, PlanId id, RequestException error) {
+    return readDecidedPlans(context, List.of(id), ReadBound.NONE)
+        .thenAccept(planById -> {
+          if (planById.isEmpty()) {
+            throw error;
+          }
+        });
   }
 
   /** Visits the plans of {@link #readDecidedPlans}, on any threads, and retains none. */

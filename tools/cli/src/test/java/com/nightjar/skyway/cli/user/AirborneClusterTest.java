@@ -34,6 +34,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * What a flight in the air can do in a secure cluster of two shards. Each test has its own
@@ -207,6 +209,58 @@ class AirborneClusterTest {
             .withEffects(List.of(), List.of(freeze), List.of()));
 
     submitAdmitted(acme, amendments.leaveFreeze("diversion", exit, List.of(present, next)));
+  }
+
+  /**
+   * In {@code steps}, E files the exit or amends it, C files the backdated closure or amends it,
+   * and O files a version of that closure over only the exit's position.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "38.0, ECE, ADMITTED",
+    "38.1, ECC, ADMITTED",
+    "38.2, EECCEE, ADMITTED",
+    "38.3, OECE, ADMITTED",
+    "38.4, CEEE, EXCLUDED",
+    "38.5, CECC, EXCLUDED",
+    "38.6, CECECE, EXCLUDED"
+  })
+  void exitPassesBackdatedFreezeOnlyIfItsFirstVersionIsNewer(
+      double latitude, String steps, PlanStatus expected) {
+    long origin = getCells(latitude).getCell(0);
+    long neighbor = getCells(latitude + 0.01).getCell(0);
+    long target = getCells(latitude + 0.02).getCell(0);
+    Window window = createWindow(-120, 300);
+    List<Reservation> held = List.of(new Reservation(CellSet.of(origin, neighbor), 0b10, window));
+    Plan flight =
+        createFlight("acme", steps, latitude, 0, 1).withEffects(held, List.of(), List.of());
+    PlanId flightId = submitAdmitted(acme, flight);
+    FreezeExit exit = new FreezeExit(origin, 1, createWindow(0, 1).startNanos());
+    List<PlanId> closureIds = List.of();
+    for (int step : steps.chars().toArray()) {
+      if (step == 'E') {
+        flight = createAmendments(flightId, flight).leaveFreeze("exit", exit, held);
+        flightId = submitAdmitted(acme, flight);
+      } else {
+        Constraint freeze =
+            new Constraint.Freeze(
+                window, step == 'O' ? CellSet.of(origin) : CellSet.of(neighbor, target));
+        Plan closure =
+            createFlight("authority", steps, latitude, 0, 1)
+                .withEffects(List.of(), List.of(freeze), closureIds);
+        closureIds = List.of(submitAdmitted(authority, closure));
+      }
+    }
+
+    Plan diversion =
+        createAmendments(flightId, flight)
+            .leaveFreeze(
+                "diversion",
+                exit,
+                List.of(new Reservation(CellSet.of(neighbor, target), 0b10, createWindow(0, 300))));
+
+    assertThat(acme.checkPlan(diversion).status()).isEqualTo(expected);
+    assertThat(acme.submitPlan(diversion).status()).isEqualTo(expected);
   }
 
   @Test

@@ -1,0 +1,13 @@
+# An older closure that is enlarged over an exit blocks its diversion
+
+Reports: retest flights lead
+Status: open
+
+A developer (a model) found this remainder of [the backdated closure](bug-backdated-closure-blocks-exit.md). A closure predates an exit, and an amendment with the same start adds the cell that the aircraft has reached.
+A diversion through the other added cells is excluded. The flight keeps what it holds.
+
+**Cause.** `exit_freeze_windows` passes a whole freeze. That would also open the closure's original cells, [which must bind the exit](bug-repeated-closure-ends-exit.md).
+
+**Fix.** None was built. Granting the window to a route that avoids the original cells is unsafe, because the next amendment inherits it and can enter them. The rule would have to pass single cells.
+
+**Test.** `lab/known-bugs/clients/exit_with_earlier_closure_version.py --enlarged`.

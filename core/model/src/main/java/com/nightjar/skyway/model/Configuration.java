@@ -24,7 +24,8 @@ public final class Configuration {
       PlanId id,
       String operator,
       String reference,
-      ConfigurationEdit edit) {
+      ConfigurationEdit edit,
+      PlanAnnotations annotations) {
     /** Returns the version that {@code plan}, which has a change, creates if it is admitted. */
     public static Version of(PlanId id, Plan plan, long position, long filedMicros) {
       ConfigurationChange change = Objects.requireNonNull(plan.options().change());
@@ -35,7 +36,8 @@ public final class Configuration {
           id,
           plan.operator(),
           plan.reference(),
-          change.edit());
+          change.edit(),
+          plan.options().annotations());
     }
 
     public static Version of(DecidedPlan plan) {
@@ -43,7 +45,14 @@ public final class Configuration {
     }
 
     public Plan toPlan() {
-      return new ConfigurationChange(number - 1, edit).toPlan(operator, reference);
+      return new ConfigurationChange(number - 1, edit)
+          .toPlan(operator, reference)
+          .withAnnotations(annotations);
+    }
+
+    /** Returns {@code edit} with any {@link PlanAnnotations#effectiveStartNanos}. */
+    public ConfigurationEdit getEffectiveEdit() {
+      return edit instanceof RuleEdit ruleEdit ? ruleEdit.applyAnnotations(annotations) : edit;
     }
   }
 
@@ -108,11 +117,11 @@ public final class Configuration {
     return result;
   }
 
-  /** Returns the last edit of {@code type}, or null if there is none. */
+  /** Returns the last effective edit of {@code type}, or null if there is none. */
   public <T extends ConfigurationEdit> @Nullable T findLatest(Class<T> type) {
     for (Version version : versions.reversed()) {
       if (type.isInstance(version.edit())) {
-        return type.cast(version.edit());
+        return type.cast(version.getEffectiveEdit());
       }
     }
     return null;

@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param exitFreezeWindows the plan's exit also passes the freezes with one of these windows. The
  *     receiving node sets them
  * @param isSilent whether the plan states 0 dB and amends a silent flight, and so adds no noise.
- *     The receiving node sets it. No rule reads any annotation but these two
+ *     The receiving node sets it. Rules read only these two and {@code effectiveStartNanos}
  * @param totalShiftNanos the sum of the shifts of the whole flight that this part has had, or null
  *     if it is that of its target
  * @param extendedParts those of {@code flightParts} whose saved copies may not name this plan. The
  *     receiving node sets them, and the plan also touches their home zones
+ * @param effectiveStartNanos the start that replaces an earlier or absent one of the plan's {@link
+ *     RuleEdit}. The receiving node sets it
  */
 public record PlanAnnotations(
     @Nullable Long flightStartNanos,
@@ -29,9 +31,11 @@ public record PlanAnnotations(
     List<Window> exitFreezeWindows,
     boolean isSilent,
     @Nullable Long totalShiftNanos,
-    List<PlanId> extendedParts) {
+    List<PlanId> extendedParts,
+    @Nullable Long effectiveStartNanos) {
   public static final PlanAnnotations NONE =
-      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false, null, List.of());
+      new PlanAnnotations(
+          null, List.of(), null, List.of(), List.of(), false, null, List.of(), null);
 
   public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
     return new PlanAnnotations(
@@ -42,7 +46,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts,
+        effectiveStartNanos);
   }
 
   public PlanAnnotations withFlightParts(List<PlanId> partIds) {
@@ -54,7 +59,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts,
+        effectiveStartNanos);
   }
 
   public PlanAnnotations withRetryShift(long shiftSeconds) {
@@ -66,7 +72,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts,
+        effectiveStartNanos);
   }
 
   public PlanAnnotations withPreemptionTargets(List<PlanId> targets) {
@@ -78,7 +85,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts,
+        effectiveStartNanos);
   }
 
   public PlanAnnotations withExitFreezeWindows(List<Window> windows) {
@@ -90,7 +98,8 @@ public record PlanAnnotations(
         windows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts,
+        effectiveStartNanos);
   }
 
   public PlanAnnotations withSilence(boolean newIsSilent) {
@@ -102,7 +111,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         newIsSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts,
+        effectiveStartNanos);
   }
 
   public PlanAnnotations withTotalShift(@Nullable Long shiftNanos) {
@@ -114,7 +124,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         shiftNanos,
-        extendedParts);
+        extendedParts,
+        effectiveStartNanos);
   }
 
   public PlanAnnotations withExtendedParts(List<PlanId> partIds) {
@@ -126,7 +137,21 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        partIds);
+        partIds,
+        effectiveStartNanos);
+  }
+
+  public PlanAnnotations withEffectiveStart(@Nullable Long startNanos) {
+    return new PlanAnnotations(
+        flightStartNanos,
+        flightParts,
+        retryShiftSeconds,
+        preemptionTargets,
+        exitFreezeWindows,
+        isSilent,
+        totalShiftNanos,
+        extendedParts,
+        startNanos);
   }
 
   static PlanAnnotations decodeAnnotations(byte[] bytes) {
@@ -139,7 +164,8 @@ public record PlanAnnotations(
         reader.readList(_ -> new Window(reader.readLong(), reader.readLong())),
         reader.hasRemaining() && reader.readBoolean(),
         reader.hasRemaining() ? readOptionalLong(reader) : null,
-        reader.hasRemaining() ? reader.readList(PlanId::readFrom) : List.of());
+        reader.hasRemaining() ? reader.readList(PlanId::readFrom) : List.of(),
+        reader.hasRemaining() ? readOptionalLong(reader) : null);
   }
 
   byte[] encodeAnnotations() {
@@ -152,15 +178,19 @@ public record PlanAnnotations(
         .writeList(
             exitFreezeWindows,
             (window, _) -> writer.writeLong(window.startNanos()).writeLong(window.endNanos()));
-    boolean needsShift = totalShiftNanos != null || !extendedParts.isEmpty();
+    boolean needsParts = !extendedParts.isEmpty() || effectiveStartNanos != null;
+    boolean needsShift = totalShiftNanos != null || needsParts;
     if (isSilent || needsShift) {
       writer.writeBoolean(isSilent);
     }
     if (needsShift) {
       writeOptionalLong(totalShiftNanos, writer);
     }
-    if (!extendedParts.isEmpty()) {
+    if (needsParts) {
       writer.writeList(extendedParts, PlanId::writeTo);
+    }
+    if (effectiveStartNanos != null) {
+      writeOptionalLong(effectiveStartNanos, writer);
     }
     return writer.toByteArray();
   }

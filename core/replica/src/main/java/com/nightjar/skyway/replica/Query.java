@@ -151,8 +151,9 @@ public sealed interface Query<T> {
   /** The active plans that would break the rules of {@code plan}, which has a {@link RuleEdit}. */
   record Violations(EncodedPlan plan) implements Query<RuleViolations> {
     public RuleEdit getEdit() {
-      return (RuleEdit)
-          Objects.requireNonNull(PlanCodec.decodeOptions(plan.content()).change()).edit();
+      Plan.Options options = PlanCodec.decodeOptions(plan.content());
+      return ((RuleEdit) Objects.requireNonNull(options.change()).edit())
+          .applyAnnotations(options.annotations());
     }
   }
 

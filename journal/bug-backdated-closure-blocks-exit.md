@@ -16,3 +16,5 @@ only freezes that it starts under. An archived version, or over 1,024 versions, 
 
 **Cost.** One read for each version, only for a plan that the closure would otherwise exclude. If a version's shard does not answer, that plan gets 503 instead of an exclusion.
 Alternatives get the closure's window only if the requested plan needs it too.
+
+An independent tester (a model) of the commands found the same exclusion for a closure that starts now and also withdraws a flight. `lab/known-bugs/clients/withdrawing_closure_blocks_exit.py` failed before this fix, and passes with it.

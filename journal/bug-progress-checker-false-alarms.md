@@ -16,3 +16,7 @@ They had hidden real stalls: [a node that takes a backward step late](bug-positi
 
 **Tests.** `ProgressCheckerTest` has both rows. `findsSuspensionThatFollowsRepair` and the counter's case fail with the check of 35731003.
 Seeds 85001773 and 87003412 had failed at older commits. They pass now, and their causes were not traced.
+
+**What remains.** Seed 96000093 at ab4143d6 is the first row's known issue, but fails. A node was cut off and suspended while another was leaving, and that one stopped 50 ms later.
+The check forgets a suspension while the node reports that it votes and no peer reports the suspension. In this seed the peer's report ended one poll before the node's.
+The check is unchanged. `SuspensionScheduleTest.waitsForAttestationAfterPeerLeavesDuringPartition` expects the wait.

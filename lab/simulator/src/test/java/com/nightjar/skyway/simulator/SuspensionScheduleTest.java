@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.replica.message.SequencerMessage;
+import com.nightjar.skyway.replication.OperatorStatement;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** A serving node whose group suspends it. */
@@ -37,6 +40,31 @@ final class SuspensionScheduleTest {
         .isTrue();
     assertThat(script.awaitStatus(script.sendPlan(node, script.createFlight(1, script.getCell(0)))))
         .isEqualTo(Status.EXCLUDED);
+    script.checkPromises();
+  }
+
+  /** Expects the known issue majority-waits-for-attestation, without a refused connection. */
+  @Test
+  void waitsForAttestationAfterPeerLeavesDuringPartition() {
+    SimulatedNode leavingNode = script.getNode(0, 0);
+    SimulatedNode isolatedNode = script.getNode(0, 1);
+    script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 1 || receiver == 1);
+    Objects.requireNonNull(leavingNode.getProcess())
+        .postToSequencer(new SequencerMessage.StartHandover());
+    // The process ends before the third node holds the proxy of isolatedNode.
+    script.loop.runUntil(
+        () -> script.getNode(0, 2).getRecoveryStatus().suspendedMembers().contains("region-1-0"),
+        5 * SECOND_MICROS);
+    leavingNode.crashNode();
+    script.cluster.getNetwork().setFilter((_, _, _) -> false);
+    script.loop.runFor(40 * SECOND_MICROS);
+
+    assertThat(isolatedNode.isVoting()).isFalse();
+    isolatedNode.submitStatement(
+        new OperatorStatement.CurrentDisk(isolatedNode.getRecoveryStatus().incarnation()));
+    script.loop.runFor(5 * SECOND_MICROS);
+    var submission = script.sendPlan(isolatedNode, script.createFlight(1, script.getCell(0)));
+    assertThat(script.awaitStatus(submission)).isEqualTo(Status.ADMITTED);
     script.checkPromises();
   }
 }

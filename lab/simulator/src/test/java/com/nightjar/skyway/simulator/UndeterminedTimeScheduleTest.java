@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0 has a bare majority with one wrong wall clock, so its service time takes no step. */
@@ -27,20 +28,27 @@ final class UndeterminedTimeScheduleTest {
     injectMinorityFaults(-6 * HOUR_MICROS);
     script.cluster.skipWallTime(60 * SECOND_MICROS);
     script.loop.runFor(15 * SECOND_MICROS);
-    script.submitPlan(wrongNode, script.createFlight(3, script.getCell(0)));
 
-    for (int round = 0; round < 10; round++) {
-      for (SimulatedNode node : bareMajority) {
-        var rival =
-            script.sendPlan(node, script.createFlight(1, script.getCell(0), script.getCell(1)));
-        assertThat(script.awaitStatus(rival)).isEqualTo(Status.EXCLUDED);
-        assertThat(rival.receiveMicros - rival.sendMicros).isLessThan(2 * SECOND_MICROS);
-        assertThat(getClockLeadMicros(node)).isLessThan(SECOND_MICROS / 10);
-      }
-      script.loop.runFor(SECOND_MICROS);
-    }
+    assertTimelyCrossingVerdicts();
+  }
+
+  /** Expects the known issue bare-majority-misses-small-clock-step: each step is below 5 s. */
+  @ParameterizedTest
+  @CsvSource({"3000, 1", "4700, 0", "4700, 2"})
+  void delaysCrossingPlansAfterShortSuspension(long stepMillis, int crashedRegion) {
+    script.getNode(1, crashedRegion).crashNode();
+    injectMinorityFaults(-6 * HOUR_MICROS);
+    script.cluster.skipWallTime(1000 * stepMillis);
+    script.loop.runFor(30 * SECOND_MICROS);
+
+    var submission =
+        script.sendPlan(wrongNode, script.createFlight(3, script.getCell(0), script.getCell(1)));
+    assertThat(script.awaitStatus(submission)).isEqualTo(Status.ADMITTED);
+    assertThat(submission.receiveMicros - submission.sendMicros)
+        .isBetween(1000 * stepMillis - SECOND_MICROS / 2, 1000 * stepMillis + 2 * SECOND_MICROS);
     wrongNode.getMachine().correctClock();
-    script.checkPromises();
+    script.loop.runFor(15 * SECOND_MICROS);
+    assertTimelyCrossingVerdicts();
   }
 
   @Test
@@ -61,6 +69,23 @@ final class UndeterminedTimeScheduleTest {
 
     bareMajority.forEach(
         node -> assertThat(getClockLeadMicros(node)).isLessThan(31 * SECOND_MICROS));
+  }
+
+  private void assertTimelyCrossingVerdicts() {
+    script.submitPlan(wrongNode, script.createFlight(3, script.getCell(0)));
+
+    for (int round = 0; round < 10; round++) {
+      for (SimulatedNode node : bareMajority) {
+        var rival =
+            script.sendPlan(node, script.createFlight(1, script.getCell(0), script.getCell(1)));
+        assertThat(script.awaitStatus(rival)).isEqualTo(Status.EXCLUDED);
+        assertThat(rival.receiveMicros - rival.sendMicros).isLessThan(2 * SECOND_MICROS);
+        assertThat(getClockLeadMicros(node)).isLessThan(SECOND_MICROS / 10);
+      }
+      script.loop.runFor(SECOND_MICROS);
+    }
+    wrongNode.getMachine().correctClock();
+    script.checkPromises();
   }
 
   private void injectMinorityFaults(long clockErrorMicros) {

@@ -306,13 +306,15 @@ final class GenerationRuntime {
     }
   }
 
-  /** A peer should take the stream, and the proxies that let this node restart. */
+  /**
+   * A peer should take the stream, and the proxies that let this node restart. A missing majority
+   * does not end the wait, because it returns one round trip after a stall.
+   */
   boolean isHandoverPending() {
     ReplicationStatus status = service.getStatus().replication();
     handoverReportTimes.add(status.serviceMicros());
     return config.getRegionCount() > 1
         && status.isVoting()
-        && status.hasMajority()
         && (handoverReportTimes.size() <= MAX_STALE_REPORT_COUNT
             || status.streams().get(config.getRegion()).leader() == config.getRegion()
             || status.recovery().isAwaitingProxies());

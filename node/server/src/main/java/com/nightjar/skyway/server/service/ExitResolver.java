@@ -22,6 +22,7 @@ import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.replica.ReadBound;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -44,12 +46,12 @@ import org.jspecify.annotations.Nullable;
 final class ExitResolver {
   /**
    * What the freezes of one closure share. It has {@code lastReference} if it is split, and else
-   * {@code cells}.
+   * {@code cellsDigest}, which covers its cells beside the route too.
    */
   private record Closure(
       String operator,
       @Nullable String lastReference,
-      @Nullable CellSet cells,
+      @Nullable UUID cellsDigest,
       Constraint.Terms terms,
       long layerMask) {}
 
@@ -211,7 +213,7 @@ final class ExitResolver {
             new Closure(
                 other.operator(),
                 lastReference,
-                lastReference == null ? cells.intersectCells(freeze.cells()) : null,
+                lastReference == null ? computeDigest(freeze.cells()) : null,
                 freeze.terms(),
                 freeze.layerMask());
         if (exit.startsUnder(freeze, airspace)) {
@@ -235,6 +237,12 @@ final class ExitResolver {
       }
     }
     return true;
+  }
+
+  private static UUID computeDigest(CellSet cells) {
+    ByteBuffer bytes = ByteBuffer.allocate(cells.size() * Long.BYTES);
+    cells.stream().forEach(bytes::putLong);
+    return UUID.nameUUIDFromBytes(bytes.array());
   }
 
   /**

@@ -98,7 +98,12 @@ class AirborneClusterTest {
     FreezeExit foreignExit = new FreezeExit(getCells(30.01).getCell(0), 1, exit.timeNanos());
     assertThatThrownBy(() -> acme.submitPlan(amendments.leaveFreeze("exit", foreignExit, route)))
         .hasMessageContaining("expected a triple");
-    Plan leaving = amendments.leaveFreeze("exit", exit, route);
+    // The exit passes the freeze only from its own slot on.
+    Plan leaving =
+        amendments.leaveFreeze(
+            "exit",
+            exit,
+            Amendments.clipReservations(route, acme.getAirspace().alignWindow(exit.getWindow())));
     PlanId leavingId = submitAdmitted(acme, leaving);
     assertThat(acme.readPlan(leavingId).plan()).isEqualTo(leaving);
     assertThatThrownBy(

@@ -642,10 +642,6 @@ components:
         silent:
           description: Present in answers if the plan states 0 dB and amends a silent flight, and so adds no noise. Ignored in requests.
           type: boolean
-        effective_start:
-          description: Present in answers if a change of the airspace starts at this time, because it conflicts with slots that passed while positions lagged. Ignored in requests.
-          type: string
-          format: date-time
         exit_freeze_windows:
           description: Present in answers if the exit also passes the freezes with these windows, as parts of one closure. Ignored in requests.
           type: array

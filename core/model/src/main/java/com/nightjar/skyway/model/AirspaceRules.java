@@ -58,7 +58,7 @@ public final class AirspaceRules {
       base.changes.forEach(this::indexChange);
     }
     for (Configuration.Version version : versions) {
-      if (version.getEffectiveEdit() instanceof RuleEdit edit) {
+      if (version.edit() instanceof RuleEdit edit) {
         RuleChange change = new RuleChange(edit, version.position(), airspace);
         indexChange(change);
         change.visitCapacities((cells, capacity) -> indexCells(change, cells, capacity));

@@ -24,8 +24,7 @@ public final class Configuration {
       PlanId id,
       String operator,
       String reference,
-      ConfigurationEdit edit,
-      PlanAnnotations annotations) {
+      ConfigurationEdit edit) {
     /** Returns the version that {@code plan}, which has a change, creates if it is admitted. */
     public static Version of(PlanId id, Plan plan, long position, long filedMicros) {
       ConfigurationChange change = Objects.requireNonNull(plan.options().change());
@@ -36,8 +35,7 @@ public final class Configuration {
           id,
           plan.operator(),
           plan.reference(),
-          change.edit(),
-          plan.options().annotations());
+          change.edit());
     }
 
     public static Version of(DecidedPlan plan) {
@@ -45,14 +43,7 @@ public final class Configuration {
     }
 
     public Plan toPlan() {
-      return new ConfigurationChange(number - 1, edit)
-          .toPlan(operator, reference)
-          .withAnnotations(annotations);
-    }
-
-    /** Returns {@code edit} with any {@link PlanAnnotations#effectiveStartNanos}. */
-    public ConfigurationEdit getEffectiveEdit() {
-      return edit instanceof RuleEdit ruleEdit ? ruleEdit.applyAnnotations(annotations) : edit;
+      return new ConfigurationChange(number - 1, edit).toPlan(operator, reference);
     }
   }
 
@@ -117,11 +108,11 @@ public final class Configuration {
     return result;
   }
 
-  /** Returns the last effective edit of {@code type}, or null if there is none. */
+  /** Returns the last edit of {@code type}, or null if there is none. */
   public <T extends ConfigurationEdit> @Nullable T findLatest(Class<T> type) {
     for (Version version : versions.reversed()) {
       if (type.isInstance(version.edit())) {
-        return type.cast(version.getEffectiveEdit());
+        return type.cast(version.edit());
       }
     }
     return null;

@@ -15,13 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param exitFreezeWindows the plan's exit also passes the freezes with one of these windows. The
  *     receiving node sets them
  * @param isSilent whether the plan states 0 dB and amends a silent flight, and so adds no noise.
- *     The receiving node sets it. Rules read only these two and {@code effectiveStartNanos}
+ *     The receiving node sets it. No rule reads any annotation but these two
  * @param totalShiftNanos the sum of the shifts of the whole flight that this part has had, or null
  *     if it is that of its target
  * @param extendedParts those of {@code flightParts} whose saved copies may not name this plan. The
  *     receiving node sets them, and the plan also touches their home zones
- * @param effectiveStartNanos the start that replaces an earlier or absent one of the plan's {@link
- *     RuleEdit}. The receiving node sets it
  */
 public record PlanAnnotations(
     @Nullable Long flightStartNanos,
@@ -31,11 +29,9 @@ public record PlanAnnotations(
     List<Window> exitFreezeWindows,
     boolean isSilent,
     @Nullable Long totalShiftNanos,
-    List<PlanId> extendedParts,
-    @Nullable Long effectiveStartNanos) {
+    List<PlanId> extendedParts) {
   public static final PlanAnnotations NONE =
-      new PlanAnnotations(
-          null, List.of(), null, List.of(), List.of(), false, null, List.of(), null);
+      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false, null, List.of());
 
   public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
     return new PlanAnnotations(
@@ -46,8 +42,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts,
-        effectiveStartNanos);
+        extendedParts);
   }
 
   public PlanAnnotations withFlightParts(List<PlanId> partIds) {
@@ -59,8 +54,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts,
-        effectiveStartNanos);
+        extendedParts);
   }
 
   public PlanAnnotations withRetryShift(long shiftSeconds) {
@@ -72,8 +66,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts,
-        effectiveStartNanos);
+        extendedParts);
   }
 
   public PlanAnnotations withPreemptionTargets(List<PlanId> targets) {
@@ -85,8 +78,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts,
-        effectiveStartNanos);
+        extendedParts);
   }
 
   public PlanAnnotations withExitFreezeWindows(List<Window> windows) {
@@ -98,8 +90,7 @@ public record PlanAnnotations(
         windows,
         isSilent,
         totalShiftNanos,
-        extendedParts,
-        effectiveStartNanos);
+        extendedParts);
   }
 
   public PlanAnnotations withSilence(boolean newIsSilent) {
@@ -111,8 +102,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         newIsSilent,
         totalShiftNanos,
-        extendedParts,
-        effectiveStartNanos);
+        extendedParts);
   }
 
   public PlanAnnotations withTotalShift(@Nullable Long shiftNanos) {
@@ -124,8 +114,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         shiftNanos,
-        extendedParts,
-        effectiveStartNanos);
+        extendedParts);
   }
 
   public PlanAnnotations withExtendedParts(List<PlanId> partIds) {
@@ -137,21 +126,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        partIds,
-        effectiveStartNanos);
-  }
-
-  public PlanAnnotations withEffectiveStart(@Nullable Long startNanos) {
-    return new PlanAnnotations(
-        flightStartNanos,
-        flightParts,
-        retryShiftSeconds,
-        preemptionTargets,
-        exitFreezeWindows,
-        isSilent,
-        totalShiftNanos,
-        extendedParts,
-        startNanos);
+        partIds);
   }
 
   static PlanAnnotations decodeAnnotations(byte[] bytes) {
@@ -164,8 +139,7 @@ public record PlanAnnotations(
         reader.readList(_ -> new Window(reader.readLong(), reader.readLong())),
         reader.hasRemaining() && reader.readBoolean(),
         reader.hasRemaining() ? readOptionalLong(reader) : null,
-        reader.hasRemaining() ? reader.readList(PlanId::readFrom) : List.of(),
-        reader.hasRemaining() ? readOptionalLong(reader) : null);
+        reader.hasRemaining() ? reader.readList(PlanId::readFrom) : List.of());
   }
 
   byte[] encodeAnnotations() {
@@ -178,19 +152,15 @@ public record PlanAnnotations(
         .writeList(
             exitFreezeWindows,
             (window, _) -> writer.writeLong(window.startNanos()).writeLong(window.endNanos()));
-    boolean needsParts = !extendedParts.isEmpty() || effectiveStartNanos != null;
-    boolean needsShift = totalShiftNanos != null || needsParts;
+    boolean needsShift = totalShiftNanos != null || !extendedParts.isEmpty();
     if (isSilent || needsShift) {
       writer.writeBoolean(isSilent);
     }
     if (needsShift) {
       writeOptionalLong(totalShiftNanos, writer);
     }
-    if (needsParts) {
+    if (!extendedParts.isEmpty()) {
       writer.writeList(extendedParts, PlanId::writeTo);
-    }
-    if (effectiveStartNanos != null) {
-      writeOptionalLong(effectiveStartNanos, writer);
     }
     return writer.toByteArray();
   }

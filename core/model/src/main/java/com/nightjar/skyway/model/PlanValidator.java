@@ -176,8 +176,7 @@ public final class PlanValidator {
   }
 
   private static void validateChange(Plan plan, ConfigurationChange change, Airspace airspace) {
-    if (!plan.withAnnotations(plan.options().annotations().withEffectiveStart(null))
-        .equals(change.toPlan(plan.operator(), plan.reference()))) {
+    if (!plan.equals(change.toPlan(plan.operator(), plan.reference()))) {
       throw RequestException.createInvalid(
           "a plan with change may have no other field than operator and reference");
     }

@@ -36,7 +36,7 @@ public final class RuleChange {
   public static @Nullable RuleChange findChange(
       Plan.Options options, long position, Airspace airspace) {
     return options.change() != null && options.change().edit() instanceof RuleEdit edit
-        ? new RuleChange(edit.applyAnnotations(options.annotations()), position, airspace)
+        ? new RuleChange(edit, position, airspace)
         : null;
   }
 

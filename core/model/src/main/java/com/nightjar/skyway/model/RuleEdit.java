@@ -47,13 +47,6 @@ public record RuleEdit(
         defaultCapacity, capacities, defaultCells, retiredCorridors, reinstatedCorridors, newStart);
   }
 
-  /** Returns the edit that takes effect if its plan has {@code annotations}. */
-  public RuleEdit applyAnnotations(PlanAnnotations annotations) {
-    return annotations.effectiveStartNanos() instanceof Long startNanos
-        ? withStart(Instant.EPOCH.plusNanos(startNanos))
-        : this;
-  }
-
   @Override
   public void writeTo(BinaryWriter writer) {
     writer.writeOptional(defaultCapacity, (capacity, _) -> writer.writeVarint(capacity));

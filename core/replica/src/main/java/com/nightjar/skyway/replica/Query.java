@@ -151,9 +151,8 @@ public sealed interface Query<T> {
   /** The active plans that would break the rules of {@code plan}, which has a {@link RuleEdit}. */
   record Violations(EncodedPlan plan) implements Query<RuleViolations> {
     public RuleEdit getEdit() {
-      Plan.Options options = PlanCodec.decodeOptions(plan.content());
-      return ((RuleEdit) Objects.requireNonNull(options.change()).edit())
-          .applyAnnotations(options.annotations());
+      return (RuleEdit)
+          Objects.requireNonNull(PlanCodec.decodeOptions(plan.content()).change()).edit();
     }
   }
 

@@ -47,7 +47,6 @@ public final class PlanReader {
           "total_shift_ns",
           "exit_freeze_windows",
           "silent",
-          "effective_start",
           "retry_count",
           "preemption_targets",
           "rule_version",
@@ -140,8 +139,6 @@ public final class PlanReader {
                 annotations.withExitFreezeWindows(
                     input.readList(this::readFreezeWindow, PlanValidator.MAX_CONSTRAINT_COUNT));
         case "silent" -> annotations = annotations.withSilence(input.readBoolean());
-        case "effective_start" ->
-            annotations = annotations.withEffectiveStart(timeFormat.readNanos(input));
         case "retry_count" -> retryCount = input.readInt(0, Integer.MAX_VALUE);
         case "preemption_targets" ->
             annotations = annotations.withPreemptionTargets(parseIds(readIds(input)));

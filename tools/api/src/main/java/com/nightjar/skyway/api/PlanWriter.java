@@ -122,9 +122,6 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
       }
       generator.writeEndArray();
     }
-    if (annotations.effectiveStartNanos() instanceof Long startNanos) {
-      timeFormat.writeTimeField(generator, "effective_start", startNanos);
-    }
     if (options.change() != null) {
       generator.writeFieldName("change");
       ChangeJson.writeChange(generator, options.change());

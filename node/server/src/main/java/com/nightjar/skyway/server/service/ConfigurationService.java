@@ -135,10 +135,8 @@ public final class ConfigurationService {
     if (plan.options().change() == null || !(plan.options().change().edit() instanceof RuleEdit)) {
       throw RequestException.createInvalid("the plan has no change.airspace, expected one");
     }
-    Plan resolved = ChangeStartResolver.skipPassedSlots(calls, plan, layouts.getAirspace());
     return calls
-        .runQuery(
-            context, new Query.Violations(PlanCodec.encodePlan(resolved, layouts.getAirspace())))
+        .runQuery(context, new Query.Violations(PlanCodec.encodePlan(plan, layouts.getAirspace())))
         .thenApply(result -> {
           context.requireCurrent(result.isStale());
           return ViolationsAnswer.of(result.value(), layouts.getAirspace(), result.through());

@@ -123,10 +123,9 @@ public final class PlanService {
                 .thenCompose(result -> completeAnswer(context, result, formatter)));
   }
 
-  private boolean needsAnnotations(Plan plan) {
+  private static boolean needsAnnotations(Plan plan) {
     return plan.options().exit() != null
         || SilenceResolver.appliesTo(plan)
-        || ChangeStartResolver.appliesTo(replica, plan)
         || ExtensionResolver.appliesTo(plan);
   }
 
@@ -135,8 +134,6 @@ public final class PlanService {
       RequestContext context, Caller caller, Plan plan) {
     EncodedPlan _ = encodePermittedPlan(caller, plan);
     return SilenceResolver.resolveSilence(replica, context, plan, airspace.get())
-        .thenCompose(resolved ->
-            ChangeStartResolver.resolveStart(replica, context, resolved, airspace.get()))
         .thenCompose(resolved ->
             resolved.options().exit() instanceof FreezeExit exit
                 ? flushAfter(

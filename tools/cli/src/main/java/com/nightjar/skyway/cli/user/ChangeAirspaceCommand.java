@@ -95,6 +95,8 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
   @Mixin private AreaOptions area;
   @Mixin private ChangeOptions change;
 
+  private boolean startsAtServiceTime;
+
   @Override
   public Integer call() throws IOException {
     try (SkywayClient client = change.getConnection().openClient()) {
@@ -105,15 +107,13 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
       Airspace target = airspaceFile == null ? null : AirspaceJson.readFile(airspaceFile);
       ChangeOptions.EditFactory factory =
           configuration -> {
-            RecoveryAnswer clocks = client.readJson("/v1/recovery", RecoveryAnswer.class);
+            RecoveryAnswer clocks = readClocks(client);
             Instant slotStart =
                 Instant.ofEpochSecond(
                     airspace.getSlotStartSeconds(
                         airspace.getStartSlot(clocks.serviceTime().getEpochSecond())));
-            // Without a start, the change holds from its position, which may lag far behind the
-            // time.
             RuleEdit next = edit.withStart(start);
-            if (clocks.clockLagSeconds() > 0) {
+            if (startsAtServiceTime) {
               next = raiseStart(next, slotStart);
             }
             if (target != null) {
@@ -130,6 +130,13 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
             return isApplied ? null : next;
           };
       ChangeOptions.Report report = change.submitChange(client, change.getOperator(), factory);
+      // A change holds from its position, which may lag behind ended flights. The service time is
+      // only the second choice, because it may instead be wrongly ahead.
+      if (report.violations() != null && readClocks(client).clockLagSeconds() > 0) {
+        startsAtServiceTime = true;
+        change.printProgress("positions lag; trying from the service time " + now);
+        report = change.submitChange(client, change.getOperator(), factory);
+      }
       // New plans may be booked meanwhile, so each further attempt leaves twice the margin.
       for (int count = 0;
           startsAfterConflicts && count < MAX_POSTPONEMENT_COUNT && report.violations() != null;
@@ -146,6 +153,10 @@ final class ChangeAirspaceCommand implements Callable<Integer> {
       }
       return change.printReport(report);
     }
+  }
+
+  private static RecoveryAnswer readClocks(SkywayClient client) {
+    return client.readJson("/v1/recovery", RecoveryAnswer.class);
   }
 
   private static RuleEdit raiseStart(RuleEdit edit, Instant minStart) {

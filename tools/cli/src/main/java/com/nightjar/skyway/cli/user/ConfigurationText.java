@@ -34,7 +34,7 @@ final class ConfigurationText {
     answer.operators().forEach(settings -> lines.add(describeSettings(settings)));
     Map<ConfigurationEdit.Kind, ConfigurationEdit> latestByKind = new TreeMap<>();
     for (ConfigurationAnswer.Entry entry : answer.history()) {
-      ConfigurationEdit edit = entry.toVersion().getEffectiveEdit();
+      ConfigurationEdit edit = entry.toVersion().edit();
       if (edit instanceof RuleEdit rules) {
         if (rules.start() != null && rules.start().isAfter(Instant.now())) {
           lines.add("scheduled by version %d: %s".formatted(entry.version(), describeRules(rules)));
@@ -54,7 +54,7 @@ final class ConfigurationText {
                 version.number(),
                 version.filedAt().truncatedTo(ChronoUnit.SECONDS),
                 PlanText.formatLabel(version.operator(), version.reference())),
-        "  " + describeEdit(version.getEffectiveEdit()));
+        "  " + describeEdit(version.edit()));
   }
 
   private static String describeEdit(ConfigurationEdit edit) {

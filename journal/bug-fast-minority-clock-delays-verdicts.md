@@ -22,4 +22,5 @@ The seed fails without the first. It was not tried on real nodes.
 That belongs to the [known issue](bug-positions-lead-after-clock-error.md), and `delaysVerdictUntilClocksReachSealsOfFastSurrogate` expects it.
 Seed 93000520 at d943cf33 fails so: after a pause of all nodes, the fast voter led both other streams for a moment, and sealed them 56 s ahead.
 Seeds 96000025 and 96007872 at ab4143d6 do too. In the first, the seals were 109 s ahead. In the second, one stream was sealed 15 s ahead of position clocks at half speed, so its owner's plans waited 30 s.
+In seeds 96010758 and 96012638 the voter's wall clock was right. The pause began just before it took its group's backward step, so only its position clock kept the lead, of 66 s and 266 s.
 A fast voter could wait longer before it becomes a candidate. That was only reasoned.

@@ -20,3 +20,7 @@ Measuring the gap from the named plan, as the tester suggested, misses an overla
 and the plans are the same. The command takes it for a separate change, as `AmendmentModelTest` requires, and moves both parts. They stay contiguous.
 Script: `lab/known-bugs/clients/shift_repeats_on_adjoining_part.py`.
 The tester's random histories still show such misplacements, each after a part was resized by exactly the length of a shift that another client then began.
+
+A delay without a total in a part's last leg equals an extension, so later delays reserve both routes. Another client's next delay then does not match that route. If the next part's start was
+amended too, no boundary corrects that, and the command moves the part again. Script: `lab/known-bugs/clients/shift_repeats_after_delay_in_last_leg.py`.
+The [better comparison of histories](bug-shift-misreads-history.md) did not fix it.

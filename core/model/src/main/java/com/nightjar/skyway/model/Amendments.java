@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -12,7 +13,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +114,7 @@ public final class Amendments {
     Window past = new Window(0, window.startNanos());
     if (!matchesAmendment.test(shiftedRoute)) {
       List<Reservation> passed = hasStarted ? clipReservations(statedRoute, past) : List.of();
-      return Stream.concat(passed.stream(), amendment.reservations().stream()).toList();
+      return mergeReservations(amendment.reservations(), passed);
     }
     // In the last leg a shift equals a change of the end, so the route has the past of both.
     return mayOnlyChangeEnd(amendment, filedAt, statedRoute)
@@ -140,10 +140,19 @@ public final class Amendments {
                 : window);
   }
 
-  private static boolean hasEqualRemainder(
+  /** Compares two routes within {@code remainder}, however each divides a leg in time. */
+  public static boolean hasEqualRemainder(
       List<Reservation> route, List<Reservation> otherRoute, Window remainder) {
-    return Set.copyOf(clipReservations(route, remainder))
-        .equals(Set.copyOf(clipReservations(otherRoute, remainder)));
+    return normalizeRemainder(route, remainder).equals(normalizeRemainder(otherRoute, remainder));
+  }
+
+  private static Set<Reservation> normalizeRemainder(List<Reservation> route, Window remainder) {
+    return Set.copyOf(
+        mergeReservations(
+            List.of(),
+            clipReservations(route, remainder).stream()
+                .sorted(Comparator.comparingLong(reservation -> reservation.window().startNanos()))
+                .toList()));
   }
 
   /** Makes the last reservations of {@code route} end no earlier than {@code endNanos}. */

@@ -7,6 +7,7 @@ import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Window;
 import java.time.Duration;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -136,7 +136,12 @@ final class FlightChange {
                 : aligningNanos == shift.toNanos() && isOnlyChangeSinceNamed(shift))) {
           shiftNanos = aligningNanos;
         }
-        long addedGapNanos = direction * (shiftNanos - neighborNanos);
+        // Following the neighbor's unrecorded shift only restores the gap that preceded it.
+        boolean followsNeighbor =
+            neighborNanos == 0
+                && shiftNanos == shift.toNanos()
+                && lacksShift(part, neighbor, shift);
+        long addedGapNanos = followsNeighbor ? 0 : direction * (shiftNanos - neighborNanos);
         if (mustMoveTogether(part, neighbor, boundary, isComparable, addedGapNanos)) {
           shiftNanos = neighborNanos;
         }
@@ -149,6 +154,16 @@ final class FlightChange {
       }
     }
     return part -> Objects.requireNonNull(shiftNanosById.get(part.id()));
+  }
+
+  /** Returns whether another client has applied {@code shift} only to {@code neighbor}. */
+  private boolean lacksShift(Part part, Part neighbor, Duration shift) {
+    return findTargetId(neighbor, skipReroutes(neighbor, neighbor.id())) instanceof PlanId targetId
+        && isNewer(targetId, skipReroutes(part, part.id()))
+        && countUnrecordedShifts(neighbor, neighbor.id(), shift) > 0
+        && countUnrecordedShifts(part, part.id(), shift) == 0
+        && sumWindowShiftNanos(neighbor, neighbor.id()) - sumWindowShiftNanos(part, part.id())
+            == shift.toNanos();
   }
 
   /** Returns whether a version changes only the start, and thus the gap to the earlier part. */
@@ -166,12 +181,19 @@ final class FlightChange {
     for (int index = 1; index < route.size(); index++) {
       Part earlier = route.get(index - 1);
       Part later = route.get(index);
+      // Parts with equal shifts keep their gap while the command moves the named part.
+      if (partShifts.applyAsLong(named) != 0
+          && partShifts.applyAsLong(earlier) == partShifts.applyAsLong(later)
+          && sumWindowShiftNanos(earlier, earlier.id()) == sumWindowShiftNanos(later, later.id())) {
+        continue;
+      }
       // Only a delay of the later part or an advance of the earlier one opens a gap.
       Part moved = shift.isPositive() ? later : earlier;
       long openedNanos = shift.abs().toNanos();
-      if (isNewer(moved.id(), shift.isPositive() ? earlier.id() : later.id())
-          && isNewer(moved.id(), originalId)
-          && countUnrecordedShifts(moved, moved.id(), shift) > 0
+      PlanId movedId = skipReroutes(moved, moved.id());
+      if (isNewer(movedId, shift.isPositive() ? earlier.id() : later.id())
+          && isNewer(movedId, originalId)
+          && countUnrecordedShifts(moved, movedId, shift) > 0
           && readBoundary(earlier, later)
               .reduceGap(openedNanos)
               .opensGap(
@@ -243,6 +265,7 @@ final class FlightChange {
   private boolean hasUnrecordedShiftSince(Part part, Duration shift, PlanId originalId) {
     return !shift.isZero()
         && streamVersionsSince(part, originalId)
+            .filter(id -> skipReroutes(part, id).equals(id))
             .anyMatch(id -> countUnrecordedShifts(part, id, shift) > 0);
   }
 
@@ -255,20 +278,29 @@ final class FlightChange {
    * originalId}. A possible extension does not count, so that the part keeps its end.
    */
   private boolean hasUnrecordedShift(Part part, Duration shift, PlanId originalId) {
+    PlanId id = skipReroutes(part, part.id());
     return !shift.isZero()
         && hasEqualTotal(part, originalId)
-        && readPosition(part.id()).compareTo(readPosition(originalId)) > 0
-        && sumWindowShiftNanos(part, part.id()) != sumWindowShiftNanos(named, originalId)
-        && countUnrecordedShifts(part, part.id(), shift)
-            > countUnrecordedShifts(named, originalId, shift)
-        && !(shift.isPositive() && mayOnlyChangeEnd(part));
+        && isNewer(id, originalId)
+        && sumWindowShiftNanos(part, id) != sumWindowShiftNanos(named, originalId)
+        && countUnrecordedShifts(part, id, shift) > countUnrecordedShifts(named, originalId, shift)
+        && !(shift.isPositive() && mayOnlyChangeEnd(part, id));
   }
 
-  private boolean mayOnlyChangeEnd(Part part) {
-    return findTargetId(part, part.id()) instanceof PlanId targetId
+  /** Returns the newest version up to {@code id} that changes the part's window or total. */
+  private PlanId skipReroutes(Part part, PlanId id) {
+    return findTargetId(part, id) instanceof PlanId targetId
+            && Objects.equals(findWindowShiftNanos(part, id), 0L)
+            && part.getTotalShiftNanos(id) == part.getTotalShiftNanos(targetId)
+        ? skipReroutes(part, targetId)
+        : id;
+  }
+
+  private boolean mayOnlyChangeEnd(Part part, PlanId id) {
+    return findTargetId(part, id) instanceof PlanId targetId
         && Amendments.mayOnlyChangeEnd(
-            part.getPlan(),
-            Objects.requireNonNull(readAnswer(part.id()).filedAt()),
+            Objects.requireNonNull(part.versions().get(id)),
+            Objects.requireNonNull(readAnswer(id).filedAt()),
             Objects.requireNonNull(part.versions().get(targetId)).reservations());
   }
 
@@ -305,11 +337,18 @@ final class FlightChange {
     Window targetWindow = getWindow(part, targetId);
     long shiftNanos = window.endNanos() - targetWindow.endNanos();
     return window.startNanos() - targetWindow.startNanos() == shiftNanos
-            || Amendments.hasStarted(
-                Objects.requireNonNull(part.versions().get(id)),
-                Objects.requireNonNull(readAnswer(id).filedAt()))
+            || hadStartedWhenFiled(part, id)
+            || (hadStartedWhenFiled(part, targetId)
+                && window.startNanos() - shiftNanos
+                    == client.prepareAmendments(readAnswer(targetId), now).readStartNanos())
         ? shiftNanos
         : null;
+  }
+
+  private boolean hadStartedWhenFiled(Part part, PlanId id) {
+    return Amendments.hasStarted(
+        Objects.requireNonNull(part.versions().get(id)),
+        Objects.requireNonNull(readAnswer(id).filedAt()));
   }
 
   private Stream<PlanId> streamVersionsSince(Part part, PlanId otherId) {
@@ -337,10 +376,11 @@ final class FlightChange {
   }
 
   /**
-   * Counts the successive versions, back from {@code id}, that are exactly {@code shift} and state
-   * no total.
+   * Counts the successive versions, back from {@code lastId}, that are exactly {@code shift} and
+   * state no total. Reroutes between them are ignored.
    */
-  private int countUnrecordedShifts(Part part, PlanId id, Duration shift) {
+  private int countUnrecordedShifts(Part part, PlanId lastId, Duration shift) {
+    PlanId id = skipReroutes(part, lastId);
     Plan plan = Objects.requireNonNull(part.versions().get(id));
     if (plan.options().annotations().totalShiftNanos() != null
         || plan.replaces().size() != 1
@@ -354,8 +394,7 @@ final class FlightChange {
         client
             .prepareAmendments(readAnswer(targetId), filedAt)
             .shiftPart(plan.reference(), shift.toNanos(), 0);
-    return Set.copyOf(Amendments.clipReservations(plan.reservations(), remainder))
-            .equals(Set.copyOf(Amendments.clipReservations(expected.reservations(), remainder)))
+    return Amendments.hasEqualRemainder(plan.reservations(), expected.reservations(), remainder)
         ? 1 + countUnrecordedShifts(part, targetId, shift)
         : 0;
   }
@@ -503,10 +542,18 @@ final class FlightChange {
   }
 
   private Step createShiftStep(Part part, long shiftNanos, long targetNanos) {
-    return createStep(
-        part,
+    Plan amendment =
         prepareAmendments(part)
-            .shiftPart(getReference(part), shiftNanos, targetNanos - part.offsetNanos()));
+            .shiftPart(getReference(part), shiftNanos, targetNanos - part.offsetNanos());
+    if (PlanValidator.exceedsTripleLimit(amendment.reservations(), client.getAirspace())) {
+      throw RequestException.createLimitExceeded(
+          "after a shift by %s, plan %s would cover more than the limit of %d (cell, layer, slot) triples, so this run changes nothing; make --shift-s a multiple of the slot length, %d s, or use --route",
+          Duration.ofNanos(shiftNanos),
+          part.id(),
+          PlanValidator.MAX_TRIPLE_COUNT,
+          client.getAirspace().getConfig().slotSeconds());
+    }
+    return createStep(part, amendment);
   }
 
   /** An unsplit flight needs no total, which the clients of 0.2.0 cannot read. */

@@ -12,6 +12,7 @@ import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,113 @@ class ShiftHistoryClusterTest extends AbstractSplitFlightTest {
 
     assertThat(result.exitCode()).as("%s", result).isOne();
     assertThat(result.errors()).contains("gap", readCurrentId(parts.get(1)).toString());
+  }
+
+  @Test
+  void shiftAboveTripleLimitAmendsNoPart() throws IOException {
+    List<Plan> parts = createUnlinkedParts(66, 1800);
+    assertThat(runSubmit(parts).exitCode()).isZero();
+    List<PlanId> ids = parts.stream().map(this::readCurrentId).toList();
+
+    CommandResult result =
+        cluster.runAs(
+            parts.getFirst().operator(), "amend", ids.getFirst().toString(), "--shift-s=90");
+
+    assertThat(result.exitCode()).as("%s", result).isOne();
+    assertThat(parts.stream().map(this::readCurrentId)).isEqualTo(ids);
+    assertThat(result.errors()).contains("limit of 10000", "multiple of the slot length, 60 s");
+    amendCurrentVersion(parts.getFirst(), "--shift-s=120");
+    assertShiftedParts(parts, 120);
+  }
+
+  @Test
+  void completionKeepsGapOfResizeBetweenShiftedParts() throws IOException {
+    List<Plan> parts = submitShortParts(67);
+    Plan shortened = changeWindow(parts.get(1), 0, -60);
+    amendCurrentVersion(parts.get(1), "--route=" + cluster.writePlans(shortened));
+    List.of(1, 2).forEach(index -> shiftOnePart(parts.get(index), 300));
+
+    amendCurrentVersion(parts.getFirst(), "--shift-s=300");
+
+    assertShiftedParts(List.of(parts.getFirst(), shortened, parts.getLast()), 300);
+  }
+
+  @Test
+  void partReroutedAfterShiftIsNotShiftedAgain() throws IOException {
+    List<Plan> parts = submitShortParts(68);
+    Plan first = parts.getFirst();
+    shiftOnePart(first, 300);
+    Reservation shifted = changeWindow(first, 300, 300).reservations().getFirst();
+    Plan route =
+        first.withEffects(
+            List.of(new Reservation(shifted.cells(), 1, shifted.window())), List.of(), List.of());
+    amendCurrentVersion(first, "--route=" + cluster.writePlans(route));
+
+    amendCurrentVersion(parts.get(1), "--shift-s=300");
+
+    assertShiftedParts(parts, 300);
+  }
+
+  @Test
+  void partExtendedInAirIsNotShiftedAgain() throws IOException {
+    Plan route = createRoute(69, 0, 3);
+    List<Plan> legs =
+        route.reservations().stream()
+            .sorted(Comparator.comparingLong(leg -> leg.window().startNanos()))
+            .map(leg -> route.withEffects(List.of(leg), List.of(), List.of()))
+            .toList();
+    Plan first =
+        joinLegs(changeWindow(legs.get(0), -420, 240), changeWindow(legs.get(1), 240, 360));
+    Plan last = changeWindow(legs.get(2), 360, 900);
+    FlightParts.linkParts(List.of(first, last), authority.getAirspace())
+        .forEach(clients::submitPlan);
+    Plan extended =
+        joinLegs(changeWindow(legs.get(0), 0, 240), changeWindow(legs.get(1), 240, 420));
+    amendCurrentVersion(first, "--route=" + cluster.writePlans(extended));
+    String namedId = readCurrentId(last).toString();
+    shiftOnePart(last, 300);
+    Plan delayed = joinLegs(changeWindow(legs.get(0), 0, 540), changeWindow(legs.get(1), 540, 720));
+    amendCurrentVersion(first, "--route=" + cluster.writePlans(delayed));
+    List<Window> expected = listActiveWindows(route);
+
+    CommandResult result = cluster.runAs(route.operator(), "amend", namedId, "--shift-s=300");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(listActiveWindows(route)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void partWithRestoredTakeOffIsNotShiftedAgain() throws IOException {
+    List<Plan> parts = submitShortParts(65);
+    parts.forEach(part -> shiftOnePart(part, -1980));
+    parts.reversed().forEach(part -> shiftOnePart(part, 420));
+    shiftOnePart(parts.getFirst(), 420);
+
+    amendCurrentVersion(parts.get(1), "--shift-s=420");
+
+    assertShiftedParts(parts, -1980 + 2 * 420);
+  }
+
+  @Test
+  void completionMovesPartsAfterShortenedPart() throws IOException {
+    List<Plan> parts = submitShortParts(64);
+    Plan first = parts.getFirst();
+    Plan shortened = changeWindow(first, 0, -60);
+    amendCurrentVersion(first, "--route=" + cluster.writePlans(shortened));
+    String namedId = readCurrentId(first).toString();
+    shiftOnePart(first, 300);
+
+    CommandResult result = cluster.runAs(first.operator(), "amend", namedId, "--shift-s=300");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertShiftedParts(List.of(shortened, parts.get(1), parts.getLast()), 300);
+  }
+
+  private static Plan joinLegs(Plan first, Plan last) {
+    return first.withEffects(
+        List.of(first.reservations().getFirst(), last.reservations().getFirst()),
+        List.of(),
+        List.of());
   }
 
   /** Submits three linked parts of 10 minutes. */

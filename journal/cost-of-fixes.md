@@ -28,3 +28,12 @@ A third comparison followed the congestion control and the restart records:
 | 4ac66379 | 82.2, 78.7, 85.3 | 175.0, 94.8, 185.7 | 0, 0, 795 | 512, 494, 511 | 1,506, 1,475, 1,637 | 30, 9, 81 |
 
 Every run passed the check. The later commit is worse in each pair: its median CPU time is 10% higher, and its median p99 68 ms higher. The refusals were 503s in the first 8 s.
+
+The last comparison:
+
+| commit | p50 | p99 | nodes' CPU during the load, s | with the start, s | wait for the host's CPUs, s |
+|---|---|---|---|---|---|
+| 3a0da642 | 81.0, 79.4, 78.6 | 107.7, 96.1, 94.5 | 479, 461, 457 | 1,468, 1,397, 1,353 | 63, 115, 15 |
+| 39861885 | 80.0, 81.7, 79.4 | 108.9, 113.7, 101.6 | 508, 501, 512 | 1,474, 1,553, 1,479 | 33, 127, 8 |
+
+Every run passed the check, with no refusal. The later commit's median p99 is 13 ms higher, and its median CPU time 10% higher. Both are worse in each pair.

@@ -46,11 +46,12 @@ import org.jspecify.annotations.Nullable;
 final class ExitResolver {
   /**
    * What the freezes of one closure share. It has {@code lastReference} if it is split, and else
-   * {@code cellsDigest}, which covers its cells beside the route too.
+   * its {@code cells} on the route and the {@code cellsDigest} of all freezes of its plan.
    */
   private record Closure(
       String operator,
       @Nullable String lastReference,
+      @Nullable CellSet cells,
       @Nullable UUID cellsDigest,
       Constraint.Terms terms,
       long layerMask) {}
@@ -207,13 +208,15 @@ final class ExitResolver {
       PlanRecord record, CellSet cells, Plan presence, Collection<DecidedPlan> targets) {
     Plan other = record.decided().plan().decodePlan();
     String lastReference = PlanSplitter.findLastReference(other.reference());
+    UUID cellsDigest = lastReference == null ? computeCellsDigest(other) : null;
     for (Constraint constraint : other.constraints()) {
       if (constraint instanceof Constraint.Freeze freeze) {
         Closure closure =
             new Closure(
                 other.operator(),
                 lastReference,
-                lastReference == null ? computeDigest(freeze.cells()) : null,
+                lastReference == null ? cells.intersectCells(freeze.cells()) : null,
+                cellsDigest,
                 freeze.terms(),
                 freeze.layerMask());
         if (exit.startsUnder(freeze, airspace)) {
@@ -239,7 +242,15 @@ final class ExitResolver {
     return true;
   }
 
-  private static UUID computeDigest(CellSet cells) {
+  private static UUID computeCellsDigest(Plan closure) {
+    CellSet cells =
+        CellSet.of(
+            closure.constraints().stream()
+                .flatMapToLong(constraint ->
+                    constraint instanceof Constraint.Freeze freeze
+                        ? freeze.cells().stream()
+                        : LongStream.empty())
+                .toArray());
     ByteBuffer bytes = ByteBuffer.allocate(cells.size() * Long.BYTES);
     cells.stream().forEach(bytes::putLong);
     return UUID.nameUUIDFromBytes(bytes.array());

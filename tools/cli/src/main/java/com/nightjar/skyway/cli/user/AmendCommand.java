@@ -172,8 +172,36 @@ public final class AmendCommand implements Callable<Integer> {
       if (totalNanos != 0 || plan.options().annotations().totalShiftNanos() != null) {
         amendment = Amendments.annotateTotalShift(amendment, totalNanos);
       }
+    } else if (movesFutureWindow(plan, amendment, now)) {
+      amendment = annotateMovedPart(client, flight.id(), plan, amendment);
     }
     return List.of(new PartAmendments.Step(flight, amendment, 0, false));
+  }
+
+  /** Without its total, a moved part looks like the start of another client's shift. */
+  private static Plan annotateMovedPart(SkywayClient client, PlanId id, Plan plan, Plan amendment) {
+    try {
+      Map<PlanId, Plan> versions = new SavedFlights(client).readVersions(id, plan);
+      return versions.values().stream().anyMatch(SavedFlights::hasLinks)
+          ? Amendments.annotateTotalShift(
+              amendment, new PartReader.Part(id, versions, 0).getTotalShiftNanos(id))
+          : amendment;
+    } catch (RequestException error) {
+      // A flight that was rerouted out of a failed shard must not depend on it.
+      if (error.getCode() != ErrorCode.UNAVAILABLE) {
+        throw error;
+      }
+      return amendment;
+    }
+  }
+
+  private static boolean movesFutureWindow(Plan plan, Plan amendment, Instant now) {
+    return !Amendments.hasStarted(plan, now)
+        && !Amendments.hasStarted(amendment, now)
+        && plan.findFlightWindow() instanceof Window window
+        && amendment.findFlightWindow() instanceof Window newWindow
+        && !window.equals(newWindow)
+        && newWindow.startNanos() - window.startNanos() == newWindow.endNanos() - window.endNanos();
   }
 
   /**

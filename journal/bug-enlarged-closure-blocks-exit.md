@@ -11,3 +11,6 @@ A diversion through the other added cells is excluded. The flight keeps what it 
 **Fix.** None was built. Granting the window to a route that avoids the original cells is unsafe, because the next amendment inherits it and can enter them. The rule would have to pass single cells.
 
 **Test.** `lab/known-bugs/clients/exit_with_earlier_closure_version.py --enlarged`.
+
+Since [the fix of a wrong admission](bug-exit-enters-freeze-with-equal-window.md), a closure that is filed again with more cells and the same window blocks an exit too, as the manual's exception allows.
+An independent tester (a model) of that fix showed it: `lab/known-bugs/clients/refiled_larger_closure_blocks_exit.py`.

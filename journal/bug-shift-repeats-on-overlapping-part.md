@@ -24,3 +24,7 @@ The tester's random histories still show such misplacements, each after a part w
 A delay without a total in a part's last leg equals an extension, so later delays reserve both routes. Another client's next delay then does not match that route. If the next part's start was
 amended too, no boundary corrects that, and the command moves the part again. Script: `lab/known-bugs/clients/shift_repeats_after_delay_in_last_leg.py`.
 The [better comparison of histories](bug-shift-misreads-history.md) did not fix it.
+
+**Moves by `--route`.** A tester (a model) of [that fix](bug-shift-skips-moved-part.md) showed its other side: if `--route` was meant to continue a shift, the command now moves that part again
+(`shift_repeats_after_route_continued_it.py`). The plans are the same for both intentions. The fix stays, because `--shift-s` promises to move all parts.
+A part that `--route` moved after its start is still skipped (`shift_skips_part_moved_after_start.py`); no fix was tried.

@@ -35,3 +35,12 @@ The counts below are from before refused connections caused suspensions again.
 | a suspension for 1 s of silence | 2 of 50 |
 
 `ProgressCheckerTest` plants a lost restart record.
+
+Seeds 96000001 to 96020000 ran at ab4143d6. None failed a safety check, and nine failed the progress check:
+
+| seeds | cause |
+|---|---|
+| 96000025, 96007872, 96010758, 96012638 | [the seals of a fast voter](bug-fast-minority-clock-delays-verdicts.md) |
+| 96000093 | [a suspended node](bug-progress-checker-false-alarms.md) |
+| 96000371 | [a small clock step](bug-bare-majority-misses-small-clock-step.md) |
+| 96015948, 96016384, 96017970 | not traced; the check reports a position lead |

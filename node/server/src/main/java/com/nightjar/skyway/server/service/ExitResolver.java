@@ -46,7 +46,8 @@ import org.jspecify.annotations.Nullable;
 final class ExitResolver {
   /**
    * What the freezes of one closure share. It has {@code lastReference} if it is split, and else
-   * its {@code cells} on the route and the {@code cellsDigest} of all freezes of its plan.
+   * its {@code cells} on the route and the {@code cellsDigest} of all that its plan freezes with
+   * these terms and layers.
    */
   private record Closure(
       String operator,
@@ -208,9 +209,15 @@ final class ExitResolver {
       PlanRecord record, CellSet cells, Plan presence, Collection<DecidedPlan> targets) {
     Plan other = record.decided().plan().decodePlan();
     String lastReference = PlanSplitter.findLastReference(other.reference());
-    UUID cellsDigest = lastReference == null ? computeCellsDigest(other) : null;
+    Map<Map.Entry<Constraint.Terms, Long>, UUID> digestByTermsAndLayers = new HashMap<>();
     for (Constraint constraint : other.constraints()) {
       if (constraint instanceof Constraint.Freeze freeze) {
+        UUID cellsDigest =
+            lastReference == null
+                ? digestByTermsAndLayers.computeIfAbsent(
+                    Map.entry(freeze.terms(), freeze.layerMask()),
+                    _ -> computeCellsDigest(other, freeze.terms(), freeze.layerMask()))
+                : null;
         Closure closure =
             new Closure(
                 other.operator(),
@@ -242,12 +249,14 @@ final class ExitResolver {
     return true;
   }
 
-  private static UUID computeCellsDigest(Plan closure) {
+  private static UUID computeCellsDigest(Plan closure, Constraint.Terms terms, long layerMask) {
     CellSet cells =
         CellSet.of(
             closure.constraints().stream()
                 .flatMapToLong(constraint ->
                     constraint instanceof Constraint.Freeze freeze
+                            && freeze.terms().equals(terms)
+                            && freeze.layerMask() == layerMask
                         ? freeze.cells().stream()
                         : LongStream.empty())
                 .toArray());

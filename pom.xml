@@ -17,14 +17,14 @@
     <module>core/replication</module>
     <module>core/storage</module>
     <module>core/replica</module>
+    <module>libraries/api</module>
+    <module>libraries/client</module>
+    <module>libraries/analysis</module>
+    <module>libraries/importer</module>
     <module>node/server</module>
     <module>node/workload</module>
     <module>node/warmup</module>
-    <module>tools/api</module>
-    <module>tools/client</module>
-    <module>tools/analysis</module>
-    <module>tools/importer</module>
-    <module>tools/cli</module>
+    <module>cli</module>
     <module>lab/checker</module>
     <module>lab/simulator</module>
     <module>lab/bench</module>

@@ -208,7 +208,7 @@ class EdgeCheck:
         url = f"https://{HOST}:{node['api_port']}/v1/plans"
         await self.expect_output("HTTP/2", "version=2 status=200", *curl, "-d", json.dumps(plan), url)
         await self.expect_output("HTTP/2 verdict", verdict["position"], *curl, "-d", json.dumps(plan), url)
-        grpcurl = ["grpcurl", "-import-path", str(SKYWAY.parents[1] / "tools/api/src/main/proto"), *common]
+        grpcurl = ["grpcurl", "-import-path", str(SKYWAY.parents[1] / "libraries/api/src/main/proto"), *common]
         grpcurl += ["-proto", "skyway/v1/skyway.proto", "-d"]
         message = plan | {"reservations": [{"cells": [CELL], "layers": [0], "window": create_window(4000)}]}
         for method, request, text in [

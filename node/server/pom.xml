@@ -121,7 +121,7 @@
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
           <sourceDirectories>
-            <sourceDirectory>${project.basedir}/../../tools/api/src/main/proto</sourceDirectory>
+            <sourceDirectory>${project.basedir}/../../libraries/api/src/main/proto</sourceDirectory>
           </sourceDirectories>
           <binaryMavenPlugins>
             <binaryMavenPlugin>

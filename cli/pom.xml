@@ -8,7 +8,7 @@
     <groupId>com.nightjar.skyway</groupId>
     <artifactId>skyway-parent</artifactId>
     <version>0.3.0</version>
-    <relativePath>../../pom.xml</relativePath>
+    <relativePath>../pom.xml</relativePath>
   </parent>
 
   <artifactId>skyway-cli</artifactId>

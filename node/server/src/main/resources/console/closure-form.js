@@ -9,7 +9,7 @@ import { computeCentroid, findPlaceName, formatCoordinates, loadGeography } from
 import { MAX_RING_COUNT } from "./map-data.js";
 import { repeatWhileVisible } from "./polling.js";
 
-async function describePlace(cell) {
+async function describeLocation(cell) {
   const point = computeCentroid(cell);
   const name = findPlaceName(point, (await loadGeography()).cities);
   return name ? `near ${name} (${formatCoordinates(point)})` : `at ${formatCoordinates(point)}`;
@@ -125,7 +125,7 @@ export class ClosureForm {
       layers: layer === undefined ? undefined : [layer],
       reason,
     };
-    const place = await describePlace(center);
+    const place = await describeLocation(center);
     return { operator: this.#identity.operator, freeze, place, startMillis, minutes };
   }
 

@@ -81,13 +81,13 @@ final class Preemption {
       Plan plan = createPlan(retryCount, List.of());
       if (savedFlights.findSavedPlan(plan) == null) {
         PreemptionSearch.Choice choice = chooseTargets();
-        boolean isFutile =
+        boolean hasPersistentConflict =
             choice.conflict() instanceof ConflictAnswer conflict
                 && result != null
                 && (attemptCount > 0 || conflict.equals(result.answer().conflict()));
         // The dry runs may have met the booking of a concurrent run.
         if (result != null
-            && (isFutile || attemptCount >= MAX_ATTEMPT_COUNT)
+            && (hasPersistentConflict || attemptCount >= MAX_ATTEMPT_COUNT)
             && savedFlights.findSavedPlan(plan) == null) {
           return result;
         }

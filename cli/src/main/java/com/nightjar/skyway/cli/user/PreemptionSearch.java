@@ -152,7 +152,7 @@ final class PreemptionSearch {
       }
       ConflictAnswer conflict = answer.conflict();
       if (conflict == null) {
-        removeNeedlessFlights();
+        removeRedundantTargets();
         return new Choice(List.copyOf(flights), null);
       }
       ownConflict = flights.isEmpty() || ownConflict == null ? conflict : ownConflict;
@@ -221,7 +221,7 @@ final class PreemptionSearch {
     return ids.stream().filter(id -> !rejectedIds.contains(id)).toList();
   }
 
-  private void removeNeedlessFlights() {
+  private void removeRedundantTargets() {
     for (List<PlanId> parts : List.copyOf(flights)) {
       CheckAnswer answer =
           checkFlights(flights.stream().filter(other -> !other.equals(parts)).toList());

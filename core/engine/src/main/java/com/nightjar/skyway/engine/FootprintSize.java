@@ -19,7 +19,7 @@ public final class FootprintSize implements PlanCodec.ReservationVisitor {
   private static final long CORRIDOR_BYTES = 80;
 
   /** The limits on the number of waiting plans allow for this much of each. */
-  private static final long USUAL_BYTES = 8 * BUCKET_BYTES;
+  private static final long BASELINE_BYTES = 8 * BUCKET_BYTES;
 
   private final Airspace airspace;
   private long bucketCount;
@@ -48,7 +48,7 @@ public final class FootprintSize implements PlanCodec.ReservationVisitor {
           size.estimateConstraint(constraint) + (schedule == null ? 0 : schedule.getByteCount());
     }
     byteCount += BUCKET_BYTES * Math.min(size.bucketCount, PlanValidator.MAX_TRIPLE_COUNT);
-    return Math.max(0, byteCount - USUAL_BYTES);
+    return Math.max(0, byteCount - BASELINE_BYTES);
   }
 
   @Override

@@ -25,18 +25,19 @@ public record Plan(
    *
    * @param ruleVersion the rules that judged a saved plan. A new plan gets the current ones
    * @param contingencyFor the airborne flight whose overstay or stray the plan's freeze declares
-   * @param sparesStarted whether the plan is refused once a flight that it replaces has started
+   * @param rejectsStartedTargets whether the plan is refused once a flight that it replaces has
+   *     started
    * @param change the change of the configuration that the plan carries instead of any effect
-   * @param unsparedTargets the targets to which {@code sparesStarted} does not apply
+   * @param exemptTargets the targets to which {@code rejectsStartedTargets} does not apply
    * @param retryCount makes the plan another one than an excluded plan with the same reference
    */
   public record Options(
       RuleVersion ruleVersion,
       @Nullable FreezeExit exit,
       @Nullable PlanId contingencyFor,
-      boolean sparesStarted,
+      boolean rejectsStartedTargets,
       @Nullable ConfigurationChange change,
-      List<PlanId> unsparedTargets,
+      List<PlanId> exemptTargets,
       int retryCount,
       PlanAnnotations annotations) {
     public static final Options DEFAULT = new Options(RuleVersion.CURRENT, null, null, false);
@@ -46,8 +47,8 @@ public record Plan(
         RuleVersion ruleVersion,
         @Nullable FreezeExit exit,
         @Nullable PlanId contingencyFor,
-        boolean sparesStarted) {
-      this(ruleVersion, exit, contingencyFor, sparesStarted, null);
+        boolean rejectsStartedTargets) {
+      this(ruleVersion, exit, contingencyFor, rejectsStartedTargets, null);
     }
 
     /** Creates options without unspared targets, retries and annotations. */
@@ -55,13 +56,13 @@ public record Plan(
         RuleVersion ruleVersion,
         @Nullable FreezeExit exit,
         @Nullable PlanId contingencyFor,
-        boolean sparesStarted,
+        boolean rejectsStartedTargets,
         @Nullable ConfigurationChange change) {
       this(
           ruleVersion,
           exit,
           contingencyFor,
-          sparesStarted,
+          rejectsStartedTargets,
           change,
           List.of(),
           0,
@@ -73,9 +74,9 @@ public record Plan(
           newRuleVersion,
           exit,
           contingencyFor,
-          sparesStarted,
+          rejectsStartedTargets,
           change,
-          unsparedTargets,
+          exemptTargets,
           retryCount,
           annotations);
     }
@@ -85,9 +86,9 @@ public record Plan(
           ruleVersion,
           exit,
           contingencyFor,
-          sparesStarted,
+          rejectsStartedTargets,
           change,
-          unsparedTargets,
+          exemptTargets,
           newRetryCount,
           annotations);
     }
@@ -97,9 +98,9 @@ public record Plan(
           ruleVersion,
           exit,
           contingencyFor,
-          sparesStarted,
+          rejectsStartedTargets,
           change,
-          unsparedTargets,
+          exemptTargets,
           retryCount,
           newAnnotations);
     }
@@ -118,7 +119,7 @@ public record Plan(
 
     /** Returns whether the plan is refused once the flight {@code target} has started. */
     public boolean sparesTarget(PlanId target) {
-      return sparesStarted && !unsparedTargets.contains(target);
+      return rejectsStartedTargets && !exemptTargets.contains(target);
     }
   }
 

@@ -27,10 +27,10 @@ public final class PlanCodec {
   private static final int IS_EMERGENCY = 1;
   private static final int HAS_EXIT = 1 << 1;
   private static final int HAS_CONTINGENCY = 1 << 2;
-  private static final int SPARES_STARTED = 1 << 3;
+  private static final int REJECTS_STARTED_TARGETS = 1 << 3;
   private static final int HAS_CHANGE = 1 << 4;
   private static final int HAS_ANNOTATIONS = 1 << 5;
-  private static final int HAS_UNSPARED_TARGETS = 1 << 6;
+  private static final int HAS_EXEMPT_TARGETS = 1 << 6;
   private static final int HAS_RETRY_COUNT = 1 << 7;
 
   // The type of a constraint, and the flags above it.
@@ -387,16 +387,16 @@ public final class PlanCodec {
     FreezeExit exit = plan.options().exit();
     PlanId flight = plan.options().contingencyFor();
     ConfigurationChange change = plan.options().change();
-    List<PlanId> unsparedTargets = plan.options().unsparedTargets();
+    List<PlanId> exemptTargets = plan.options().exemptTargets();
     int retryCount = plan.options().retryCount();
     writer.writeVarint(
         (plan.isEmergency() ? IS_EMERGENCY : 0)
             | (exit == null ? 0 : HAS_EXIT)
             | (flight == null ? 0 : HAS_CONTINGENCY)
-            | (plan.options().sparesStarted() ? SPARES_STARTED : 0)
+            | (plan.options().rejectsStartedTargets() ? REJECTS_STARTED_TARGETS : 0)
             | (change == null ? 0 : HAS_CHANGE)
             | (hasAnnotations(plan) ? HAS_ANNOTATIONS : 0)
-            | (unsparedTargets.isEmpty() ? 0 : HAS_UNSPARED_TARGETS)
+            | (exemptTargets.isEmpty() ? 0 : HAS_EXEMPT_TARGETS)
             | (retryCount == 0 ? 0 : HAS_RETRY_COUNT));
     if (hasAnnotations(plan)) {
       writer.writeBytes(plan.options().annotations().encodeAnnotations());
@@ -410,8 +410,8 @@ public final class PlanCodec {
     if (change != null) {
       change.writeTo(writer);
     }
-    if (!unsparedTargets.isEmpty()) {
-      writer.writeList(sortDistinct(unsparedTargets, Comparator.naturalOrder()), PlanId::writeTo);
+    if (!exemptTargets.isEmpty()) {
+      writer.writeList(sortDistinct(exemptTargets, Comparator.naturalOrder()), PlanId::writeTo);
     }
     if (retryCount != 0) {
       writer.writeVarint(retryCount);
@@ -435,9 +435,9 @@ public final class PlanCodec {
         version,
         (flags & HAS_EXIT) == 0 ? null : FreezeExit.readFrom(reader),
         (flags & HAS_CONTINGENCY) == 0 ? null : PlanId.readFrom(reader),
-        (flags & SPARES_STARTED) != 0,
+        (flags & REJECTS_STARTED_TARGETS) != 0,
         (flags & HAS_CHANGE) == 0 ? null : ConfigurationChange.readFrom(reader),
-        (flags & HAS_UNSPARED_TARGETS) == 0 ? List.of() : reader.readList(PlanId::readFrom),
+        (flags & HAS_EXEMPT_TARGETS) == 0 ? List.of() : reader.readList(PlanId::readFrom),
         (flags & HAS_RETRY_COUNT) == 0 ? 0 : reader.readInt(),
         annotations);
   }

@@ -40,8 +40,8 @@ public final class PlanStubs {
             isFlight ? List.of(PLACEHOLDER_RESERVATION) : List.of(),
             plan.constraints().isEmpty() ? List.of() : List.of(PLACEHOLDER_CONSTRAINT),
             isFlight ? List.of() : List.of(PlanId.REDACTED),
-            (plan.isEmergency() && options.sparesStarted()
-                    ? stubOptions.spareStartedTargets(options.unsparedTargets())
+            (plan.isEmergency() && options.rejectsStartedTargets()
+                    ? stubOptions.spareStartedTargets(options.exemptTargets())
                     : stubOptions)
                 .withAnnotations(
                     options.annotations().retryShiftSeconds() instanceof Long shiftSeconds

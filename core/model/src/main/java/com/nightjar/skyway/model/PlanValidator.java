@@ -156,9 +156,9 @@ public final class PlanValidator {
     if (options.annotations().totalShiftNanos() instanceof Long shiftNanos) {
       requireRange("total_shift_ns", shiftNanos, -MAX_TOTAL_SHIFT_NANOS, MAX_TOTAL_SHIFT_NANOS);
     }
-    validateIds("unless_started_except", options.unsparedTargets());
-    for (PlanId target : options.unsparedTargets()) {
-      if (!options.sparesStarted() || !plan.replaces().contains(target)) {
+    validateIds("unless_started_except", options.exemptTargets());
+    for (PlanId target : options.exemptTargets()) {
+      if (!options.rejectsStartedTargets() || !plan.replaces().contains(target)) {
         throw RequestException.createInvalid(
             "unless_started_except has %s, expected an id in replaces of a plan with unless_started",
             target);

@@ -20,7 +20,7 @@ public final class PreemptionPlans {
             Stream.concat(emergency.replaces().stream(), targets.stream()).distinct().toList())
         // The emergency's own earlier plan may have started.
         .withOptions(
-            targets.isEmpty() || options.sparesStarted()
+            targets.isEmpty() || options.rejectsStartedTargets()
                 ? options
                 : options.spareStartedTargets(emergency.replaces()));
   }

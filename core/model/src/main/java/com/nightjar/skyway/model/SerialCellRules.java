@@ -131,9 +131,10 @@ final class SerialCellRules {
   /**
    * Returns, for the capacity and the noise rule, the first limited location with the least room.
    */
-  List<GuardFigure> listTightestFigures(Footprint footprint, Predicate<AdmittedPlan> isCounted) {
+  List<GuardMeasurement> listTightestFigures(
+      Footprint footprint, Predicate<AdmittedPlan> isCounted) {
 
-    Map<Rule, GuardFigure> figureByRule = new EnumMap<>(Rule.class);
+    Map<Rule, GuardMeasurement> figureByRule = new EnumMap<>(Rule.class);
     visitLocations(
         footprint,
         location -> {
@@ -144,8 +145,8 @@ final class SerialCellRules {
           if (limit != Footprint.NO_LIMIT) {
             figureByRule.merge(
                 location.rule(),
-                new GuardFigure(location, total.load(), limit),
-                BinaryOperator.minBy(GuardFigure.ROOM_ORDER));
+                new GuardMeasurement(location, total.load(), limit),
+                BinaryOperator.minBy(GuardMeasurement.ROOM_ORDER));
           }
         });
     return List.copyOf(figureByRule.values());

@@ -107,7 +107,7 @@ public final class SerialRule {
    * Returns where {@code plan} has the least room, under the assumption of {@link #checkPlan(Plan,
    * long)}.
    */
-  public List<GuardFigure> listTightestFigures(Plan plan, long frontier) {
+  public List<GuardMeasurement> listTightestFigures(Plan plan, long frontier) {
     return cellRules.listTightestFigures(
         new Footprint(plan, airspace), selectPlans(plan, frontier));
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the plan's position if {@code verdict} is present
  * @param verdict null while the plan is pending
- * @param rivalFlights the members of the core that are other operators' flights, unless the
+ * @param otherOperatorFlights the members of the core that are other operators' flights, unless the
  *     submission may replace any plan
  */
 public record Acknowledgement(
@@ -22,7 +22,7 @@ public record Acknowledgement(
     long position,
     @Nullable Verdict verdict,
     @Nullable PlanId replacedBy,
-    List<PlanId> rivalFlights) {
+    List<PlanId> otherOperatorFlights) {
   public Acknowledgement(PlanId id, long session, long position, @Nullable Verdict verdict) {
     this(id, session, position, verdict, null, List.of());
   }
@@ -45,6 +45,8 @@ public record Acknowledgement(
   public void writeTo(BinaryWriter writer) {
     id.writeTo(writer);
     writer.writeLong(session).writeLong(position).writeOptional(verdict, Verdict::writeTo);
-    writer.writeOptional(replacedBy, PlanId::writeTo).writeList(rivalFlights, PlanId::writeTo);
+    writer
+        .writeOptional(replacedBy, PlanId::writeTo)
+        .writeList(otherOperatorFlights, PlanId::writeTo);
   }
 }

@@ -191,7 +191,7 @@ final class HealthyShardTest {
 
     assertThat(answers.getFirst().verdict()).isNotNull();
     assertThat(answers.getFirst().verdict().conflict().core()).containsExactly(holder);
-    assertThat(answers.getFirst().rivalFlights()).isEmpty();
+    assertThat(answers.getFirst().otherOperatorFlights()).isEmpty();
   }
 
   @ParameterizedTest

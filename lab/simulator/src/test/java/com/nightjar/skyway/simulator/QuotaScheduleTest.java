@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** One operator books as much as the node lets it. */
 final class QuotaScheduleTest {
-  private static final String OFFENDER = "offender";
+  private static final String HEAVY_OPERATOR = "heavy-load";
 
   private final ScriptedCluster script = new ScriptedCluster(1, 1);
   private final SimulatedNode node = script.getNode(0, 0);
@@ -64,19 +64,20 @@ final class QuotaScheduleTest {
     long freeCell = cells[cells.length - 1];
     assertAdmitted(
         createPlan(
-            OFFENDER,
+            HEAVY_OPERATOR,
             false,
             new Reservation(CellSet.of(freeCell), 0b10, ScriptedCluster.WINDOW),
             List.of()));
     assertAdmitted(
-        createPlan(OFFENDER, false, reserveWeek(Cells.H3.latLngToCell(45, -100, 9), 0), List.of()));
+        createPlan(
+            HEAVY_OPERATOR, false, reserveWeek(Cells.H3.latLngToCell(45, -100, 9), 0), List.of()));
     checkExemptionsAndRelease(cells[0], freeCell);
   }
 
   @Test
   void appliesConfiguredZoneQuota() {
     OperatorSettings settings =
-        OperatorSettings.createDefault(OFFENDER).withQuotas(null, null, 60_000L);
+        OperatorSettings.createDefault(HEAVY_OPERATOR).withQuotas(null, null, 60_000L);
     assertAdmitted(new ConfigurationChange(0, settings).toPlan("authority", "quota"));
 
     bookUntilRefused(new long[] {script.getCell(0)}, 4, "its quota is 60000");
@@ -89,7 +90,7 @@ final class QuotaScheduleTest {
     ScriptedCluster sharded = new ScriptedCluster(1, 2);
     SimulatedNode entry = sharded.getNode(0, 0);
     OperatorSettings settings =
-        OperatorSettings.createDefault(OFFENDER).withQuotas(null, null, 20_000L);
+        OperatorSettings.createDefault(HEAVY_OPERATOR).withQuotas(null, null, 20_000L);
     sharded.awaitStatus(
         sharded.sendPlan(entry, new ConfigurationChange(0, settings).toPlan("authority", "quota")));
 
@@ -111,7 +112,7 @@ final class QuotaScheduleTest {
         var exchange =
             sharded.sendPlan(
                 entry,
-                createPlan(OFFENDER, false, large, List.of())
+                createPlan(HEAVY_OPERATOR, false, large, List.of())
                     .withEffects(List.of(small, large), List.of(), List.of()));
         if (week == 0) {
           assertThat(sharded.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
@@ -126,11 +127,12 @@ final class QuotaScheduleTest {
     for (int index = 0; ; index++) {
       Reservation reservation = reserveWeek(cells[index / weekCount], index % weekCount);
       History.Exchange<Submission, Acknowledgement> exchange =
-          script.sendPlan(node, createPlan(OFFENDER, false, reservation, List.of()));
+          script.sendPlan(node, createPlan(HEAVY_OPERATOR, false, reservation, List.of()));
       script.loop.runFor(SECOND_MICROS / 20);
       if (exchange.error != null) {
         assertThat(exchange.error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
-        assertThat(exchange.error).hasMessageContainingAll(OFFENDER, expectedText, "its quota is");
+        assertThat(exchange.error)
+            .hasMessageContainingAll(HEAVY_OPERATOR, expectedText, "its quota is");
         return;
       }
       assertThat(script.awaitStatus(exchange)).isEqualTo(Status.ADMITTED);
@@ -140,18 +142,20 @@ final class QuotaScheduleTest {
 
   private void checkExemptionsAndRelease(long firstCell, long freeCell) {
     assertAdmitted(createPlan("other", false, reserveWeek(freeCell, 1), List.of()));
-    assertAdmitted(createPlan(OFFENDER, true, reserveWeek(freeCell, 2), List.of()));
+    assertAdmitted(createPlan(HEAVY_OPERATOR, true, reserveWeek(freeCell, 2), List.of()));
     assertAdmitted(
-        createPlan(OFFENDER, false, reserveWeek(firstCell, 0), List.of(admittedIds.removeFirst())));
+        createPlan(
+            HEAVY_OPERATOR, false, reserveWeek(firstCell, 0), List.of(admittedIds.removeFirst())));
     script.loop.runFor(6 * SECOND_MICROS);
     restartNode();
-    Plan additional = createPlan(OFFENDER, false, reserveWeek(freeCell, 0), List.of());
+    Plan additional = createPlan(HEAVY_OPERATOR, false, reserveWeek(freeCell, 0), List.of());
     assertThat(script.awaitError(script.sendPlan(node, additional)))
         .isEqualTo(ErrorCode.OVERLOADED);
 
     List<PlanId> targets = admittedIds.subList(0, admittedIds.size() * 4 / 5);
     assertAdmitted(
-        new Plan(OFFENDER, "cancellation", 1, Noise.SILENT, false, List.of(), List.of(), targets));
+        new Plan(
+            HEAVY_OPERATOR, "cancellation", 1, Noise.SILENT, false, List.of(), List.of(), targets));
     script.loop.runFor(10 * SECOND_MICROS);
     assertAdmitted(additional);
   }

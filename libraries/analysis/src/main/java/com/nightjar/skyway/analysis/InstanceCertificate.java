@@ -7,7 +7,7 @@ import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
-import com.nightjar.skyway.model.GuardFigure;
+import com.nightjar.skyway.model.GuardMeasurement;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -102,7 +102,7 @@ public record InstanceCertificate(
       DecidedPlan plan, List<DecidedPlan> related, PlanSlicer slicer) {
     Plan guardedPart =
         CertificateChecker.selectGuardedPart(plan.plan().decodePlan(), plan.position());
-    Map<Rule, GuardFigure> figureByRule = new EnumMap<>(Rule.class);
+    Map<Rule, GuardMeasurement> figureByRule = new EnumMap<>(Rule.class);
     slicer.visitCellSlices(
         Stream.concat(
                 related.stream().map(other -> other.plan().decodePlan()), Stream.of(guardedPart))
@@ -114,7 +114,7 @@ public record InstanceCertificate(
                     figureByRule.merge(
                         figure.location().rule(),
                         figure,
-                        BinaryOperator.minBy(GuardFigure.ROOM_ORDER))));
+                        BinaryOperator.minBy(GuardMeasurement.ROOM_ORDER))));
     return figureByRule.values().stream()
         .map(figure -> createFigure(figure, slicer.getAirspace()))
         .toList();
@@ -130,7 +130,7 @@ public record InstanceCertificate(
     return rule;
   }
 
-  private static Figure createFigure(GuardFigure figure, Airspace airspace) {
+  private static Figure createFigure(GuardMeasurement figure, Airspace airspace) {
     Conflict location = figure.location();
     return new Figure(
         location.rule(),

@@ -105,8 +105,8 @@ public final class PlanReader {
     RuleVersion ruleVersion = RuleVersion.CURRENT;
     FreezeExit exit = null;
     PlanId contingencyFor = null;
-    boolean sparesStarted = false;
-    List<PlanId> unsparedTargets = List.of();
+    boolean rejectsStartedTargets = false;
+    List<PlanId> exemptTargets = List.of();
     int retryCount = 0;
     PlanAnnotations annotations = PlanAnnotations.NONE;
     ConfigurationChange change = null;
@@ -124,8 +124,8 @@ public final class PlanReader {
         case "replaces" -> replaces = readIds(input);
         case "exit" -> exit = readExit(input);
         case "contingency_for" -> contingencyFor = PlanId.parseId(input.readString());
-        case "unless_started" -> sparesStarted = input.readBoolean();
-        case "unless_started_except" -> unsparedTargets = parseIds(readIds(input));
+        case "unless_started" -> rejectsStartedTargets = input.readBoolean();
+        case "unless_started_except" -> exemptTargets = parseIds(readIds(input));
         case "flight_start" ->
             annotations = annotations.withFlightStart(timeFormat.readNanos(input));
         case "flight_parts" -> annotations = annotations.withFlightParts(parseIds(readIds(input)));
@@ -163,9 +163,9 @@ public final class PlanReader {
             ruleVersion,
             exit,
             contingencyFor,
-            sparesStarted,
+            rejectsStartedTargets,
             change,
-            unsparedTargets,
+            exemptTargets,
             retryCount,
             annotations));
   }

@@ -85,11 +85,11 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     if (flight != null) {
       generator.writeStringField("contingency_for", flight.toString());
     }
-    if (options.sparesStarted()) {
+    if (options.rejectsStartedTargets()) {
       generator.writeBooleanField("unless_started", true);
     }
-    if (!options.unsparedTargets().isEmpty()) {
-      writeStringsField(generator, "unless_started_except", options.unsparedTargets());
+    if (!options.exemptTargets().isEmpty()) {
+      writeStringsField(generator, "unless_started_except", options.exemptTargets());
     }
     if (options.retryCount() != 0) {
       generator.writeNumberField("retry_count", options.retryCount());

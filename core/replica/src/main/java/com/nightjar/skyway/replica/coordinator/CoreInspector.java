@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Adds {@link Acknowledgement#rivalFlights} to an exclusion. The members are usually in the plan's
- * own partition, so this takes no further step of the worker.
+ * Adds {@link Acknowledgement#otherOperatorFlights} to an exclusion. The members are usually in the
+ * plan's own partition, so this takes no further step of the worker.
  */
 final class CoreInspector implements ResponseHandler<Acknowledgement> {
   private final ShardMap shardMap;

@@ -188,7 +188,7 @@ final class PlanRouter {
                         answer.position(),
                         answer.verdict(),
                         read.value().replacedBy(),
-                        answer.rivalFlights())),
+                        answer.otherOperatorFlights())),
             handler::onError));
   }
 

@@ -141,7 +141,7 @@ final class SubmissionChecker {
             ? handler::onResult
             : result -> checkContingency(submission, flightId, result, handler);
     Consumer<Result> onTargetsValid =
-        submission.options().sparesStarted()
+        submission.options().rejectsStartedTargets()
             ? result -> spareStartedTargets(submission, result, onValid, handler)
             : onValid;
     new BatchedLookup<PlanId, DecidedPlan>(

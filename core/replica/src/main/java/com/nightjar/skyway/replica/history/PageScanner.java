@@ -193,17 +193,17 @@ final class PageScanner {
           && FilterRules.matchesPlan(listing.filter(), plan, airspace)) {
         plans.add(plan);
       }
-      boolean hasRoom =
+      boolean hasCapacity =
           plans.size() < listing.limit()
               && candidateCount < MAX_CANDIDATE_COUNT
               && byteCount < MAX_CANDIDATE_BYTES
               // The cost of matching an area grows with both the plan and the area.
               && (!(listing.filter() instanceof PlanFilter.InArea)
                   || clock.getAsLong() < deadlineMicros);
-      if (!hasRoom) {
+      if (!hasCapacity) {
         completeThrough = plan.position();
       }
-      return hasRoom;
+      return hasCapacity;
     }
   }
 }

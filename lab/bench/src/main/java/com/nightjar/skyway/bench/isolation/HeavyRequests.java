@@ -23,9 +23,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Creates the offender's requests, and the plans that its reads return. It is thread-safe. */
+/**
+ * Creates the heavy-load client's requests, and the plans that its reads return. It is thread-safe.
+ */
 final class HeavyRequests {
-  static final String OPERATOR = "offender";
+  static final String OPERATOR = "heavy-load";
 
   /** The most cells of a plan or an area, and the most plans of a page. */
   static final int CELL_COUNT = 10_000;

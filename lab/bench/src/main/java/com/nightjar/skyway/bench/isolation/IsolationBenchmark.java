@@ -22,9 +22,10 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /**
- * Runs the offender's loops against the node of one region, beside the other operators' workload.
+ * Runs the heavy-load client's loops against the node of one region, beside the other operators'
+ * workload.
  *
- * @param seed selects the offender's scattered cells
+ * @param seed selects the heavy-load client's scattered cells
  */
 public record IsolationBenchmark(PhaseSchedule schedule, int regionIndex, long seed) {
   private static final Duration START_DELAY = Duration.ofSeconds(2);
@@ -39,22 +40,23 @@ public record IsolationBenchmark(PhaseSchedule schedule, int regionIndex, long s
             .ordinaryTokenIssuer()
             .apply(HeavyRequests.OPERATOR);
     URI endpoint = cluster.getEndpoint(cluster.topology().getNodeIndex(0, regionIndex));
-    Offender offender =
-        new Offender(cluster, new HeavyRequests(cluster.airspace(), region, endpoint, token, seed));
-    progress.accept("Saving the offender's plans");
-    offender.saveSetupPlans();
+    HeavyLoadClient heavyLoadClient =
+        new HeavyLoadClient(
+            cluster, new HeavyRequests(cluster.airspace(), region, endpoint, token, seed));
+    progress.accept("Saving the heavy-load client's plans");
+    heavyLoadClient.saveSetupPlans();
     IsolationReport report = new IsolationReport(schedule, region.name());
     Instant startTime = Instant.now().plus(START_DELAY);
     ExecutorService executor = Executors.newSingleThreadExecutor();
     try {
-      Future<List<Offender.Responses>> responses =
-          executor.submit(() -> runLoops(offender, startTime, progress));
+      Future<List<HeavyLoadClient.Responses>> responses =
+          executor.submit(() -> runLoops(heavyLoadClient, startTime, progress));
       LoadConfig config =
           LoadConfig.createWithoutRetries(
               startTime, Duration.ofSeconds(schedule.warmUpSeconds()), historyFile, true);
       RunStatistics statistics =
           LoadRunner.runWorkload(cluster, workload, config, progress, report);
-      responses.get().forEach(report::addOffenderResponses);
+      responses.get().forEach(report::addHeavyLoadClientResponses);
       progress.accept(RunReport.formatReport(statistics));
     } finally {
       executor.shutdownNow();
@@ -62,17 +64,17 @@ public record IsolationBenchmark(PhaseSchedule schedule, int regionIndex, long s
     return report;
   }
 
-  private List<Offender.Responses> runLoops(
-      Offender offender, Instant startTime, Consumer<String> progress)
+  private List<HeavyLoadClient.Responses> runLoops(
+      HeavyLoadClient heavyLoadClient, Instant startTime, Consumer<String> progress)
       throws IOException, InterruptedException {
-    List<Offender.Responses> responses = new ArrayList<>();
+    List<HeavyLoadClient.Responses> responses = new ArrayList<>();
     for (HeavyLoop loop : schedule.loops()) {
       Thread.sleep(
           Duration.between(
               Instant.now(),
               startTime.plusSeconds(schedule.getLoopStartSeconds(responses.size()))));
       progress.accept("Starting %s on %d connections".formatted(loop, loop.getConnectionCount()));
-      responses.add(offender.runLoop(loop, Duration.ofSeconds(schedule.loopSeconds())));
+      responses.add(heavyLoadClient.runLoop(loop, Duration.ofSeconds(schedule.loopSeconds())));
       progress.accept("Stopped " + loop);
     }
     return responses;

@@ -33,7 +33,7 @@ public final class IsolationReport implements OperationListener {
   private final PhaseSchedule schedule;
   private final String regionName;
   private final List<Phase> phases;
-  private final List<Offender.Responses> offenderResponses = new ArrayList<>();
+  private final List<HeavyLoadClient.Responses> heavyLoadClientResponses = new ArrayList<>();
 
   IsolationReport(PhaseSchedule schedule, String regionName) {
     this.schedule = schedule;
@@ -82,7 +82,7 @@ public final class IsolationReport implements OperationListener {
             "refused",
             "failed",
             "target",
-            "the offender's responses"));
+            "the heavy-load client's responses"));
     lines.add(
         ROW_FORMAT
             .formatted(
@@ -95,9 +95,9 @@ public final class IsolationReport implements OperationListener {
                 "",
                 "")
             .stripTrailing());
-    for (int index = 0; index < offenderResponses.size(); index++) {
+    for (int index = 0; index < heavyLoadClientResponses.size(); index++) {
       Phase loopPhase = getLoopPhase(index);
-      Offender.Responses responses = offenderResponses.get(index);
+      HeavyLoadClient.Responses responses = heavyLoadClientResponses.get(index);
       lines.add(
           ROW_FORMAT.formatted(
               schedule.loops().get(index),
@@ -113,8 +113,8 @@ public final class IsolationReport implements OperationListener {
   }
 
   /** Adds the result of the next loop of the schedule. */
-  void addOffenderResponses(Offender.Responses responses) {
-    offenderResponses.add(responses);
+  void addHeavyLoadClientResponses(HeavyLoadClient.Responses responses) {
+    heavyLoadClientResponses.add(responses);
   }
 
   private boolean isIsolated(Phase loopPhase) {

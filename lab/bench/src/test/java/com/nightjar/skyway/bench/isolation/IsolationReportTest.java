@@ -53,8 +53,8 @@ final class IsolationReportTest {
   void slowQuietPhaseDoesNotHideSlowLoop() {
     recordPlan(10, "dallas", Outcome.ANSWERED, 120);
     recordPlan(11, "dallas", Outcome.ANSWERED, 120);
-    report.addOffenderResponses(new Offender.Responses(Map.of("200", 3L), 0));
-    report.addOffenderResponses(new Offender.Responses(Map.of("429", 7L), 5_000_000));
+    report.addHeavyLoadClientResponses(new HeavyLoadClient.Responses(Map.of("200", 3L), 0));
+    report.addHeavyLoadClientResponses(new HeavyLoadClient.Responses(Map.of("429", 7L), 5_000_000));
 
     assertThat(report.formatReport())
         .containsPattern("listings .* met .*200=3")
@@ -65,7 +65,7 @@ final class IsolationReportTest {
   void noLoopMeetsTheTargetIfQuietPhasesAreOverloaded() {
     recordPlan(10, "dallas", Outcome.REFUSED, RunStatistics.INFINITE_MICROS / 1000);
     recordPlan(17, "dallas", Outcome.REFUSED, RunStatistics.INFINITE_MICROS / 1000);
-    report.addOffenderResponses(new Offender.Responses(Map.of(), 0));
+    report.addHeavyLoadClientResponses(new HeavyLoadClient.Responses(Map.of(), 0));
 
     assertThat(report.formatReport()).containsPattern("listings .* MISSED");
   }

@@ -63,8 +63,8 @@ public final class PlanEncoder {
 
   private static void encodeOptions(Plan.Options options, SkywayProto.Plan.Builder builder) {
     builder
-        .setUnlessStarted(options.sparesStarted())
-        .addAllUnlessStartedExcept(formatIds(options.unsparedTargets()))
+        .setUnlessStarted(options.rejectsStartedTargets())
+        .addAllUnlessStartedExcept(formatIds(options.exemptTargets()))
         .setRetryCount(options.retryCount())
         .addAllFlightParts(formatIds(options.annotations().flightParts()))
         .addAllPreemptionTargets(formatIds(options.annotations().preemptionTargets()));

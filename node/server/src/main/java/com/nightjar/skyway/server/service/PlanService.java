@@ -356,7 +356,7 @@ public final class PlanService {
 
   private CompletableFuture<Acknowledgement> sendSubmission(
       RequestContext context, Submission submission) {
-    return submission.options().sparesStarted()
+    return submission.options().rejectsStartedTargets()
         ? verifyStarts(context, submission.options(), submission.replaces())
             .thenCompose(starts ->
                 flushAfter(
@@ -366,7 +366,7 @@ public final class PlanService {
 
   private CompletableFuture<ReadResult<Verdict>> sendDryRun(
       RequestContext context, Plan plan, Query.DryRun dryRun) {
-    return plan.options().sparesStarted()
+    return plan.options().rejectsStartedTargets()
         ? verifyStarts(context, plan.options(), plan.replaces())
             .thenCompose(starts ->
                 flushAfter(
@@ -462,10 +462,10 @@ public final class PlanService {
     if (verdict == null) {
       return new SubmitAnswer(id, PlanStatus.PENDING, null, session, null);
     }
-    if (!acknowledgement.rivalFlights().isEmpty() && !caller.mayReadAll()) {
+    if (!acknowledgement.otherOperatorFlights().isEmpty() && !caller.mayReadAll()) {
       verdict =
           Disclosure.redactCore(
-              verdict, Predicate.not(Set.copyOf(acknowledgement.rivalFlights())::contains));
+              verdict, Predicate.not(Set.copyOf(acknowledgement.otherOperatorFlights())::contains));
     }
     PlanStatus status = PlanStatus.of(verdict.status());
     PlanId replacedBy = acknowledgement.replacedBy();

@@ -27,7 +27,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 
 /** The operator that sends heavy requests to one node, over HTTP/1.1. It obeys Retry-After. */
-final class Offender {
+final class HeavyLoadClient {
   /** More threads would take CPU from the nodes, which share this machine. */
   private static final int THREAD_COUNT = 2;
 
@@ -35,7 +35,7 @@ final class Offender {
   private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
 
   /**
-   * What the offender received.
+   * What the heavy-load client received.
    *
    * @param counts the requests by HTTP status, {@code error}, or {@code unfinished} at the loop's
    *     end
@@ -48,7 +48,7 @@ final class Offender {
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final LongAdder byteCount = new LongAdder();
 
-  Offender(TargetCluster cluster, HeavyRequests requests) {
+  HeavyLoadClient(TargetCluster cluster, HeavyRequests requests) {
     this.cluster = cluster;
     this.requests = requests;
   }
@@ -101,7 +101,7 @@ final class Offender {
                 TimeUnit.MILLISECONDS)) {
           if (result.state() == Future.State.FAILED) {
             throw new IOException(
-                "the offender failed: " + result.exceptionNow(), result.exceptionNow());
+                "the heavy-load client failed: " + result.exceptionNow(), result.exceptionNow());
           }
         }
       } finally {

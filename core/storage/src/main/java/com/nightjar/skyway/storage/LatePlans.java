@@ -109,7 +109,8 @@ final class LatePlans {
   }
 
   @Nullable DecidedPlan findPlanAtPosition(long position) {
-    return listPage(position - 1, position).pollFirst();
+    DecidedPlan plan = recentPlans.get(position);
+return plan != null ? plan : listPage(position - 1, position).pollFirst();
   }
 
   /** Returns the summary of the late home plans at or below {@code position}. */

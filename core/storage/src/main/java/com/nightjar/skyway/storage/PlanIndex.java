@@ -169,6 +169,11 @@ final class PlanIndex implements AutoCloseable {
   }
 
   List<DecidedPlan> listLatePlans(long after, long through, int limit) {
+    if (after + 1 == through) {
+      // A point lookup needs no iterator, and uses the Bloom filters and the block cache.
+      byte[] value = database.findValue(createKey(LATE_PLAN_TAG, through));
+      return value == null ? List.of() : List.of(DecidedPlan.readFrom(new BinaryReader(value)));
+    }
     List<DecidedPlan> plans = new ArrayList<>();
     database.scanRange(
         LATE_PLAN_TAG,

@@ -110,7 +110,7 @@ final class LatePlans {
 
   @Nullable DecidedPlan findPlanAtPosition(long position) {
     DecidedPlan plan = recentPlans.get(position);
-return plan != null ? plan : listPage(position - 1, position).pollFirst();
+    return plan != null ? plan : listPage(position - 1, position).pollFirst();
   }
 
   /** Returns the summary of the late home plans at or below {@code position}. */

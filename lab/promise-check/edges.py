@@ -239,8 +239,8 @@ class EdgeCheck:
             options = [cluster_option, f"--name={first}", f"--data={data_directory}"]
             await self.expect_output(description, text, SKYWAY, "node", *options)
 
-    async def check_forced_recovery(self):
-        """Two of three regions restart while the third is lost; they wait until they are forced."""
+    async def check_attestation(self):
+        """Two of three regions restart while the third is lost; they wait until they are attested."""
         cluster, expect, plan = self.cluster, self.expect_answer, create_flight(create_window(5000))
         survivors, lost_nodes = self.nodes[:4], self.nodes[4:]
         session = (await expect("before the loss", 200, "admitted", "/v1/plans", plan))["session"]
@@ -252,10 +252,10 @@ class EdgeCheck:
         await expect("health with too few disks", 503, "cluster attest", "/v1/health")
         await expect("read with too few disks", 503, "", "/v1/state")
         await expect("write with too few disks", 503, "", "/v1/plans", create_flight())
-        await cluster.stop_nodes(survivors)
-        cluster.start_nodes(survivors, "--force-recovery")
+        options = [f"--cluster={cluster.directory / 'cluster'}", f"--token-file={cluster.directory / 'authority.jwt'}"]
+        await self.expect_output("attest", "voting now", SKYWAY, "cluster", "attest", *options)
         await cluster.wait_until_healthy(survivors, print)
-        await expect("state after forced recovery", 200, digest, "/v1/state", node=2, session=session)
+        await expect("state after attestation", 200, digest, "/v1/state", node=2, session=session)
         session = (await expect("write after it", 200, "admitted", "/v1/plans", create_flight(create_window(6000))))[
             "session"
         ]
@@ -283,7 +283,7 @@ async def main():
         await check.check_old_window()
         await check.check_protocols()
         await check.check_maintenance()
-        await check.check_forced_recovery()
+        await check.check_attestation()
     print(f"{sum(check.results)} of {len(check.results)} passed")
     return not all(check.results)
 

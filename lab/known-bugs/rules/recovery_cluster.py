@@ -2,7 +2,6 @@
 
 import shutil
 import subprocess
-import sys
 import time
 
 from local_cluster import BASE_PORT, LocalCluster, create_reservation, derive_cell
@@ -65,14 +64,6 @@ class RecoveryCluster(LocalCluster):
                 return 0, f"exit {self.processes[index].poll()}: {self.read_log(index)[-330:]}"
             time.sleep(0.05)
         return answer
-
-    def force_recovery(self, survivors, empty_nodes):
-        """Follows docs/operations.md. Release 0.2.0 needs --all-forced."""
-        self.start_nodes(survivors, False, ["--force-recovery"])
-        for index in survivors:
-            self.poll_path(index, 60, "/v1/live")
-        self.start_nodes(empty_nodes, False, ["--force-recovery"] if "--all-forced" in sys.argv else [])
-        self.wait_until_healthy([*survivors, *empty_nodes], 60)
 
     def read_status(self, verdict, index):
         status, answer = self.send_request("GET", f"/v1/plans/{verdict['id']}?consistency=latest", node=index)

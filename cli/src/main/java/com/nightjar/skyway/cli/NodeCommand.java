@@ -119,14 +119,6 @@ final class NodeCommand implements Callable<Integer> {
           "For tests: delay each message to a peer by half of the round trip in this matrix.")
   private @Nullable Path linkDelaysFile;
 
-  // Off by default because it can lose acknowledged plans. It restores service when too many disks
-  // are gone for a safe recovery. See journal/node-runtime.md.
-  @Option(
-      names = "--force-recovery",
-      description =
-          "Recover from any majority of the disks. Acknowledged plans that only the other disks hold are LOST. Use it once, and only if those disks cannot return.")
-  private boolean isRecoveryForced;
-
   /** Lets {@code skyway dev} be killed without leaving its nodes behind. */
   @Option(names = "--stop-on-end-of-input", hidden = true)
   private boolean stopsOnEndOfInput;
@@ -146,10 +138,7 @@ final class NodeCommand implements Callable<Integer> {
         new NodeLayoutCopy(ClusterDirectory.open(clusterDirectory), nodeName).mergeIntoCluster();
     NodeDirectory directory = new NodeDirectory(dataDirectory);
     ClusterLayouts layouts = directory.readLayouts(cluster);
-    // A forced recovery can return to a layout that had this node.
-    if (!isRecoveryForced || !directory.isInitialized()) {
-      layouts.requireNodeLayouts(nodeName);
-    }
+    layouts.requireNodeLayouts(nodeName);
     Topology topology = layouts.current().topology();
     // No client waits for a node that a layout change adds.
     boolean isRejoining =
@@ -163,7 +152,6 @@ final class NodeCommand implements Callable<Integer> {
             listenAddress,
             this::selectFlushIntervalMicros,
             selectDecidingThreadCount(),
-            isRecoveryForced,
             /* isTemporary= */ false,
             linkDelaysFile == null ? null : RoundTripMatrix.readFile(linkDelaysFile),
             LoggerFactory.getLogger(NodeRuntime.class));

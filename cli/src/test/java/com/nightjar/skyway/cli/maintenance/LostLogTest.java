@@ -90,7 +90,7 @@ final class LostLogTest {
             clusterDirectory.getTopology().nodes().getFirst(),
             recovery -> {
               assertThat(recovery.voting()).isFalse();
-              return recovery.detail().contains("--force-recovery");
+              return recovery.detail().contains("skyway salvage");
             });
         assertThat(
                 TestCluster.runCommand(

@@ -16,7 +16,6 @@ public final class DryRun {
   private final TileFootprint footprint;
   private final Supplier<PlanView> createView;
   private Evaluation.Progress progress = Evaluation.Progress.START;
-  private int sliceRuleMask = Evaluator.ALL_RULES;
 
   DryRun(Evaluator evaluator, TileFootprint footprint, Supplier<PlanView> createView) {
     this.evaluator = evaluator;
@@ -38,15 +37,9 @@ public final class DryRun {
   public @Nullable Verdict runSlice() {
     Evaluation evaluation =
         new Evaluation(createView.get(), footprint, progress, Evaluation.SLICE_COST);
-    evaluator.evaluateRules(evaluation, sliceRuleMask);
+    evaluator.evaluateRules(evaluation, Evaluator.ALL_RULES);
     progress = Objects.requireNonNullElse(evaluation.getSuspension(), progress);
     return evaluation.findVote();
-  }
-
-  /** Limits {@link #runSlice} to the rules that every set of active plans must satisfy. */
-  public void selectStateRules() {
-    sliceRuleMask =
-        ~(LoadGuard.getRuleBit(Rule.TARGET_INACTIVE) | LoadGuard.getRuleBit(Rule.FREEZE));
   }
 
   /** Starts to list the plans that conflict with {@code edit} at the dry run's position. */

@@ -47,11 +47,6 @@ final class Answer {
     return member.selectCurrentMembers(report.absentMask(), incarnations);
   }
 
-  /** Returns the members whose latest known incarnation answered the sender's forced recovery. */
-  int getForcedMask(MemberState member) {
-    return member.selectCurrentMembers(report.recovery().forcedMask(), incarnations);
-  }
-
   /** Compares the answer with the durable state, and returns whether it is satisfied. */
   boolean refreshSatisfaction(List<StreamReplica> streams, long nowMicros) {
     boolean isSatisfied = streams.stream().allMatch(this::isSatisfiedBy);

@@ -2,8 +2,8 @@ package com.nightjar.skyway.replication;
 
 /**
  * A ballot is one long: epoch (15 bits), round (32), priority (8) and leader (8). Candidates that
- * start at the same time take the same round, and the highest priority wins without a retry. The
- * epoch rises only in a forced recovery.
+ * start at the same time take the same round, and the highest priority wins without a retry. For
+ * the epoch, see {@link Epochs}.
  */
 final class Ballots {
   static final int OWNER_PRIORITY = 255;
@@ -16,10 +16,6 @@ final class Ballots {
 
   static long createNextBallot(long ballot, int priority, int leader) {
     return ((getRound(ballot) + 1) << ROUND_SHIFT) | ((long) priority << PRIORITY_SHIFT) | leader;
-  }
-
-  static long createNextEpoch(long ballot, int leader) {
-    return ((getEpoch(ballot) + 1) << EPOCH_SHIFT) | leader;
   }
 
   static long getEpoch(long ballot) {

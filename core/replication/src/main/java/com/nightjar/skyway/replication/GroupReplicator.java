@@ -22,7 +22,6 @@ final class GroupReplicator implements Replicator {
   private final LogRetention retention;
   private final Recovery recovery;
   private final Resumption resumption;
-  private final EpochGuard epochGuard;
   private final Suspensions suspensions;
   private final Proxies proxies;
   private final DuplicateDetector duplicates;
@@ -63,7 +62,6 @@ final class GroupReplicator implements Replicator {
     retention = new LogRetention(member, clock, peers, streams, writer);
     recovery = new Recovery(member, clock, peers, streams, events, config);
     resumption = new Resumption(environment, member, clock);
-    epochGuard = new EpochGuard(member, streams);
     suspensions = new Suspensions(member, clock, peers, health);
     proxies = new Proxies(member, clock, peers, health, streams);
     duplicates = new DuplicateDetector(member, config.memberNames().get(member.memberIndex));
@@ -123,26 +121,6 @@ final class GroupReplicator implements Replicator {
   }
 
   @Override
-  public void requireLossBound() {
-    recovery.requireLossBound();
-  }
-
-  @Override
-  public boolean isAwaitingLossBound() {
-    return recovery.isAwaitingLossBound();
-  }
-
-  @Override
-  public void setLossBound(long position) {
-    recovery.setLossBound(position);
-  }
-
-  @Override
-  public void setHighestStoredPosition(long position) {
-    member.highestStoredPosition = position;
-  }
-
-  @Override
   public void requireStoredPosition(long position) {
     requireStarted(false, "requireStoredPosition");
     events.requireStoredPosition(position);
@@ -164,7 +142,6 @@ final class GroupReplicator implements Replicator {
     isStarted = true;
     clock.updateNow();
     member.releasedPosition = Math.max(0, storedPosition);
-    member.loadedStoredPosition = member.highestStoredPosition;
     replay.finishReplay();
     if (resumption.resumeIncarnation()) {
       recovery.startRecovery();
@@ -185,8 +162,7 @@ final class GroupReplicator implements Replicator {
     }
     Frame frame = decoder.decodeFrame(buffer);
     clock.updateNow();
-    if (!epochGuard.acceptFrame(peer, frame)) {
-      resumption.updateRecord();
+    if (!Epochs.acceptFrame(streams, frame)) {
       return;
     }
     // Votes of older incarnations must be gone before this frame's votes join them.
@@ -218,9 +194,6 @@ final class GroupReplicator implements Replicator {
   public void flushOutput() {
     requireStarted(true, "flushOutput");
     clock.updateNow();
-    if (member.isSuperseded) {
-      return;
-    }
     synchronizer.steerClocks();
     suspensions.suspendSilentPeers();
     if (clock.getNowMicros() - lagsRefreshedAtMicros >= Timing.LAG_REFRESH_INTERVAL_MICROS) {
@@ -257,9 +230,6 @@ final class GroupReplicator implements Replicator {
   public void sendDueFrames() {
     requireStarted(true, "sendDueFrames");
     clock.updateNow();
-    if (member.isSuperseded) {
-      return;
-    }
     ownLeader.advanceWatermark();
     sender.sendDueFrames();
     publishChanges();
@@ -450,7 +420,6 @@ final class GroupReplicator implements Replicator {
     PeerReport report = frame.report();
     member.absentMask = MemberMasks.removeMember(member.absentMask, link.peer);
     member.originPosition = Math.max(member.originPosition, report.originPosition());
-    member.adoptForcedRecovery(report.recovery().forcedRecovery());
     frame.offers().forEach(catchUp::acceptOffer);
     if (!writer.isBacklogFull() && !catchUp.isLogFull()) {
       for (Segment segment : frame.segments()) {

@@ -22,7 +22,6 @@ final class ListenerQueue {
   private final ArrayDeque<Event> events = new ArrayDeque<>();
   private final long[] deliveredWatermarks;
   private long missingPrefixPosition;
-  private long deliveredLossBound;
   private boolean isDelivering;
 
   @SuppressWarnings("unchecked") // Every handle that the listener receives is one that it returned.
@@ -88,10 +87,6 @@ final class ListenerQueue {
     int stream = event.stream();
     LogEntry entry = event.entry();
     if (entry == null) {
-      if (member.forcedRecovery.lossBound() > deliveredLossBound) {
-        deliveredLossBound = member.forcedRecovery.lossBound();
-        listener.onEntriesLost(deliveredLossBound);
-      }
       if (event.position() > deliveredWatermarks[stream] && isStoreComplete()) {
         deliveredWatermarks[stream] = event.position();
         listener.onWatermark(stream, event.position());

@@ -50,7 +50,7 @@ public final class LogInspector {
         hasWitnessMark = input.get() != 0;
         yield 0;
       }
-      case RecordFormat.FORCED_RECOVERY -> ForcedRecovery.readFrom(input).lossBound();
+      case RecordFormat.FORCED_RECOVERY -> RecordFormat.readLossBound(input);
       case RecordFormat.RESUMPTION_COUNT -> {
         input.getLong();
         yield 0;

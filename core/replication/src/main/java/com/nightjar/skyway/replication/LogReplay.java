@@ -60,10 +60,9 @@ final class LogReplay {
     switch (code) {
       case RecordFormat.MEMBER -> replayMember(input);
       case RecordFormat.WITNESS -> member.isWitness = input.get() != 0;
-      case RecordFormat.FORCED_RECOVERY -> {
-        member.forcedRecovery = ForcedRecovery.readFrom(input);
-        member.reportedForcedRecovery = member.forcedRecovery;
-      }
+      case RecordFormat.FORCED_RECOVERY ->
+          member.originPosition =
+              Math.max(member.originPosition, RecordFormat.readLossBound(input));
       case RecordFormat.RESUMPTION_COUNT ->
           member.resumptionCount = FieldCodec.readUnsigned(input, "resumptionCount");
       case RecordFormat.PROMISE -> readStream(input).raisePromise(fields.readBallot(input));

@@ -25,7 +25,6 @@ final class LogWriter {
     int byteCount;
     long @Nullable [] incarnations;
     boolean isWitness;
-    ForcedRecovery forcedRecovery = ForcedRecovery.NONE;
     long truncationSequence = Long.MIN_VALUE;
   }
 
@@ -53,7 +52,6 @@ final class LogWriter {
   private long[] loggedIncarnations;
   private long loggedOriginPosition;
   private boolean isWitnessLogged;
-  private ForcedRecovery loggedForcedRecovery = ForcedRecovery.NONE;
   private ByteBuffer output = ByteBuffer.allocate(64 << 10);
   private PendingRecord openRecord = new PendingRecord();
   private long lastSequence = Long.MIN_VALUE;
@@ -90,7 +88,6 @@ final class LogWriter {
   void writeChanges() {
     if (loggedOriginPosition != member.originPosition
         || isWitnessLogged != member.isWitness
-        || !loggedForcedRecovery.equals(member.forcedRecovery)
         || !Arrays.equals(loggedIncarnations, member.incarnations)) {
       writeMember();
     }
@@ -157,8 +154,6 @@ final class LogWriter {
       if (record.incarnations != null) {
         member.durableIncarnations = record.incarnations;
         member.isWitnessDurable = record.isWitness;
-        member.reportedForcedRecovery =
-            member.reportedForcedRecovery.selectLater(record.forcedRecovery);
         member.changeCount++;
       }
       for (StreamChange change : record.changes) {
@@ -187,11 +182,6 @@ final class LogWriter {
     isWitnessLogged = member.isWitness;
     openRecord.isWitness = isWitnessLogged;
     startOperation(RecordFormat.WITNESS, 0).put((byte) (isWitnessLogged ? 1 : 0));
-    loggedForcedRecovery = member.forcedRecovery;
-    openRecord.forcedRecovery = loggedForcedRecovery;
-    if (loggedForcedRecovery.isAfter(ForcedRecovery.NONE)) {
-      loggedForcedRecovery.writeTo(startOperation(RecordFormat.FORCED_RECOVERY, 0));
-    }
     if (member.resumptionCount > 0) {
       startOperation(RecordFormat.RESUMPTION_COUNT, 0).putLong(member.resumptionCount);
     }

@@ -44,28 +44,8 @@ final class MemberState {
   /** The local plan store durably covers every entry at or below this position. */
   long releasedPosition;
 
-  /** See {@link Replicator#setHighestStoredPosition}. */
-  long highestStoredPosition;
-
-  /** The value of {@link #highestStoredPosition} at the start of this process. */
-  long loadedStoredPosition;
-
-  /** See {@link RecoveryConfig#isForced}. It ends at the first vote. */
-  boolean isForced;
-
-  /** See {@link RecoveryReport#forcedMask}. It is never stored. */
-  int forcedMask;
-
-  ForcedRecovery forcedRecovery = ForcedRecovery.NONE;
-
-  /** Like a promise, this member's own forced recovery is reported only once it is durable. */
-  ForcedRecovery reportedForcedRecovery = ForcedRecovery.NONE;
-
   /** See {@link Replicator#setFirstStartBlocked}. */
   boolean isFirstStartBlocked;
-
-  /** See {@link EpochGuard}. */
-  boolean isSuperseded;
 
   /** Recovery has enough answers. The member votes as soon as its plan store is complete. */
   boolean hasRecoveryQuorum;
@@ -128,7 +108,6 @@ final class MemberState {
     durableIncarnations = new long[memberCount];
     nonce = Math.floorMod(config.startNonce(), SUSPENSION_NONCE);
     originPosition = config.recovery().originPosition();
-    isForced = config.recovery().isForced();
   }
 
   static long getNonce(long incarnation) {
@@ -147,7 +126,6 @@ final class MemberState {
     longSilentMask = 0;
     absentMask = 0;
     proxyMask = 0;
-    forcedMask = 0;
     changeCount++;
   }
 
@@ -161,13 +139,6 @@ final class MemberState {
       changeCount++;
     }
     return isResumed;
-  }
-
-  void adoptForcedRecovery(ForcedRecovery recovery) {
-    if (recovery.isAfter(forcedRecovery)) {
-      forcedRecovery = recovery;
-      reportedForcedRecovery = recovery;
-    }
   }
 
   /** Returns a number that rises with each incarnation. */
@@ -210,13 +181,6 @@ final class MemberState {
     return currentMask;
   }
 
-  /** A disk without a log of its own has gained only what its peers hold too. */
-  private boolean hasPlansBeyondLog() {
-    return isWitness
-        ? highestStoredPosition > releasedPosition
-        : hasLostData && loadedStoredPosition > releasedPosition;
-  }
-
   boolean isUnused() {
     return isMarkedUnused && !isWitnessDurable;
   }
@@ -229,10 +193,7 @@ final class MemberState {
         silentMask,
         getDurableSuspendedMask(),
         proxyMask,
-        forcedMask,
-        !isForced && hasPlansBeyondLog(),
         isFirstStartBlocked,
-        isUnused(),
-        reportedForcedRecovery);
+        isUnused());
   }
 }

@@ -38,7 +38,6 @@ final class PeerGroup {
     if (incarnation > member.incarnations[peer]) {
       member.incarnations[peer] = incarnation;
       member.proxyMask = MemberMasks.removeMember(member.proxyMask, peer);
-      member.forcedMask = MemberMasks.removeMember(member.forcedMask, peer);
       member.silentMask = MemberMasks.removeMember(member.silentMask, peer);
       member.longSilentMask = MemberMasks.removeMember(member.longSilentMask, peer);
       member.absentMask = MemberMasks.removeMember(member.absentMask, peer);

@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
  *   <li>BASE: a stream and the base through which its log has been dropped.
  *   <li>WITNESS: whether a recovery has ended with this log. Version 1 lacks this operation.
  *   <li>FENCE: a stream, its fence and its commit limit.
- *   <li>FORCED_RECOVERY: the {@link ForcedRecovery}, if there was one.
+ *   <li>FORCED_RECOVERY: four longs, which only release 0.3.0 wrote. See {@link #readLossBound}.
  *   <li>RESUMPTION_COUNT: how often a {@link Resumption} has happened, if at all.
  * </ul>
  */
@@ -31,6 +31,18 @@ final class RecordFormat {
   static final byte RESUMPTION_COUNT = 9;
 
   private RecordFormat() {}
+
+  /**
+   * Reads a FORCED_RECOVERY operation, and returns the position through which the log may lack
+   * entries that other shards have. Only a store through that position is complete.
+   */
+  static long readLossBound(ByteBuffer input) {
+    FieldCodec.readUnsigned(input, "epoch");
+    FieldCodec.readUnsigned(input, "timeMicros");
+    long lossBound = FieldCodec.readUnsigned(input, "lossBound");
+    FieldCodec.readUnsigned(input, "tailHash");
+    return lossBound;
+  }
 
   static long readVersion(ByteBuffer input) {
     return FieldCodec.requireRange("record version", input.get(), FIRST_VERSION, VERSION);

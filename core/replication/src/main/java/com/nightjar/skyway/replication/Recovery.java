@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * store, syncs its witness mark, and then votes.
  */
 final class Recovery {
-  /** Gives every running peer time to answer before a forced recovery goes on without it. */
-  private static final long FORCED_DELAY_MICROS = 2_000_000;
 
   /** Gives the other quorums, which do not rely on the {@link RestartRecord}, time to form. */
   private static final long RESUMPTION_DELAY_MICROS = 2_000_000;
@@ -32,15 +28,8 @@ final class Recovery {
   private final RecoveryMessage message;
   private final @Nullable Answer[] answers;
 
-  /** The members that have answered this process with data, in any incarnation. */
-  private int survivorMask;
-
   private long startedAtMicros;
 
-  /** See {@link Replicator#setLossBound}. */
-  private OptionalLong lossBound = OptionalLong.of(0);
-
-  private boolean hasForcedQuorum;
   private boolean isFounder;
 
   Recovery(
@@ -80,9 +69,6 @@ final class Recovery {
         || !link.delay.hasSample()) {
       return;
     }
-    if (holdsData(link.getReport().recovery(), link.getReport().releasedPosition())) {
-      survivorMask = MemberMasks.addMember(survivorMask, link.peer);
-    }
     Answer previous = answers[link.peer];
     Answer latest = new Answer(link);
     if (previous != null && previous.isCurrent(peers) && hasSameRole(previous, latest)) {
@@ -92,22 +78,8 @@ final class Recovery {
     }
   }
 
-  void requireLossBound() {
-    lossBound = OptionalLong.empty();
-  }
-
-  boolean isAwaitingLossBound() {
-    return hasForcedQuorum && lossBound.isEmpty();
-  }
-
-  void setLossBound(long position) {
-    lossBound = OptionalLong.of(position);
-  }
-
   void advanceRecovery() {
-    hasForcedQuorum = false;
     if (member.isVoting
-        || member.isSuperseded
         || member.durableIncarnations[member.memberIndex] != member.ownIncarnation) {
       return;
     }
@@ -116,12 +88,9 @@ final class Recovery {
     }
     if (member.hasRecoveryQuorum && events.isStoreComplete()) {
       member.isWitness = true;
-      if (member.isWitnessDurable
-          && streams.stream().allMatch(Recovery::hasDurableFencesAndEpoch)) {
+      if (member.isWitnessDurable && streams.stream().allMatch(Recovery::hasDurableFences)) {
         member.isVoting = true;
         member.changeCount++;
-        // The operator accepted one loss, and not another after a later suspension.
-        member.isForced = false;
       }
     }
   }
@@ -140,7 +109,6 @@ final class Recovery {
         hasRun(),
         message.listNames(member.getDurableSuspendedMask()),
         isAwaitingProxies,
-        member.isSuperseded,
         isFounder);
   }
 
@@ -158,9 +126,6 @@ final class Recovery {
 
   /** Returns what recovery waits for, or an empty string once the member votes in a majority. */
   String describeProgress(PeerHealth health) {
-    if (member.isSuperseded) {
-      return RecoveryMessage.SUPERSEDED;
-    }
     if (member.isVoting) {
       return health.hasMajority()
           ? ""
@@ -179,13 +144,7 @@ final class Recovery {
         return message.describeAnswers(quorum) + RecoveryMessage.CATCHING_UP;
       }
       return message.describeAnswers(quorum)
-          + (member.isForced && quorum.hasMajority() && !quorum.isComplete(hasPromise())
-              ? findForcedObstacle(quorum)
-                  .orElse(
-                      isAwaitingLossBound()
-                          ? RecoveryMessage.MISSING_SHARD
-                          : RecoveryMessage.CATCHING_UP)
-              : RecoveryMessage.selectAdvice(quorum, hasPromise(), member.isSuccessor));
+          + RecoveryMessage.selectAdvice(quorum, hasPromise(), member.isSuccessor);
     }
     return events.isStoreComplete()
         ? "syncing the log"
@@ -193,41 +152,8 @@ final class Recovery {
             + HexFormat.of().toHexDigits(events.getRequiredPosition());
   }
 
-  private static boolean hasDurableFencesAndEpoch(StreamReplica stream) {
-    StreamReport durable = stream.getDurableReport();
-    return stream.getFences().equals(durable.fences())
-        && Ballots.getEpoch(stream.getPromisedBallot())
-            == Ballots.getEpoch(durable.promisedBallot());
-  }
-
-  private static boolean holdsData(RecoveryReport report, long releasedPosition) {
-    return report.isWitness() || (report.hasLostData() && releasedPosition > 0);
-  }
-
-  /** Returns why a forced recovery from {@code quorum} could lose more than the missing disks. */
-  private Optional<String> findForcedObstacle(RecoveryQuorum quorum) {
-    int missingMask = quorum.getMissingMask();
-    if ((survivorMask & missingMask) != 0) {
-      return Optional.of(message.describeSilentSurvivors(survivorMask & missingMask));
-    }
-    if (missingMask != 0
-        && survivorMask == 0
-        && !holdsData(member.createRecoveryReport(), member.releasedPosition)) {
-      return Optional.of(RecoveryMessage.NO_SURVIVOR);
-    }
-    // Such a member may have fetched entries, and would be superseded.
-    for (int peer : MemberMasks.listMembers(missingMask)) {
-      if (clock.getNowMicros() - peers.getLink(peer).getReceivedAtMicros() < FORCED_DELAY_MICROS) {
-        return Optional.of(RecoveryMessage.PENDING_ANSWER);
-      }
-    }
-    int rewindMask = 0;
-    for (Answer answer : listAnswers(answer -> answer.link.getReport().recovery().needsRewind())) {
-      rewindMask = MemberMasks.addMember(rewindMask, answer.link.peer);
-    }
-    return rewindMask == 0
-        ? Optional.empty()
-        : Optional.of(message.describeUnforcedSurvivors(rewindMask));
+  private static boolean hasDurableFences(StreamReplica stream) {
+    return stream.getFences().equals(stream.getDurableReport().fences());
   }
 
   /** A report supports a quorum only with the logs that the peer had in that role. */
@@ -264,43 +190,7 @@ final class Recovery {
         && isQuorumConfirmed(satisfied, RecoveryQuorum::hasResumedQuorum)) {
       return true;
     }
-    hasForcedQuorum =
-        member.isForced
-            && quorum.hasMajority()
-            && findForcedObstacle(quorum).isEmpty()
-            && !isIncludedByForcedPeer()
-            && satisfied.containsAll(listReachableAnswers())
-            && !new RecoveryQuorum(member, listReachableAnswers()).isComplete(hasPromise())
-            && now - startedAtMicros >= FORCED_DELAY_MICROS;
-    if (hasForcedQuorum && lossBound.isPresent()) {
-      adoptHighestStore(satisfied);
-      member.forcedMask = MemberMasks.removeMember(quorum.getAnswerMask(), member.memberIndex);
-      startEpoch();
-      return true;
-    }
     return false;
-  }
-
-  /** Returns whether a reachable peer has forced a recovery that this member can finish from. */
-  private boolean isIncludedByForcedPeer() {
-    return listReachableAnswers().stream()
-        .mapToInt(answer ->
-            member.selectCurrentMembers(
-                answer.link.getReport().recovery().forcedMask(), answer.link.getIncarnations()))
-        .anyMatch(mask -> MemberMasks.containsMember(mask, member.memberIndex));
-  }
-
-  /** The missing disks may hold any ballot of a promised epoch, also if no log here has one. */
-  private void startEpoch() {
-    long ballot = streams.stream().mapToLong(StreamReplica::getPromisedBallot).max().orElseThrow();
-    streams.forEach(stream -> stream.raisePromise(Ballots.createNextEpoch(ballot, stream.stream)));
-    ForcedRecovery previous = member.forcedRecovery;
-    member.forcedRecovery =
-        new ForcedRecovery(
-            Math.max(Ballots.getEpoch(ballot) + 1, previous.epoch()),
-            Math.max(clock.getServiceMicros(), previous.timeMicros() + 1),
-            Math.max(lossBound.orElseThrow(), previous.lossBound()),
-            ForcedRecovery.hashTails(streams));
   }
 
   /**

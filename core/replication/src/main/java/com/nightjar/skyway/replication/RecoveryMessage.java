@@ -8,20 +8,6 @@ final class RecoveryMessage {
   static final String CATCHING_UP = "catching up with their logs";
   static final String DIFFERENT_CLOCKS =
       "too few of their clocks agree: correct the clocks, or start the missing nodes";
-  static final String PENDING_ANSWER =
-      "--force-recovery waits for the answer of a missing node that is running";
-  static final String MISSING_SHARD =
-      "--force-recovery needs the crossing plans of every other shard: start those shards, or force"
-          + " their recovery too";
-  static final String NO_SURVIVOR =
-      "none of them holds data, so --force-recovery waits: start the missing nodes";
-  static final String SUPERSEDED =
-      "the group went through a forced recovery without this disk, which may hold the last copy of"
-          + " acknowledged plans: keep its data directory, and start the node with a new one";
-
-  private static final String LAST_RESORT =
-      "restore a backup, or restart every node that has data with --force-recovery, which can lose"
-          + " acknowledged plans";
 
   private final List<String> memberNames;
 
@@ -49,16 +35,6 @@ final class RecoveryMessage {
   String describeMinority(int voterMask) {
     return "too few members vote; waiting for "
         + joinNames(MemberMasks.createFullMask(memberNames.size()) & ~voterMask);
-  }
-
-  String describeSilentSurvivors(int mask) {
-    return "--force-recovery waits for "
-        + joinNames(mask)
-        + ", which answered with data; restart this node only if that data is gone";
-  }
-
-  String describeUnforcedSurvivors(int mask) {
-    return "restart " + joinNames(mask) + " with --force-recovery too";
   }
 
   List<String> listNames(int mask) {
@@ -89,8 +65,8 @@ final class RecoveryMessage {
           + " `skyway cluster attest` if they are stopped and no waiting disk is an old copy";
     }
     return "too few disks hold data to prove that no acknowledged plan is lost: "
-        + (quorum.getMissingMask() == 0 ? "" : "start the missing nodes with their data, ")
-        + LAST_RESORT;
+        + (quorum.getMissingMask() == 0 ? "" : "start the missing nodes with their data, or ")
+        + "stop all nodes and run `skyway salvage`";
   }
 
   private void addMembers(StringJoiner text, String label, int mask) {

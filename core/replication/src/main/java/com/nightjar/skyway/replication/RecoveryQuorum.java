@@ -17,7 +17,6 @@ final class RecoveryQuorum {
   private int proxyMask;
   private int resumedMask;
   private int absentMask;
-  private boolean hasForcedVoter;
   private boolean isFirstStartBlocked;
 
   RecoveryQuorum(MemberState member, List<Answer> answers) {
@@ -32,9 +31,6 @@ final class RecoveryQuorum {
       if (answer.report.isResumed()) {
         resumedMask = MemberMasks.addMember(resumedMask, answer.link.peer);
       }
-      hasForcedVoter |=
-          answer.report.isVoting()
-              && MemberMasks.containsMember(answer.getForcedMask(member), member.memberIndex);
     }
     // Unused disks alone make no first start.
     unusedMask = witnessMask == 0 ? 0 : unusedMask;
@@ -50,7 +46,6 @@ final class RecoveryQuorum {
   /** Returns whether any rule holds. All but {@link #hasVoterQuorum} need confirmed answers. */
   boolean isComplete(boolean hasPromise) {
     return hasAttestedQuorum()
-        || hasForcedVoter
         || hasDiskQuorum()
         || hasProxyQuorum()
         || (!hasPromise
@@ -62,8 +57,8 @@ final class RecoveryQuorum {
 
   /**
    * Returns whether this member has resumed, and forms a majority with voting or resumed peers. A
-   * voter must account for each missing member, because that one may know of an attestation or a
-   * forced recovery that has replaced some of these machines.
+   * voter must account for each missing member, because that one may know of an attestation that
+   * has replaced some of these machines.
    */
   boolean hasResumedQuorum() {
     return member.isResumed
@@ -79,10 +74,6 @@ final class RecoveryQuorum {
   /** Returns whether the witnesses and unused disks share a member with every majority. */
   boolean hasEnoughAttestableDisks() {
     return Integer.bitCount(witnessMask | unusedMask) > member.getFaultLimit();
-  }
-
-  int getAnswerMask() {
-    return answerMask;
   }
 
   int getVoterMask() {

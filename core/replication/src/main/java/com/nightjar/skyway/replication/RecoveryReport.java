@@ -10,9 +10,6 @@ package com.nightjar.skyway.replication;
  * @param silentMask the members that the sender is ready to suspend
  * @param suspendedMask the members whose suspension the sender has synced
  * @param proxyMask the suspended members whose proxy the sender holds
- * @param forcedMask the members with whose answers the sender has ended a forced recovery
- * @param needsRewind a partition's store is ahead of the sender's released position, and the sender
- *     was not started for a forced recovery
  * @param isFirstStartBlocked see {@link Replicator#setFirstStartBlocked}
  * @param isUnused see {@link Replicator#markUnused}
  */
@@ -23,11 +20,8 @@ record RecoveryReport(
     int silentMask,
     int suspendedMask,
     int proxyMask,
-    int forcedMask,
-    boolean needsRewind,
     boolean isFirstStartBlocked,
-    boolean isUnused,
-    ForcedRecovery forcedRecovery) {
+    boolean isUnused) {
   static final RecoveryReport EMPTY =
-      new RecoveryReport(false, false, false, 0, 0, 0, 0, false, false, false, ForcedRecovery.NONE);
+      new RecoveryReport(false, false, false, 0, 0, 0, false, false);
 }

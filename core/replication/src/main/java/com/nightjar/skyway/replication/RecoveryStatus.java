@@ -13,8 +13,6 @@ import java.util.List;
  * @param isAwaitingProxies a member is unreachable, or has echoed no frame since {@link
  *     Replicator#startHandover}, and no peer holds its proxy, so a restart of this member might
  *     have to wait for it
- * @param isSuperseded the group went through a forced recovery without this disk, whose plans may
- *     differ from the group's
  * @param isFounder this process took part in the first start of its group
  */
 public record RecoveryStatus(
@@ -24,10 +22,9 @@ public record RecoveryStatus(
     boolean hasRun,
     List<String> suspendedMembers,
     boolean isAwaitingProxies,
-    boolean isSuperseded,
     boolean isFounder) {
   public static final RecoveryStatus UNKNOWN =
-      new RecoveryStatus(0, false, false, false, List.of(), false, false, false);
+      new RecoveryStatus(0, false, false, false, List.of(), false, false);
 
   /** Returns whether the disk, unless it is an old copy, has all votes in a group that has run. */
   public boolean hasAllVotes() {

@@ -24,12 +24,6 @@ public interface ReplicationListener<H> {
   void onWatermark(int stream, long position);
 
   /**
-   * Reports that a forced recovery may have lost committed entries at or below {@code lossBound}
-   * which other shards have. It precedes every watermark that passes such an entry.
-   */
-  default void onEntriesLost(long lossBound) {}
-
-  /**
    * Reports that {@code peer} has dropped entries that this member lacks. The listener copies the
    * plan store through {@code position} and then calls {@link Replicator#releaseThrough}. The call
    * repeats, possibly with another peer, until then.

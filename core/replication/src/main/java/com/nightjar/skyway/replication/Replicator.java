@@ -45,18 +45,6 @@ public interface Replicator {
   /** Sets whether another shard, which would know if this group has run, has yet to answer. */
   void setFirstStartBlocked(boolean isBlocked);
 
-  /** Reports that other shards exist, so that a forced recovery waits for {@link #setLossBound}. */
-  void requireLossBound();
-
-  /** Returns whether a forced recovery lacks nothing but {@link #setLossBound}. */
-  boolean isAwaitingLossBound();
-
-  /** Reports a position above which no other shard has a plan that this group may have lost. */
-  void setLossBound(long position);
-
-  /** Reports the position of the partition whose store is furthest ahead, durable or not. */
-  void setHighestStoredPosition(long position);
-
   /**
    * Withholds the watermarks, and the vote, until a snapshot has brought the store to {@code
    * position}.

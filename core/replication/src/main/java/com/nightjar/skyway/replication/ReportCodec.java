@@ -16,10 +16,8 @@ final class ReportCodec {
   private static final int ATTESTED_FLAG = 2;
   private static final int LOST_DATA_FLAG = 4;
   private static final int MASKS_FLAG = 8;
-  private static final int REWIND_FLAG = 16;
-  private static final int FIRST_START_BLOCKED_FLAG = 32;
-  private static final int FORCED_RECOVERY_FLAG = 64;
-  private static final int UNUSED_FLAG = 128;
+  private static final int FIRST_START_BLOCKED_FLAG = 16;
+  private static final int UNUSED_FLAG = 32;
 
   // The flags of a stream report announce its optional fields.
   private static final int OLDER_TAIL_FLAG = 1;
@@ -85,26 +83,17 @@ final class ReportCodec {
   }
 
   private static void writeRecoveryReport(ByteBuffer output, RecoveryReport report) {
-    boolean hasMasks =
-        (report.silentMask() | report.suspendedMask() | report.proxyMask() | report.forcedMask())
-            != 0;
-    boolean hasForcedRecovery = report.forcedRecovery().isAfter(ForcedRecovery.NONE);
+    boolean hasMasks = (report.silentMask() | report.suspendedMask() | report.proxyMask()) != 0;
     output.put(
         (byte)
             ((report.isWitness() ? WITNESS_FLAG : 0)
                 | (report.isAttested() ? ATTESTED_FLAG : 0)
                 | (report.hasLostData() ? LOST_DATA_FLAG : 0)
                 | (hasMasks ? MASKS_FLAG : 0)
-                | (report.needsRewind() ? REWIND_FLAG : 0)
                 | (report.isFirstStartBlocked() ? FIRST_START_BLOCKED_FLAG : 0)
-                | (report.isUnused() ? UNUSED_FLAG : 0)
-                | (hasForcedRecovery ? FORCED_RECOVERY_FLAG : 0)));
+                | (report.isUnused() ? UNUSED_FLAG : 0)));
     if (hasMasks) {
       output.putInt(report.silentMask()).putInt(report.suspendedMask()).putInt(report.proxyMask());
-      output.putInt(report.forcedMask());
-    }
-    if (hasForcedRecovery) {
-      report.forcedRecovery().writeTo(output);
     }
   }
 
@@ -155,11 +144,8 @@ final class ReportCodec {
         hasMasks ? input.getInt() & fullMask : 0,
         hasMasks ? input.getInt() & fullMask : 0,
         hasMasks ? input.getInt() & fullMask : 0,
-        hasMasks ? input.getInt() & fullMask : 0,
-        (flags & REWIND_FLAG) != 0,
         (flags & FIRST_START_BLOCKED_FLAG) != 0,
-        (flags & UNUSED_FLAG) != 0,
-        (flags & FORCED_RECOVERY_FLAG) != 0 ? ForcedRecovery.readFrom(input) : ForcedRecovery.NONE);
+        (flags & UNUSED_FLAG) != 0);
   }
 
   private List<StreamReport> readStreamReports(ByteBuffer input) {

@@ -35,7 +35,6 @@ final class Resumption {
     boolean isResumed =
         isLogCurrent
             && storedRecord.incarnation() != 0
-            && !member.isForced
             && member.resumeIncarnation(storedRecord.incarnation());
     member.absentMask = isResumed ? storedRecord.absentMask() : 0;
     return isResumed;
@@ -63,7 +62,7 @@ final class Resumption {
   }
 
   private RestartRecord createRecord() {
-    if (member.isSuperseded || !(member.isVoting || member.isResumed)) {
+    if (!member.isVoting && !member.isResumed) {
       return RestartRecord.NONE;
     }
     return member.durableIncarnations[member.memberIndex] == member.ownIncarnation

@@ -82,8 +82,7 @@ final class StreamLeader {
 
   long getLowestAppendPosition() {
     long storedPosition = Math.max(member.originPosition, member.releasedPosition);
-    long usedPosition = Math.max(storedPosition, member.forcedRecovery.lossBound());
-    return Math.max(Math.max(closedPosition, stream.getWatermark()), usedPosition) + 1;
+    return Math.max(Math.max(closedPosition, stream.getWatermark()), storedPosition) + 1;
   }
 
   LogEntry appendPayload(long position, byte[] payload) {

@@ -336,9 +336,8 @@ final class StreamReplica {
               + stream
               + " has different committed entries at index "
               + index
-              + " here and on a peer; if the group went through a forced recovery without this"
-              + " node, start it with a new data directory. Erase no node's data, which may be the"
-              + " last copy of acknowledged plans");
+              + " here and on a peer; stop all nodes and run `skyway salvage`. Erase no node's"
+              + " data, which may be the last copy of acknowledged plans");
     }
   }
 }

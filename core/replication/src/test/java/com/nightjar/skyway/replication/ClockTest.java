@@ -151,10 +151,12 @@ class ClockTest {
   }
 
   @Test
-  void keepsPositionsThroughForcedRecoveryWithWrongClocks() {
+  void keepsPositionsThroughAttestationWithWrongClocks() {
     group.members.forEach(SimulatedMember::crashProcess);
     setErrorAndRun(majority, YEAR_MICROS, 0);
-    majority.forEach(member -> member.startProcess(true));
+    majority.forEach(SimulatedMember::startProcess);
+    group.runFor(SECOND_MICROS);
+    majority.forEach(member -> member.attestMember(OperatorStatement.CurrentDisk::new));
     group.verifyConvergence();
     group.getMember(2).restartProcess(new SimulatedDisk());
     setErrorAndRun(majority, 0, 11);

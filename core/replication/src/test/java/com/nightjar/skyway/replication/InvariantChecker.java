@@ -43,11 +43,6 @@ final class InvariantChecker {
     return ids;
   }
 
-  /** Expects {@code entry} in no store, because a forced recovery continues without it. */
-  void acceptLoss(SimulatedEntry entry) {
-    committedByStream.get(entry.stream()).remove(entry.position());
-  }
-
   void checkCommit(SimulatedEntry entry) {
     if (!committedIds.add(entry.id())) {
       return;

@@ -17,11 +17,9 @@ class ProxyScheduleTest {
   private static final int SUSPENDED_MEMBER = 2;
   private static final int MASK = 1 << SUSPENDED_MEMBER;
   private static final RecoveryReport SYNCED =
-      new RecoveryReport(
-          true, false, false, 0, MASK, 0, 0, false, false, false, ForcedRecovery.NONE);
+      new RecoveryReport(true, false, false, 0, MASK, 0, false, false);
   private static final RecoveryReport HOLDER =
-      new RecoveryReport(
-          true, false, false, 0, MASK, MASK, 0, false, false, false, ForcedRecovery.NONE);
+      new RecoveryReport(true, false, false, 0, MASK, MASK, false, false);
 
   @Test
   void holdsProxyOnlyAfterSyncingWhatSuspendedMemberMayHaveCommitted() {
@@ -43,9 +41,7 @@ class ProxyScheduleTest {
     ScriptedMember member = createVoterWithSuspendedPeer(5);
     member.receiveReport(1, 0, LogTail.EMPTY);
     member.receiveFrame(3, member.createFrame(false, StreamReport.EMPTY, List.of()));
-    member.peerRecoveryReport =
-        new RecoveryReport(
-            true, false, false, 0, 0, 0, 0, false, false, false, ForcedRecovery.NONE);
+    member.peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0, false, false);
     member.receiveReport(4, 0, LogTail.EMPTY);
     member.flushAfter(10_000);
     assertThat(member.lastFrame.report().recovery().suspendedMask()).isZero();
@@ -93,9 +89,7 @@ class ProxyScheduleTest {
       member.peerRecoveryReport = HOLDER;
       member.receiveReport(1, BALLOT, LogTail.EMPTY);
       member.incarnations[SUSPENDED_MEMBER] += hasReturned ? 1 : 0;
-      member.peerRecoveryReport =
-          new RecoveryReport(
-              true, false, false, 0, 0, 0, 0, false, false, false, ForcedRecovery.NONE);
+      member.peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0, false, false);
       for (int peer = 3; peer < 5; peer++) {
         member.receiveFrame(peer, member.createFrame(false, StreamReport.EMPTY, List.of()));
       }

@@ -44,20 +44,6 @@ class RecoveryTest {
   }
 
   @Test
-  void recoversFromMajorityOfDisksOnlyWhenForced() {
-    SimulatedGroup group = SimulatedGroup.startGroup(5);
-    group.members.forEach(SimulatedMember::crashProcess);
-    group.members.subList(0, 2).forEach(member -> member.startProcess(true));
-    group.runFor(5 * SECOND_MICROS);
-    assertThat(group.getMember(0).replicator.isVoting()).isFalse();
-    group.getMember(2).startProcess(true);
-    group.verifyConvergence();
-    group.members.subList(3, 5).forEach(member -> member.replaceDisk(new SimulatedDisk()));
-    group.startAllMembers();
-    group.verifyConvergence();
-  }
-
-  @Test
   void startsFromRestoredStoresThatDifferAndStampsAboveTheHighest() {
     SimulatedGroup group = new SimulatedGroup(3, 1);
     long highestPosition = (group.getWallMicros() + 2 * SECOND_MICROS) << 10;

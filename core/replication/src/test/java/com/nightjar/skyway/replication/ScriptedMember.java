@@ -22,8 +22,7 @@ final class ScriptedMember implements ReplicationEnvironment, ReplicationListene
   long watermark;
   long clockErrorMicros;
   long peerOriginPosition;
-  RecoveryReport peerRecoveryReport =
-      new RecoveryReport(true, false, false, 0, 0, 0, 0, false, false, false, ForcedRecovery.NONE);
+  RecoveryReport peerRecoveryReport = new RecoveryReport(true, false, false, 0, 0, 0, false, false);
   LinkReport peerLinkReport = LinkReport.EMPTY;
   Frame lastFrame;
 

@@ -98,7 +98,6 @@ final class SimulatedDisk {
           fields.readStream(input);
           limitCount += fields.readFences(input).limit().isInherited() ? 0 : 1;
         }
-        case RecordFormat.FORCED_RECOVERY -> ForcedRecovery.readFrom(input);
         case RecordFormat.RESUMPTION_COUNT -> skipBytes(input, Long.BYTES);
         case RecordFormat.PROMISE -> skipBytes(input, 1 + Long.BYTES);
         case RecordFormat.RESET, RecordFormat.BASE -> skipBytes(input, 1 + 4 * Long.BYTES);

@@ -59,10 +59,6 @@ final class SimulatedMember implements ReplicationEnvironment {
   }
 
   void startProcess() {
-    startProcess(false);
-  }
-
-  void startProcess(boolean isRecoveryForced) {
     isRunning = true;
     listener = new CheckingListener(group, this);
     ReplicationConfig config =
@@ -71,7 +67,7 @@ final class SimulatedMember implements ReplicationEnvironment {
             index,
             group.random.nextLong(),
             group.flushIntervalMicros,
-            new RecoveryConfig(isRecoveryForced, originPosition));
+            new RecoveryConfig(originPosition));
     replicator = Replicators.createReplicator(config, this, listener);
     for (SimulatedDisk.StoredRecord record : disk.records) {
       replicator.replayRecord(record.sequence(), ByteBuffer.wrap(record.bytes()));

@@ -15,15 +15,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WitnessScheduleTest {
   private static final long BALLOT = createBallot(1, 1);
 
+  private static final long NEXT_EPOCH_BALLOT = (1L << 48) | 1;
+
   private final ScriptedMember member = new ScriptedMember(3, 1);
 
   @Test
   void takesNoEntryFromCopyOfDiskThatMissedForcedRecovery() {
-    member.receiveReport(1, Ballots.createNextEpoch(BALLOT, 1), LogTail.EMPTY);
+    member.receiveReport(1, NEXT_EPOCH_BALLOT, LogTail.EMPTY);
     member.peerRecoveryReport = RecoveryReport.EMPTY;
     member.receiveLog(2, 1, 0, ScriptedMember.createPayload(BALLOT, 100));
     member.syncAndFlush();
     assertThat(member.committedPositions).isEmpty();
+  }
+
+  @Test
+  void stopsIfDiskMissedForcedRecovery() {
+    member.receiveReport(2, BALLOT, LogTail.EMPTY);
+    assertThatThrownBy(() -> member.receiveReport(1, NEXT_EPOCH_BALLOT, LogTail.EMPTY))
+        .hasMessageContaining("keep its data directory");
   }
 
   @Test

@@ -30,7 +30,7 @@ class WitnessTest {
     }
     group.startAllMembers();
     requireWaiting(
-        group, group.members, (isCorrupt ? "corrupt" : "empty") + ": m0, m1", "--force-recovery");
+        group, group.members, (isCorrupt ? "corrupt" : "empty") + ": m0, m1", "skyway salvage");
 
     // They have fetched the other logs by now, which does not make them witnesses.
     lost.forEach(SimulatedMember::restartProcess);
@@ -39,17 +39,6 @@ class WitnessTest {
     assertThat(lost).noneMatch(member -> member.attestMember(OperatorStatement.CurrentDisk::new));
     assertThat(lost).noneMatch(member -> member.attestMember(OperatorStatement.NewGroup::new));
     requireWaiting(group, group.members, "too few disks hold data");
-  }
-
-  @Test
-  void continuesAfterLossOfMajorityOfDisksWhenForced() {
-    SimulatedGroup group = SimulatedGroup.startGroup(3);
-    group.appendIntervalMicros = 0;
-    group.runFor(2 * SECOND_MICROS);
-    group.members.forEach(SimulatedMember::crashProcess);
-    group.members.subList(0, 2).forEach(member -> member.replaceDisk(new SimulatedDisk()));
-    group.members.forEach(member -> member.startProcess(true));
-    group.verifyConvergence();
   }
 
   @ParameterizedTest
@@ -120,7 +109,7 @@ class WitnessTest {
     SimulatedGroup group = new SimulatedGroup(memberCount, 1);
     group.getMember(0).disk.hasLostData = true;
     group.startAllMembers();
-    requireWaiting(group, group.members, "corrupt: m0", "restore a backup");
+    requireWaiting(group, group.members, "corrupt: m0", "skyway salvage");
     assertThat(group.members)
         .noneMatch(member -> member.attestMember(OperatorStatement.NewGroup::new));
   }

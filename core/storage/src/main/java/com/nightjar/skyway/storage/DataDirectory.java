@@ -46,11 +46,6 @@ public final class DataDirectory implements Closeable {
   /** Holds {@link #getRestoredPosition}, if format 1 restored the directory. */
   private static final String RESTORED_POSITION_KEY = "format_1_restored_position";
 
-  private static final String SUPERSEDED_PREFIX = "superseded-";
-
-  /** An empty file in a state directory that the next start sets aside. */
-  private static final String SUPERSEDED_FILE_NAME = "superseded";
-
   /** An empty file that exists once the log has a durable record. */
   private static final String LOG_USED_FILE_NAME = "log-used";
 
@@ -141,14 +136,11 @@ public final class DataDirectory implements Closeable {
   /** See {@link DiskPlanStore#open}. The nodes of a shard group have interchangeable stores. */
   public DiskPlanStore openStore(int partition, Consumer<IOException> failureHandler)
       throws IOException {
-    StoreRewinder.completeRewind(getStoreDirectory(partition));
-    return openStoreIn(getStoreDirectory(partition), partition, failureHandler);
-  }
-
-  DiskPlanStore openStoreIn(Path directory, int partition, Consumer<IOException> failureHandler)
-      throws IOException {
     return DiskPlanStore.open(
-        directory, getStoreIdentity(partition), identity.shardMap(), failureHandler);
+        getStoreDirectory(partition),
+        getStoreIdentity(partition),
+        identity.shardMap(),
+        failureHandler);
   }
 
   /**
@@ -159,18 +151,6 @@ public final class DataDirectory implements Closeable {
     Path target = findUnusedPath(SET_ASIDE_PREFIX);
     DurableFiles.renameFile(getStateDirectory(), target);
     return target;
-  }
-
-  /** Records that the state is only a copy of a history that a forced recovery has ended. */
-  public void markSuperseded() throws IOException {
-    DurableFiles.replaceFile(getStateDirectory().resolve(SUPERSEDED_FILE_NAME), new byte[0]);
-  }
-
-  /** Moves the closed log and stores into a new subdirectory after {@link #markSuperseded}. */
-  public void moveSupersededDataAside() throws IOException {
-    if (Files.exists(getStateDirectory().resolve(SUPERSEDED_FILE_NAME))) {
-      DurableFiles.renameFile(getStateDirectory(), findUnusedPath(SUPERSEDED_PREFIX));
-    }
   }
 
   /** Raises {@link CorruptDataException} if reads of a file of the log or a store keep failing. */

@@ -65,7 +65,7 @@ final class LayoutChange {
             machines);
     unmarkedNodes = new ArrayList<>(successor.getNodes());
     unmarkedNodes.removeIf(node -> !newMachines.contains(node.getMachine()));
-    newMachines.forEach(machine -> machine.startMachine(false));
+    newMachines.forEach(SimulatedMachine::startMachine);
     cluster.getLoop().scheduleTask(0, this::runNextStep);
   }
 

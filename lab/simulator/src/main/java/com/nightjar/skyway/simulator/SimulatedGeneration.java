@@ -66,8 +66,7 @@ final class SimulatedGeneration {
     return nodes.stream().filter(node -> topology.getShard(node.getIndex()) == shard).toList();
   }
 
-  ReplicaConfig createReplicaConfig(
-      int nodeIndex, int threadCount, boolean isRecoveryForced, long indexLimitBytes) {
+  ReplicaConfig createReplicaConfig(int nodeIndex, int threadCount, long indexLimitBytes) {
     return new ReplicaConfig(
         topology,
         airspace.getAirspace(),
@@ -76,7 +75,7 @@ final class SimulatedGeneration {
         cluster.getRandom().nextLong(),
         cluster.getConfig().flushIntervalMicros(),
         threadCount,
-        new RecoveryConfig(isRecoveryForced, 0),
+        new RecoveryConfig(0),
         indexLimitBytes,
         identity);
   }

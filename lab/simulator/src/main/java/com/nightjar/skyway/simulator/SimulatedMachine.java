@@ -76,7 +76,7 @@ final class SimulatedMachine {
   void addNode(SimulatedNode node) {
     nodes.add(node);
     if (router != null) {
-      router.addSuccessor(node.startReplica(false));
+      router.addSuccessor(node.startReplica());
     }
   }
 
@@ -93,15 +93,15 @@ final class SimulatedMachine {
     nodes.remove(node);
   }
 
-  void startMachine(boolean isRecoveryForced) {
+  void startMachine() {
     if (router == null && !nodes.isEmpty()) {
       if (hasRebooted.getAsBoolean()) {
         rebootCount++;
         nodes.forEach(node -> node.setRestartRecord(RestartRecord.NONE));
       }
-      router = new GenerationRouter(nodes.getFirst().startReplica(isRecoveryForced));
+      router = new GenerationRouter(nodes.getFirst().startReplica());
       if (nodes.size() > 1) {
-        router.addSuccessor(nodes.getLast().startReplica(isRecoveryForced));
+        router.addSuccessor(nodes.getLast().startReplica());
       }
     }
   }

@@ -57,8 +57,7 @@ final class SimulatedNode {
   }
 
   SimulatedDisk createEmptyDisk() {
-    return new SimulatedDisk(
-        generation.createReplicaConfig(index, threadCount, false, indexLimitBytes));
+    return new SimulatedDisk(generation.createReplicaConfig(index, threadCount, indexLimitBytes));
   }
 
   @Nullable SimulatedProcess getProcess() {
@@ -146,20 +145,14 @@ final class SimulatedNode {
   }
 
   void startNode() {
-    startNode(false);
-  }
-
-  void startNode(boolean isRecoveryForced) {
-    machine.startMachine(isRecoveryForced);
+    machine.startMachine();
   }
 
   /** Starts this node alone. Only its machine calls it. */
-  ReplicaService startReplica(boolean isRecoveryForced) {
+  ReplicaService startReplica() {
     process =
         new SimulatedProcess(
-            this,
-            cluster,
-            generation.createReplicaConfig(index, threadCount, isRecoveryForced, indexLimitBytes));
+            this, cluster, generation.createReplicaConfig(index, threadCount, indexLimitBytes));
     process.startProcess();
     return process.getService();
   }

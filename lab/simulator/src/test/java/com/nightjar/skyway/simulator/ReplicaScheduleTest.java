@@ -155,25 +155,6 @@ final class ReplicaScheduleTest {
   }
 
   @Test
-  void continuesFromSurvivingDisksAfterForcedRecovery() {
-    script.submitPlan(script.getNode(0, 0), script.createFlight(3, cell));
-    script.loop.runFor(20 * SECOND_MICROS);
-    script.cluster.getNodes().forEach(SimulatedNode::crashNode);
-    for (int region = 0; region < 4; region++) {
-      script.getNode(0, region).replaceDisk(script.getNode(0, region).createEmptyDisk());
-    }
-    for (int region = 2; region < 5; region++) {
-      script.getNode(0, region).startNode(true);
-    }
-    script.loop.runFor(10 * SECOND_MICROS);
-
-    assertThat(
-            script.awaitStatus(script.sendPlan(script.getNode(0, 2), script.createFlight(1, cell))))
-        .isEqualTo(Status.EXCLUDED);
-    script.checkPromises();
-  }
-
-  @Test
   void forwardsPlanOfNodeThatDoesNotLeadItsStream() {
     script.getNode(0, 0).getProcess().postToSequencer(new SequencerMessage.StartHandover());
     script.loop.runFor(SECOND_MICROS);

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.api;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Topology;
 import java.util.LinkedHashMap;
@@ -21,21 +19,20 @@ import org.jspecify.annotations.Nullable;
  * @param current the oldest generation whose data is still needed
  * @param successor the generation that a change in progress leads to. It may already serve
  * @param abandonedIds the successors of {@code current} that can never serve
- * @param rollbackCount the number of forced recoveries that returned to an earlier generation
- * @param lostIds the generations that those recoveries gave up
+ * @param rollbackCount how often release 0.3.0 returned the cluster to an earlier generation. A
+ *     copy with a lower count is outdated, whatever its generation
  */
 public record ClusterLayouts(
     UUID clusterId,
     Layout current,
     @Nullable Layout successor,
     Set<UUID> abandonedIds,
-    int rollbackCount,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Set<UUID> lostIds) {
+    int rollbackCount) {
 
   /** Creates a value without rollbacks. */
   public ClusterLayouts(
       UUID clusterId, Layout current, @Nullable Layout successor, Set<UUID> abandonedIds) {
-    this(clusterId, current, successor, abandonedIds, 0, Set.of());
+    this(clusterId, current, successor, abandonedIds, 0);
   }
 
   /** Returns the layouts whose generations run, oldest first. */
@@ -84,17 +81,8 @@ public record ClusterLayouts(
   /** Returns the value with {@code layout} as its successor, unless that is abandoned. */
   public ClusterLayouts withSuccessor(@Nullable Layout layout) {
     boolean isUsable = layout != null && !abandonedIds.contains(layout.id());
-    Set<UUID> remainingLostIds = new TreeSet<>(lostIds);
-    if (layout != null) {
-      remainingLostIds.remove(layout.id());
-    }
     return new ClusterLayouts(
-        clusterId,
-        current,
-        isUsable ? layout : null,
-        abandonedIds,
-        rollbackCount,
-        remainingLostIds);
+        clusterId, current, isUsable ? layout : null, abandonedIds, rollbackCount);
   }
 
   /** See {@link Layout#withAddresses}. */
@@ -104,29 +92,20 @@ public record ClusterLayouts(
         current.withAddresses(source),
         successor == null ? null : successor.withAddresses(source),
         abandonedIds,
-        rollbackCount,
-        lostIds);
+        rollbackCount);
   }
 
   public ClusterLayouts abandonSuccessors(Set<UUID> ids) {
     Set<UUID> allIds = new TreeSet<>(abandonedIds);
     allIds.addAll(ids);
-    return new ClusterLayouts(clusterId, current, null, allIds, rollbackCount, lostIds)
+    return new ClusterLayouts(clusterId, current, null, allIds, rollbackCount)
         .withSuccessor(successor);
   }
 
   /** Returns the value once the successor no longer needs its predecessor. */
   public ClusterLayouts completeChange() {
     return new ClusterLayouts(
-        clusterId, Objects.requireNonNull(successor), null, Set.of(), rollbackCount, lostIds);
-  }
-
-  /** Returns the value once a forced recovery has given these layouts up for {@code earlier}. */
-  public ClusterLayouts rollBackTo(Layout earlier) {
-    Set<UUID> allIds = new TreeSet<>(lostIds);
-    listLayouts().forEach(layout -> allIds.add(layout.id()));
-    return new ClusterLayouts(clusterId, earlier, null, Set.of(), rollbackCount + 1, allIds)
-        .withAddresses(current.topology());
+        clusterId, Objects.requireNonNull(successor), null, Set.of(), rollbackCount);
   }
 
   /** Adds what {@code other} knows. Of two successors that may still serve, it keeps its own. */

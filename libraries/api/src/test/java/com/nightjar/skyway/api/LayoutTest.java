@@ -100,14 +100,13 @@ class LayoutTest {
   void rollbackOverridesLaterGeneration() {
     Layout successor = createSuccessor(first.topology());
     ClusterLayouts lost = initial.withSuccessor(successor).completeChange();
-    ClusterLayouts resumed = lost.rollBackTo(first);
+    ClusterLayouts resumed = new ClusterLayouts(first.id(), first, null, Set.of(), 1);
 
     assertThat(List.of(lost.mergeLayouts(resumed), resumed.mergeLayouts(lost)))
         .containsOnly(resumed);
     assertThat(lost.createSummary().isBehind(resumed.createSummary())).isTrue();
     assertThat(resumed.createSummary().isBehind(lost.createSummary())).isFalse();
     assertThat(resumed.hasChanged()).isTrue();
-    assertThat(resumed.lostIds()).containsExactly(successor.id());
   }
 
   @Test
@@ -115,7 +114,7 @@ class LayoutTest {
     ClusterLayouts layouts =
         initial.withSuccessor(createSuccessor(first.topology())).completeChange();
     ObjectNode json = (ObjectNode) AnswerJson.MAPPER.readTree(AnswerJson.formatAnswer(layouts));
-    json.remove(List.of("rollback_count", "lost_ids"))
+    json.remove(List.of("rollback_count"))
         .withObjectProperty("current")
         .remove("preparation_positions");
 
@@ -123,7 +122,6 @@ class LayoutTest {
         AnswerJson.parseAnswer(AnswerJson.formatAnswer(json), ClusterLayouts.class);
 
     assertThat(parsed.createSummary()).isEqualTo(layouts.createSummary());
-    assertThat(parsed.lostIds()).isEmpty();
     assertThat(parsed.current().getPreparationPosition(0)).isEqualTo(Positions.ORIGIN);
   }
 

@@ -91,7 +91,6 @@ final class TemporaryCluster {
             null,
             _ -> config.flushIntervalMicros(),
             resourceConfig.maxDecidingThreadCount(),
-            false,
             /* isTemporary= */ true,
             createLinkDelays(),
             NOPLogger.NOP_LOGGER);

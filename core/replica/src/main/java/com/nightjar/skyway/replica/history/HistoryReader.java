@@ -16,7 +16,6 @@ import com.nightjar.skyway.replica.ReplicaConfig;
 import com.nightjar.skyway.replica.ResponseHandler;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PartitionRequest;
-import com.nightjar.skyway.replica.message.ReconciliationMessage;
 import com.nightjar.skyway.replica.peer.Outbox;
 import com.nightjar.skyway.replica.status.PartitionProgress;
 import com.nightjar.skyway.replica.status.StatusRegistry;
@@ -34,7 +33,6 @@ public final class HistoryReader {
   private final ReadOnlyGuard guard;
   private final WaitingReads waitingReads;
   private final SnapshotSender snapshotSender;
-  private final CrossingPlanSender crossingPlanSender;
 
   public HistoryReader(
       ReplicaConfig config,
@@ -53,7 +51,6 @@ public final class HistoryReader {
         new WaitingReads(
             registry::getMonotonicMicros,
             () -> registry.hasLostMajority() || registry.getProgress(partition).isCatchingUp());
-    crossingPlanSender = new CrossingPlanSender(config, partition, store, registry, outbox);
     snapshotSender = new SnapshotSender(partition, store, registry, outbox);
   }
 
@@ -70,11 +67,6 @@ public final class HistoryReader {
     } else {
       snapshotSender.acknowledgeChunk(senderNode);
     }
-  }
-
-  public void sendCrossingPlans(
-      int node, int receiverPartition, ReconciliationMessage.PageRequest request) {
-    crossingPlanSender.sendPage(node, receiverPartition, request);
   }
 
   public void flushOutput(long nowMicros) {

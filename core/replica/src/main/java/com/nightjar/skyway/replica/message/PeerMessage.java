@@ -41,13 +41,6 @@ public sealed interface PeerMessage extends WireMessage {
                           reader.readLong(),
                           reader.readOptional(PlanPage::readFrom),
                           StoreBase.readFrom(reader))),
-              new MessageCodec.Type<>(
-                  Reconciliation.class,
-                  reader ->
-                      new Reconciliation(
-                          reader.readInt(),
-                          reader.readInt(),
-                          ReconciliationMessage.CODEC.readMessage(reader))),
               new MessageCodec.Type<>(Ping.class, reader -> new Ping(reader.readInt())),
               new MessageCodec.Type<>(Pong.class, reader -> new Pong(reader.readInt())),
               new MessageCodec.Type<>(
@@ -113,16 +106,6 @@ public sealed interface PeerMessage extends WireMessage {
     public void writeTo(BinaryWriter writer) {
       base.writeTo(
           writer.writeLong(after).writeLong(through).writeOptional(page, PlanPage::writeTo));
-    }
-  }
-
-  /** Addresses a message from {@code senderPartition} to the receiver's {@code partition}. */
-  record Reconciliation(int senderPartition, int partition, ReconciliationMessage message)
-      implements PeerMessage {
-    @Override
-    public void writeTo(BinaryWriter writer) {
-      ReconciliationMessage.CODEC.writeMessage(
-          message, writer.writeVarint(senderPartition).writeVarint(partition));
     }
   }
 

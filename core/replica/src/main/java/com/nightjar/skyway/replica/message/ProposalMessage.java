@@ -19,11 +19,6 @@ public sealed interface ProposalMessage extends WireMessage {
                   reader ->
                       new ClockResponse(reader.readLong(), reader.readLong(), reader.readLong())),
               new MessageCodec.Type<>(
-                  LossBoundRequest.class, reader -> new LossBoundRequest(reader.readLong())),
-              new MessageCodec.Type<>(
-                  LossBoundResponse.class,
-                  reader -> new LossBoundResponse(reader.readLong(), reader.readLong())),
-              new MessageCodec.Type<>(
                   Forward.class, reader -> new Forward(Proposal.readFrom(reader))),
               new MessageCodec.Type<>(
                   Part.class, reader -> new Part(reader.readLong(), EntryPayload.readFrom(reader))),
@@ -83,22 +78,6 @@ public sealed interface ProposalMessage extends WireMessage {
     @Override
     public void writeTo(BinaryWriter writer) {
       writer.writeLong(requestedAtMicros).writeLong(serviceMicros).writeLong(positionMicros);
-    }
-  }
-
-  /** Asks a node of another shard for a {@link LossBoundResponse}, in a forced recovery. */
-  record LossBoundRequest(long startNonce) implements ProposalMessage {
-    @Override
-    public void writeTo(BinaryWriter writer) {
-      writer.writeLong(startNonce);
-    }
-  }
-
-  /** The sender's shard has decided no plan above {@code position}. */
-  record LossBoundResponse(long startNonce, long position) implements ProposalMessage {
-    @Override
-    public void writeTo(BinaryWriter writer) {
-      writer.writeLong(startNonce).writeLong(position);
     }
   }
 

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.replica.message;
 
-import com.nightjar.skyway.replication.ReplicationListener;
-
 /** What the sequencer tells a partition about the streams. */
 public sealed interface StreamEvent {
   /**
@@ -14,9 +12,6 @@ public sealed interface StreamEvent {
   record EntryDiscarded(long entryId) implements StreamEvent {}
 
   record WatermarkAdvanced(int stream, long position) implements StreamEvent {}
-
-  /** See {@link ReplicationListener#onEntriesLost}. */
-  record EntriesLost(long lossBound) implements StreamEvent {}
 
   record SnapshotRequired(int region, long position) implements StreamEvent {}
 }

@@ -23,7 +23,6 @@ import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.Proposal;
-import com.nightjar.skyway.replica.message.ReconciliationMessage;
 import com.nightjar.skyway.replica.message.StreamEvent;
 import com.nightjar.skyway.replica.message.Vote;
 import com.nightjar.skyway.replica.peer.Outbox;
@@ -62,7 +61,6 @@ public final class Partition {
   private final SnapshotReceiver snapshotReceiver;
   private final StorePruner pruner;
   private final StoredVerdictPoll verdictPoll;
-  private final ShardReconciler reconciler;
   private final QuorumProbe probe;
   private final DigestMonitor digests;
   private long checkpointPeriod;
@@ -125,7 +123,6 @@ public final class Partition {
             config, id, engine, feeder, store, health, gate, directory, outbox, counters);
     pruner = new StorePruner(engine, store, health, registry);
     verdictPoll = new StoredVerdictPoll(config, id, engine, health, outbox);
-    reconciler = new ShardReconciler(config, id, engine, store, health, gate, outbox);
     probe = new QuorumProbe(config, id, health, outbox, this::findAcknowledgedBound);
     digests = new DigestMonitor(config, id, store, health, outbox, counters);
   }
@@ -189,15 +186,6 @@ public final class Partition {
     }
   }
 
-  public void receiveCrossingPlans(int senderPartition, ReconciliationMessage.Page page) {
-    reconciler.receivePage(senderPartition, page);
-  }
-
-  /** See {@link ReconciliationMessage.VoteReset}. */
-  public void resetVotes(int senderPartition, long lossBound) {
-    tally.resetVotes(senderPartition, lossBound);
-  }
-
   public void receiveReport(SequencerReport report) {
     health.updateReport(report);
   }
@@ -222,9 +210,10 @@ public final class Partition {
         }
         case StreamEvent.EntryCommitted(long entryId) -> feeder.commitEntry(entryId);
         case StreamEvent.EntryDiscarded(long entryId) -> feeder.discardEntry(entryId);
-        case StreamEvent.WatermarkAdvanced(int stream, long position) ->
-            reconciler.advanceWatermark(stream, position);
-        case StreamEvent.EntriesLost(long lossBound) -> reconciler.startReconciliation(lossBound);
+        case StreamEvent.WatermarkAdvanced(int stream, long position) -> {
+          health.setWatermark(stream, position);
+          gate.advanceWatermark(stream, position);
+        }
         case StreamEvent.SnapshotRequired(int region, long position) ->
             snapshotReceiver.requireSnapshot(region, position);
       }
@@ -240,7 +229,6 @@ public final class Partition {
           !pruner.isIncomplete() && !verdictPoll.isWaiting() && engine.evaluateNextAttempts();
     } while (tally.resolveVotedAttempts() || gate.updateBounds() || feeder.releaseCommits());
     isEvaluating = false;
-    hasDeferredWork |= !pruner.isIncomplete() && reconciler.restoreNextPlan();
     store.advanceThrough(engine.getAppendPosition());
     return submissions.answerDecidedPlans(health.getMonotonicMicros());
   }
@@ -259,7 +247,6 @@ public final class Partition {
     probe.runTimers(nowMicros);
     reader.retryReads(nowMicros);
     snapshotReceiver.runTimers(nowMicros);
-    reconciler.runTimers(nowMicros);
     verdictPoll.runTimers(nowMicros);
     pruner.removeArchivedPlans();
 

@@ -38,7 +38,6 @@ final class PartitionHealth {
   private boolean isIncomplete;
   private boolean isRejoining = true;
   private String failure = "";
-  private String reconciliationDetail = "";
 
   PartitionHealth(int regionCount, LongSupplier monotonicClock, SequencerReport report) {
     this.monotonicClock = monotonicClock;
@@ -106,7 +105,6 @@ final class PartitionHealth {
     if (report.replication().isVoting()
         && getReachedMicros() >= firstVoteMicros
         && !isIncomplete
-        && reconciliationDetail.isEmpty()
         && isCurrent()
         && getMonotonicMicros() >= readyMicros) {
       hasCaughtUp = true;
@@ -150,12 +148,6 @@ final class PartitionHealth {
     copiedPosition = position;
   }
 
-  /** Sets what the {@link ShardReconciler} waits for, or an empty string once it has finished. */
-  void setReconciliationDetail(String detail) {
-    reconciliationDetail = detail;
-    hasCaughtUp &= detail.isEmpty();
-  }
-
   /** Stops serving until a restart. */
   void stopServing(String reason) {
     failure = reason;
@@ -176,7 +168,7 @@ final class PartitionHealth {
   }
 
   boolean hasFailed() {
-    return !failure.isEmpty() || report.replication().recovery().isSuperseded();
+    return !failure.isEmpty();
   }
 
   boolean hasMajority() {
@@ -200,9 +192,6 @@ final class PartitionHealth {
       return failure;
     }
     String recoveryDetail = report.replication().recoveryDetail();
-    if (recoveryDetail.isEmpty()) {
-      recoveryDetail = reconciliationDetail;
-    }
     return "recovering: " + (recoveryDetail.isEmpty() ? "applying missed plans" : recoveryDetail);
   }
 

@@ -31,7 +31,7 @@ final class StorePruner {
     return engine.getAppendPosition() < store.getBase().removalPosition();
   }
 
-  /** Removes the archived plans once no restart or rewind can evaluate a plan that needs them. */
+  /** Removes the archived plans once no restart can evaluate a plan that needs them. */
   void removeArchivedPlans() {
     Archive archive = registry.getConfiguration().getArchive();
     ArchivedRange range = archive.range();

@@ -15,13 +15,10 @@ import com.nightjar.skyway.replica.status.Counter;
 import com.nightjar.skyway.replica.status.Counters;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,26 +132,6 @@ final class VoteTally {
       }
     }
     updateEngine(shared);
-  }
-
-  /**
-   * Forgets the other partitions' votes on the undecided attempts through {@code lossBound},
-   * because {@code voter} may have lost their entries. They are then requested again.
-   */
-  void resetVotes(int voter, long lossBound) {
-    Stream.concat(attempts.values().stream(), deferredAttempts.values().stream())
-        .filter(shared ->
-            !shared.isFinal
-                && shared.key.position() <= lossBound
-                && Arrays.binarySearch(shared.partitions, voter) >= 0)
-        .forEach(shared -> {
-          shared.committedShards.clear(shardMap.getPartitionShard(voter));
-          if (shared.votedPartitions.get(voter)) {
-            shared.votedPartitions.clear();
-            shared.votedPartitions.set(partition, shared.ownVote != null);
-            shared.combinedVotes = Objects.requireNonNullElse(shared.ownVote, Verdict.ADMITTED);
-          }
-        });
   }
 
   void receiveConditionalVote(ConditionalVote vote) {

@@ -8,7 +8,6 @@ import com.nightjar.skyway.replica.message.ConditionalVote;
 import com.nightjar.skyway.replica.message.NodeEnvironment;
 import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PeerMessage;
-import com.nightjar.skyway.replica.message.ReconciliationMessage;
 import com.nightjar.skyway.replica.message.Vote;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import java.util.ArrayList;
@@ -64,12 +63,6 @@ public final class BatchDispatcher {
       case PeerMessage.Request request -> {
         requireLocal(request.partition());
         yield request.request().getWorker(request.partition(), layout);
-      }
-      case PeerMessage.Reconciliation(_, int partition, ReconciliationMessage content) -> {
-        requireLocal(partition);
-        yield content instanceof ReconciliationMessage.PageRequest
-            ? layout.getReadWorker()
-            : layout.getWorker(partition);
       }
       case PeerMessage.Response response -> response.callerWorker();
       case PeerMessage.HistoryRequest _, PeerMessage.HistoryResponse _ -> layout.getReadWorker();

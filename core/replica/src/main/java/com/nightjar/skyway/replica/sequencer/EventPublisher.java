@@ -166,12 +166,6 @@ final class EventPublisher implements ReplicationListener<EventPublisher.EntryHa
   }
 
   @Override
-  public void onEntriesLost(long lossBound) {
-    registry.publishLossBound(lossBound);
-    addUrgentEvent(queues, new StreamEvent.EntriesLost(lossBound));
-  }
-
-  @Override
   public void onSnapshotRequired(int peer, long position) {
     addUrgentEvent(queues, new StreamEvent.SnapshotRequired(peer, position));
   }

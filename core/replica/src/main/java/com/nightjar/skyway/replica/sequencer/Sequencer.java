@@ -64,7 +64,6 @@ public final class Sequencer {
   private final FrameForwarder frameForwarder;
   private final PartDistributor parts;
   private final ShardClocks shardClocks;
-  private final LossBoundFinder lossBounds;
   private ByteBuffer frameBuffer = ByteBuffer.allocate(0);
   private long unprocessedEventCount;
   private long releasedPosition;
@@ -96,7 +95,6 @@ public final class Sequencer {
     forwarder = new Forwarder(config, replicator, stamper, batcher, counters);
     frameForwarder = new FrameForwarder(config, replicator, batcher);
     shardClocks = new ShardClocks(config, replicator, batcher);
-    lossBounds = new LossBoundFinder(config, replicator, registry, batcher);
     parts =
         new PartDistributor(
             config,
@@ -136,7 +134,6 @@ public final class Sequencer {
   public void startRecovery() {
     releasedPosition = registry.getMinimum(PartitionProgress::durablePosition);
     raiseOrigin();
-    reportHighestStore();
     replicator.startRecovery(releasedPosition);
   }
 
@@ -150,10 +147,6 @@ public final class Sequencer {
     if (recoveredPosition == Positions.ORIGIN) {
       recoveredPosition = replicator.findRecoveredPosition();
     }
-  }
-
-  private void reportHighestStore() {
-    replicator.setHighestStoredPosition(registry.getMaximum(PartitionProgress::appendPosition));
   }
 
   /** Handles a message from another thread of this node. */
@@ -214,7 +207,6 @@ public final class Sequencer {
   public void flushOutput() {
     long nowMicros = environment.getMonotonicMicros();
     shardClocks.sendDueRequest(nowMicros);
-    lossBounds.sendDueRequests(nowMicros);
     frameForwarder.scheduleRequests(nowMicros);
     flushBatches(nowMicros);
     pacer.adjustInterval();
@@ -223,7 +215,6 @@ public final class Sequencer {
       releasedPosition = durablePosition;
       replicator.releaseThrough(durablePosition);
     }
-    reportHighestStore();
     replicator.flushOutput();
     if (reportTimer.pollExpiry(nowMicros)) {
       exchangeReports();
@@ -307,10 +298,6 @@ public final class Sequencer {
             shardClocks.receiveRequest(senderNode, request);
         case ProposalMessage.ClockResponse response ->
             shardClocks.receiveResponse(senderNode, response, environment.getMonotonicMicros());
-        case ProposalMessage.LossBoundRequest request ->
-            lossBounds.receiveRequest(senderNode, request);
-        case ProposalMessage.LossBoundResponse response ->
-            lossBounds.receiveResponse(senderNode, response);
         case ProposalMessage.PartRejected rejection ->
             parts.receiveRejection(senderNode, rejection);
       }

@@ -60,7 +60,6 @@ public final class StatusRegistry {
   private volatile boolean hasDurableStart;
   private volatile boolean isServiceTimeConfirmed;
   private volatile boolean isServiceTimeDisputed;
-  private volatile long lossBound = Positions.ORIGIN;
   private volatile long predecessorPosition;
   private volatile boolean hasLimitedLinks;
   private volatile long linkBacklogMicros;
@@ -122,15 +121,6 @@ public final class StatusRegistry {
 
   public long getHighestEntryPosition() {
     return highestEntryPosition;
-  }
-
-  public void publishLossBound(long position) {
-    lossBound = position;
-  }
-
-  /** Returns the position through which a forced recovery may have lost plans of this shard. */
-  public long getLossBound() {
-    return lossBound;
   }
 
   public void publishReport(SequencerReport newReport) {

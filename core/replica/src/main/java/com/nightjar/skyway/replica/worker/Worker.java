@@ -25,7 +25,6 @@ import com.nightjar.skyway.replica.message.PartitionMessage;
 import com.nightjar.skyway.replica.message.PartitionRequest;
 import com.nightjar.skyway.replica.message.PeerMessage;
 import com.nightjar.skyway.replica.message.Proposal;
-import com.nightjar.skyway.replica.message.ReconciliationMessage;
 import com.nightjar.skyway.replica.message.WorkerMessage;
 import com.nightjar.skyway.replica.partition.EngineFactory;
 import com.nightjar.skyway.replica.partition.Partition;
@@ -263,8 +262,6 @@ public final class Worker {
             directory.getPeerProbes().answerProbe(senderNode, probe);
         case PeerMessage.ShardConfirmation confirmation ->
             directory.getPeerProbes().recordConfirmation(confirmation.shard());
-        case PeerMessage.Reconciliation reconciliation ->
-            deliverReconciliation(senderNode, reconciliation);
         case PeerMessage.HistoryRequest request -> gateway.serveRequest(senderNode, request);
         case PeerMessage.HistoryResponse response ->
             Objects.requireNonNull(follower).receiveResponse(response);
@@ -281,19 +278,6 @@ public final class Worker {
       }
     } catch (MalformedDataException _) {
       counters.incrementCounter(Counter.MALFORMED_MESSAGES);
-    }
-  }
-
-  private void deliverReconciliation(int senderNode, PeerMessage.Reconciliation addressed) {
-    int senderPartition = addressed.senderPartition();
-    switch (addressed.message()) {
-      case ReconciliationMessage.PageRequest request ->
-          Objects.requireNonNull(historyByPartition.get(addressed.partition()))
-              .sendCrossingPlans(senderNode, senderPartition, request);
-      case ReconciliationMessage.Page page ->
-          getPartition(addressed.partition()).receiveCrossingPlans(senderPartition, page);
-      case ReconciliationMessage.VoteReset(long lossBound) ->
-          getPartition(addressed.partition()).resetVotes(senderPartition, lossBound);
     }
   }
 

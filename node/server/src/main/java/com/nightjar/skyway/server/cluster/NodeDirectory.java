@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -99,31 +98,8 @@ public record NodeDirectory(Path root) {
     return DataDirectory.hasState(getGenerationPath(layout));
   }
 
-  /**
-   * Returns the highest generation that has a log or a store here, without {@code ignoredLayouts}.
-   */
-  public OptionalInt findHighestGeneration(List<Layout> ignoredLayouts) throws IOException {
-    List<Path> ignoredPaths = ignoredLayouts.stream().map(this::getGenerationPath).toList();
-    return Stream.concat(Stream.of(root), listGenerationPaths().stream())
-        .filter(path -> !ignoredPaths.contains(path) && DataDirectory.hasState(path))
-        .map(path -> GENERATION_NAME.matcher(root.relativize(path).toString()))
-        .mapToInt(name -> name.matches() ? Integer.parseInt(name.group(1)) : 0)
-        .max();
-  }
-
   public void writeDataLayouts(ClusterLayouts layouts) throws IOException {
     LayoutFile.writeLayouts(root.resolve(DATA_LAYOUT_DIRECTORY_NAME), layouts);
-  }
-
-  /** Keeps the closed data of the generations that a rollback gave up, under other names. */
-  public void setLostGenerationsAside(ClusterLayouts layouts) throws IOException {
-    for (Path path : listGenerationPaths()) {
-      if (isNewerThanLayouts(path, layouts) || isLost(path, layouts)) {
-        DurableFiles.renameFile(
-            path,
-            root.resolve("superseded-" + layouts.rollbackCount() + "-" + root.relativize(path)));
-      }
-    }
   }
 
   /** Deletes the closed data of the successors that never served. */
@@ -153,7 +129,7 @@ public record NodeDirectory(Path root) {
    */
   private void requireKnownGenerations(ClusterLayouts layouts) throws IOException {
     for (Path path : listGenerationPaths()) {
-      if (isNewerThanLayouts(path, layouts) && !isLost(path, layouts)) {
+      if (isNewerThanLayouts(path, layouts)) {
         throw new IOException(
             "%s is newer than the layout.json beside it; copy that of a running node's data directory"
                 .formatted(path));
@@ -168,10 +144,6 @@ public record NodeDirectory(Path root) {
     }
     UUID id = UUID.fromString(name.group(2));
     return !id.equals(layouts.findSuccessorId()) && !layouts.abandonedIds().contains(id);
-  }
-
-  private static boolean isLost(Path path, ClusterLayouts layouts) {
-    return layouts.lostIds().stream().map(UUID::toString).anyMatch(path.toString()::endsWith);
   }
 
   /** Returns the layouts after the first that have a directory here. */

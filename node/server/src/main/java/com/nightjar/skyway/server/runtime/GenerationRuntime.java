@@ -11,7 +11,6 @@ import com.nightjar.skyway.replica.ReplicaService;
 import com.nightjar.skyway.replica.message.RemotePredecessor;
 import com.nightjar.skyway.replica.message.SequencerMessage;
 import com.nightjar.skyway.replica.status.StatusRegistry;
-import com.nightjar.skyway.replication.RecoveryStatus;
 import com.nightjar.skyway.replication.ReplicationStatus;
 import com.nightjar.skyway.replication.ReplicationStatus.StreamStatus;
 import com.nightjar.skyway.server.cluster.ClusterOrigin;
@@ -46,9 +45,6 @@ final class GenerationRuntime {
   /** The report at the start of a handover, and the next one, can precede its processing. */
   private static final int MAX_STALE_REPORT_COUNT = 2;
 
-  /** A later frame of the forced member can still include this one. */
-  private static final int MAX_SUPERSEDED_CHECK_COUNT = 6;
-
   private final Set<Long> handoverReportTimes = ConcurrentHashMap.newKeySet();
   private final Layout layout;
   private final ReplicaConfig config;
@@ -62,7 +58,6 @@ final class GenerationRuntime {
   private final EventLoop bulkLoop;
   private final QueuedReplicaService service;
   private final List<StallDetector> stallDetectors = new ArrayList<>();
-  private int supersededCheckCount;
   private boolean isRecoveryRecorded;
 
   /** Loads the replica from {@code dataDirectory}. */
@@ -211,11 +206,6 @@ final class GenerationRuntime {
         : service.getGenerationStatus().startPosition() != GenerationStatus.UNKNOWN_POSITION;
   }
 
-  /** A successor's log can hold acknowledged plans before its stores have the handover. */
-  boolean mayHoldPlans() {
-    return hasHistory() || replica.sequencer().getRecoveredPosition() != Positions.ORIGIN;
-  }
-
   private void reportFirstLog() {
     if (dataDirectory.hasFirstLog()) {
       replica.environment().postToSequencer(new SequencerMessage.MarkUnused());
@@ -255,22 +245,6 @@ final class GenerationRuntime {
     replica.sequencer().startRecovery();
     workers.startThreads();
     protocolLoop.getThread().startThread();
-  }
-
-  /**
-   * Ends the node if it has only copied a history that a forced recovery has ended. Its next start
-   * keeps that copy, and is that of an empty disk.
-   */
-  void checkSupersededCopy() throws IOException {
-    RecoveryStatus recovery = getRegistry().getReport().replication().recovery();
-    supersededCheckCount =
-        recovery.isSuperseded() && !recovery.isWitness() ? supersededCheckCount + 1 : 0;
-    if (supersededCheckCount == MAX_SUPERSEDED_CHECK_COUNT) {
-      dataDirectory.markSuperseded();
-      failure.reportFailure(
-          "this node must start again, which moves its data to superseded-N",
-          new IOException("it has copied a log from before a forced recovery"));
-    }
   }
 
   /** Fails the health check, and later the node, if the log or one of the threads stalls. */

@@ -60,7 +60,7 @@ final class Generations {
     diskHistory = new DiskHistory(new NodeDirectory(settings.dataDirectory()));
     List<GenerationRuntime> loaded = new ArrayList<>();
     for (Layout layout : layouts) {
-      loaded.add(loadReplica(layout, settings.isRecoveryForced(), lockListener));
+      loaded.add(loadReplica(layout, lockListener));
     }
     replicas = List.copyOf(loaded);
     router = new GenerationRouter(loaded.getFirst().getService());
@@ -119,13 +119,12 @@ final class Generations {
   }
 
   /** Starts and stops replicas so that those of {@code layouts}, one or two, run. */
-  void applyLayouts(List<Layout> layouts, boolean isRecoveryForced)
-      throws IOException, InterruptedException {
+  void applyLayouts(List<Layout> layouts) throws IOException, InterruptedException {
     Set<UUID> neededIds = layouts.stream().map(Layout::id).collect(Collectors.toSet());
     removeUnneededReplica(neededIds);
     for (Layout layout : layouts) {
       if (findReplica(layout.id()).isEmpty()) {
-        GenerationRuntime successor = loadReplica(layout, isRecoveryForced, () -> {});
+        GenerationRuntime successor = loadReplica(layout, () -> {});
         if (layout.generation() == 0) {
           successor.markGroupUsed();
         }
@@ -138,8 +137,7 @@ final class Generations {
     }
   }
 
-  private GenerationRuntime loadReplica(
-      Layout layout, boolean isRecoveryForced, Runnable lockListener) throws IOException {
+  private GenerationRuntime loadReplica(Layout layout, Runnable lockListener) throws IOException {
     DataDirectory directory =
         DataDirectory.open(
             new NodeDirectory(settings.dataDirectory()).getGenerationPath(layout),
@@ -151,12 +149,7 @@ final class Generations {
     diskHistory.recordLayout(layout);
     GenerationRuntime replica =
         new GenerationRuntime(
-            layout,
-            configs.createReplicaConfig(layout, isRecoveryForced),
-            directory,
-            configs,
-            listener,
-            failure);
+            layout, configs.createReplicaConfig(layout), directory, configs, listener, failure);
     replica.setRemotePredecessor(historyExchange.createPredecessor(layout.id()));
     replica.recordRecovery(diskHistory);
     return replica;

@@ -25,7 +25,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +43,7 @@ final class LayoutGossip {
       Map<String, AgedStage> reports,
       List<Integer> startedShards,
       StartPositions startPositions,
-      int storedGeneration,
-      int dataGeneration) {}
+      int storedGeneration) {}
 
   private record AgedStage(Stage stage, long ageNanos) {}
 
@@ -54,7 +52,6 @@ final class LayoutGossip {
   private final PeerListener listener;
   private final String nodeName;
   private final IntSupplier storedGeneration;
-  private final IntSupplier dataGeneration;
   private final StartedShards startedShards;
   private final RestoredStart restoredStart;
   private final Supplier<ClusterLayouts> ownLayouts;
@@ -67,14 +64,12 @@ final class LayoutGossip {
       String nodeName,
       Supplier<ClusterLayouts> ownLayouts,
       IntSupplier storedGeneration,
-      IntSupplier dataGeneration,
       StartedShards startedShards,
       RestoredStart restoredStart) {
     this.restoredStart = restoredStart;
     this.startedShards = startedShards;
     this.listener = listener;
     this.storedGeneration = storedGeneration;
-    this.dataGeneration = dataGeneration;
     this.nodeName = nodeName;
     this.ownLayouts = ownLayouts;
     listener.setLayoutSource(kind ->
@@ -114,28 +109,16 @@ final class LayoutGossip {
    * Asks all nodes for the latest generation whose history they hold, and waits for the answers.
    */
   Map<String, Integer> readStoredGenerations() {
-    return readGenerations(Summary::storedGeneration);
-  }
-
-  /** Asks all nodes for {@link StoredHistory#findDataGeneration}, and waits for the answers. */
-  Map<String, Integer> readDataGenerations() {
-    ClusterLayouts.Summary own = ownLayouts.get().createSummary();
-    // Later layouts can have further nodes, which this call does not ask.
-    return readGenerations(
-        summary -> own.isBehind(summary.layouts()) ? Integer.MAX_VALUE : summary.dataGeneration());
-  }
-
-  private Map<String, Integer> readGenerations(ToIntFunction<Summary> getGeneration) {
     ClusterLayouts layouts = ownLayouts.get();
     Map<String, Integer> generationsByNode =
-        new ConcurrentHashMap<>(Map.of(nodeName, getGeneration.applyAsInt(createSummary())));
+        new ConcurrentHashMap<>(Map.of(nodeName, storedGeneration.getAsInt()));
     CompletableFuture.allOf(
             layouts.listNodes().stream()
                 .filter(node -> !node.name().equals(nodeName))
                 .map(node ->
                     CompletableFuture.runAsync(
                         () ->
-                            readGeneration(node, getGeneration)
+                            readGeneration(node)
                                 .ifPresent(
                                     generation -> generationsByNode.put(node.name(), generation)),
                         Thread::startVirtualThread))
@@ -146,11 +129,11 @@ final class LayoutGossip {
     return Map.copyOf(generationsByNode);
   }
 
-  private OptionalInt readGeneration(Topology.Node node, ToIntFunction<Summary> getGeneration) {
+  private OptionalInt readGeneration(Topology.Node node) {
     try {
       Summary summary = queryPeer(createAddress(node), LayoutDocument.SUMMARY, Summary.class);
       return summary.layouts().clusterId().equals(ownLayouts.get().clusterId())
-          ? OptionalInt.of(getGeneration.applyAsInt(summary))
+          ? OptionalInt.of(summary.storedGeneration())
           : OptionalInt.empty();
     } catch (IOException | CompletionException _) {
       return OptionalInt.empty();
@@ -190,8 +173,7 @@ final class LayoutGossip {
         listReports(layouts.successorId()),
         startedShards.listShards(),
         restoredStart.getPositions(),
-        storedGeneration.getAsInt(),
-        dataGeneration.getAsInt());
+        storedGeneration.getAsInt());
   }
 
   private CompletableFuture<Void> startPoll(Topology.Node node, Consumer<ClusterLayouts> receiver) {

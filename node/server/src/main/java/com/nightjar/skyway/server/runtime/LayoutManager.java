@@ -85,9 +85,6 @@ final class LayoutManager {
   private boolean isFirstStartBlocked;
   private OptionalLong lastBlockedNanos = OptionalLong.empty();
 
-  /** The option --force-recovery applies until the node first serves. */
-  private boolean isRecoveryForced;
-
   /** The data of all generations below this one is deleted. */
   private int oldestStoredGeneration;
 
@@ -114,23 +111,18 @@ final class LayoutManager {
     startedShards = new StartedShards(directory.root());
     restoredStart = new RestoredStart(settings.cluster(), directory, settings.nodeName());
     storedHistory = new StoredHistory(directory, layouts.clusterId());
-    isRecoveryForced = settings.isRecoveryForced();
     gossip =
         new LayoutGossip(
             listener,
             settings.nodeName(),
             this::getLayouts,
             this::findStoredGeneration,
-            storedHistory::findDataGeneration,
             startedShards,
             restoredStart);
     listener.setUnknownTransportListener(this::handleUnknownTransport);
     listener.setOfferReceiver(this::receiveOffer);
     if (!directory.isInitialized()) {
       layouts = discoverLayouts();
-    }
-    if (isRemoved() && isRecoveryForced) {
-      layouts = storedHistory.findRollback(layouts, gossip::readDataGenerations).orElse(layouts);
     }
     List<Layout> ownLayouts = layouts.requireNodeLayouts(settings.nodeName());
     if (layouts.hasChanged()) {
@@ -149,9 +141,7 @@ final class LayoutManager {
             api::flushAnswers,
             lockListener);
     historyExchange.startServing(generations);
-    storedHistory.setLoadedGenerations(generations);
     storedHistory.recordLayouts(layouts, generations);
-    directory.setLostGenerationsAside(layouts);
     directory.deleteAbandonedSuccessors(layouts);
     if (findFirstShard().isPresent() && generations.listReplicas().getFirst().hasAdvancedStores()) {
       startedShards.addAllUnlessRecorded(layouts.current().topology().getShardCount());
@@ -183,7 +173,7 @@ final class LayoutManager {
                 .filter(GenerationRuntime::hasHistory)
                 .isPresent()
         ? successor.generation()
-        : storedHistory.getGeneration(known);
+        : storedHistory.getGeneration();
   }
 
   private void recordOwnLaunch() {
@@ -281,10 +271,7 @@ final class LayoutManager {
     }
     storedHistory.recordLayouts(layouts, generations);
     storeLayouts(newLayouts);
-    boolean isRollback =
-        newLayouts.rollbackCount() > layouts.rollbackCount()
-            || !newLayouts.lostIds().equals(layouts.lostIds());
-    boolean hasSeenSwitch = layouts.successor() != null && isLeaving() && !isRollback;
+    boolean hasSeenSwitch = layouts.successor() != null && isLeaving();
     storedHistory.recordLayouts(newLayouts, generations);
     layouts = newLayouts;
     settings
@@ -302,13 +289,7 @@ final class LayoutManager {
                   >= newLayouts.current().generation();
       removal.complete(newLayouts);
     } else {
-      generations.applyLayouts(
-          newLayouts.listNodeLayouts(settings.nodeName()),
-          isRollback
-              && settings.isRecoveryForced()
-              && (isRecoveryForced || newLayouts.successor() != null));
-      directory.setLostGenerationsAside(newLayouts);
-      oldestStoredGeneration = Math.min(oldestStoredGeneration, newLayouts.current().generation());
+      generations.applyLayouts(newLayouts.listNodeLayouts(settings.nodeName()));
       directory.deleteAbandonedSuccessors(newLayouts);
       deletePredecessors();
     }
@@ -417,13 +398,12 @@ final class LayoutManager {
     }
     adoptLayouts(layouts.abandonSuccessors(listAbandonedIds()));
     for (GenerationRuntime replica : generations.listReplicas()) {
-      replica.checkSupersededCopy();
       replica
           .listAbsentMembers()
           .forEach(member -> gossip.pollAbsentMember(member, this::receiveLayouts));
     }
     generations.recordRecoveries();
-    checkRollback();
+    storedHistory.recordLayouts(layouts, generations);
     deletePredecessors();
     recordOwnLaunch();
     boolean isStartUnconfirmed =
@@ -443,21 +423,6 @@ final class LayoutManager {
       var _ = gossip.pollPeers(POLLED_PEER_COUNT, this::receiveLayouts);
     }
     api.setOpen(!isLeaving() || isApiRequired());
-  }
-
-  /** Returns to this node's history if the recovery is forced and all later ones are lost. */
-  private void checkRollback() throws IOException, InterruptedException {
-    storedHistory.recordLayouts(layouts, generations);
-    isRecoveryForced &= !generations.getService().getStatus().isHealthy();
-    if (isRecoveryForced) {
-      adoptLayouts(
-          storedHistory.findRollback(layouts, gossip::readDataGenerations).orElse(layouts));
-    }
-    adoptLayouts(
-        storedHistory
-            .findDecidedSuccessor(layouts, generations.getService().getGenerationStatus())
-            .map(layouts::withSuccessor)
-            .orElse(layouts));
   }
 
   /** Returns this node's shard, if generation 0 is current and has other shards. */

@@ -13,7 +13,6 @@ import com.nightjar.skyway.storage.DiskPlanStore;
 import com.nightjar.skyway.storage.LogListener;
 import com.nightjar.skyway.storage.OutdatedStores;
 import com.nightjar.skyway.storage.Resources;
-import com.nightjar.skyway.storage.StoreRewinder;
 import com.nightjar.skyway.storage.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,15 +47,12 @@ record LoadedReplica(
       PeerTransport transport,
       FailureLatch failure)
       throws IOException {
-    directory.moveSupersededDataAside();
     try {
       return readCheckedState(config, directory, restartFile, transport, failure);
     } catch (CorruptDataException corruption) {
-      if (config.getRegionCount() == 1 && !config.recovery().isForced()) {
+      if (config.getRegionCount() == 1) {
         throw new IOException(
-            corruption.getMessage()
-                + "; no other region has a copy, so restore a backup, or pass --force-recovery to"
-                + " start without any earlier plan",
+            corruption.getMessage() + "; no other region has a copy, so run `skyway salvage`",
             corruption);
       }
       Path movedData = directory.moveDataAside();
@@ -107,9 +103,6 @@ record LoadedReplica(
       throws IOException {
     int[] partitions = config.shardMap().listShardPartitions(config.getShard());
     long requiredPosition = OutdatedStores.setStoresAside(directory, partitions);
-    if (config.recovery().isForced()) {
-      StoreRewinder.rewindStores(directory, partitions);
-    }
     Map<Integer, DiskPlanStore> stores = new TreeMap<>();
     WriteAheadLog log = null;
     try {

@@ -68,7 +68,7 @@ final class NodeConfigs {
         : RestartRecordFile.openFile(cluster.getClusterId(), settings.nodeName(), layout.id());
   }
 
-  ReplicaConfig createReplicaConfig(Layout layout, boolean isRecoveryForced) {
+  ReplicaConfig createReplicaConfig(Layout layout) {
     return new ReplicaConfig(
         layout.topology(),
         layout.airspace(),
@@ -77,7 +77,7 @@ final class NodeConfigs {
         new SecureRandom().nextLong(),
         settings.flushMicrosByShardCount().applyAsLong(layout.topology().getShardCount()),
         settings.maxDecidingThreadCount(),
-        new RecoveryConfig(isRecoveryForced, getOrigin(layout).position()),
+        new RecoveryConfig(getOrigin(layout).position()),
         computeIndexLimit(
             Runtime.getRuntime().maxMemory(),
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()),

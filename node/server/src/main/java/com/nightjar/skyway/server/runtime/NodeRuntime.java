@@ -117,12 +117,6 @@ public final class NodeRuntime {
         .addKeyValue("secure", settings.cluster().isSecure())
         .addKeyValue("data", settings.dataDirectory())
         .log("starting");
-    if (settings.isRecoveryForced()) {
-      logger.warn(
-          "--force-recovery: this node recovers from any majority of the disks. Acknowledged plans"
-              + " that only the other disks hold are lost with their verdicts, and the airspace"
-              + " that they held may be given to other plans. Remove the option before the next start");
-    }
     return new NodeRuntime(
         settings, preparation, startListener, isRejoining, mayHaveOutdatedLayout);
   }

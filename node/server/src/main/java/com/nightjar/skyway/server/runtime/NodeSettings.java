@@ -22,7 +22,6 @@ public record NodeSettings(
     @Nullable String listenAddress,
     IntToLongFunction flushMicrosByShardCount,
     int maxDecidingThreadCount,
-    boolean isRecoveryForced,
     boolean isTemporary,
     @Nullable RoundTripMatrix linkDelays,
     Logger logger) {}

@@ -12,7 +12,7 @@ record Preamble(long transportId, TrafficClass trafficClass, boolean isSecure) {
   static final int BYTES = 16;
 
   private static final int MAGIC = 0x534b5957; // "SKYW"
-  private static final int WIRE_VERSION = 3;
+  private static final int WIRE_VERSION = 4;
 
   ByteBuf encode() {
     return Unpooled.buffer(BYTES)

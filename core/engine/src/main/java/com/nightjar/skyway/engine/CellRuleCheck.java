@@ -178,11 +178,10 @@ final class CellRuleCheck {
     for (CandidateArea entry : areas) {
       long startCost = evaluation.getRemainingCost();
       List<TileConstraint> constraints = listConstraints(entry.area(), entry.ownLoad());
-      periodCost += startCost - evaluation.getRemainingCost();
       Area area =
-          guard.narrowCandidates(
-              entry.area(), constraints, entry.ownLoad(), evaluation.view, minPresence);
-      narrowedAreas.add(new CandidateArea(area, entry.ownLoad()));
+          guard.narrowCandidates(entry.area(), constraints, entry.ownLoad(), evaluation, minPresence);
+      periodCost += startCost - evaluation.getRemainingCost();
+narrowedAreas.add(new CandidateArea(area, entry.ownLoad()));
       if (entry.ownLoad() > 0) {
         recordPeakUnits();
       }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.engine.index.LayerSlots;
 import com.nightjar.skyway.engine.index.SlotSchedule;
 import com.nightjar.skyway.engine.index.Tiles;
@@ -20,6 +21,9 @@ public final class FootprintSize implements PlanCodec.ReservationVisitor {
 
   /** The limits on the number of waiting plans allow for this much of each. */
   private static final long BASELINE_BYTES = 8 * BUCKET_BYTES;
+
+  /** An unaligned window can double the entries that {@link PlanSize} counts. */
+  private static final long MAX_BUCKET_COUNT = 2L * PlanSize.MAX_INDEX_ENTRY_COUNT;
 
   private final Airspace airspace;
   private long bucketCount;
@@ -47,7 +51,7 @@ public final class FootprintSize implements PlanCodec.ReservationVisitor {
       byteCount +=
           size.estimateConstraint(constraint) + (schedule == null ? 0 : schedule.getByteCount());
     }
-    byteCount += BUCKET_BYTES * Math.min(size.bucketCount, PlanValidator.MAX_TRIPLE_COUNT);
+    byteCount += BUCKET_BYTES * Math.min(size.bucketCount, MAX_BUCKET_COUNT);
     return Math.max(0, byteCount - BASELINE_BYTES);
   }
 
@@ -63,12 +67,10 @@ public final class FootprintSize implements PlanCodec.ReservationVisitor {
     long startPeriod = Tiles.getPeriod(airspace.getStartSlot(startSeconds));
     long endPeriod = Tiles.getPeriod(airspace.getEndSlot(endSeconds) - 1);
     boolean isContinued = startPeriod == lastPeriod && layerMask == lastLayerMask;
-    for (long layers = layerMask; layers != 0; ) {
-      bucketCount +=
-          (isContinued ? newTileCount : tileCount) + tileCount * (endPeriod - startPeriod);
-      layers &= ~LayerSlots.getLayerMask(LayerSlots.getBand(Long.numberOfTrailingZeros(layers)));
-    }
-    lastLayerMask = layerMask;
+    bucketCount +=
+        PlanSize.countIndexEntries(isContinued ? newTileCount : tileCount, layerMask, 1)
+            + PlanSize.countIndexEntries(tileCount, layerMask, endPeriod - startPeriod);
+lastLayerMask = layerMask;
     lastPeriod = endPeriod;
     tileCount = 0;
     newTileCount = 0;
@@ -79,7 +81,7 @@ public final class FootprintSize implements PlanCodec.ReservationVisitor {
       case Constraint.CorridorConstraint clause -> CORRIDOR_BYTES * clause.corridors().size();
       case Constraint.CellConstraint area ->
           TILE_CONSTRAINT_BYTES
-              * new Tiles(airspace.getCellResolution()).groupCells(area.cells()).size();
+              * PlanSize.countTiles(area.cells());
     };
   }
 }

@@ -22,7 +22,10 @@ import java.util.List;
  */
 final class LoadGuard {
   private static final Rule[] RULES = Rule.values();
-  private static final int MAX_NARROWED_ENTRY_COUNT = 256;
+  // The entries that narrowCandidates may scan: more for each candidate, whose own scan it saves.
+  private static final int MIN_NARROWED_ENTRY_COUNT = 256;
+  private static final int MAX_NARROWED_ENTRY_COUNT = 4096;
+  private static final int NARROWED_ENTRIES_PER_CANDIDATE = 32;
 
   private final UnitCounter unitCounter = new UnitCounter();
   private final ResourceIndex resources;
@@ -199,19 +202,20 @@ final class LoadGuard {
       Area candidates,
       List<TileConstraint> constraints,
       long ownUnits,
-      PlanView view,
-      PlanView.Presence minPresence) {
+      Evaluation evaluation, PlanView.Presence minPresence) {
+ PlanView view = evaluation.view;
     position = view.getEndPosition();
     peakUnits = 0;
     if (isCapacityOrdered) {
       return candidates;
     }
+    long candidateCount = (long) candidates.getLaneCount() * Long.bitCount(candidates.getUnionMask());
+    int maxEntryCount = Math.clamp(NARROWED_ENTRIES_PER_CANDIDATE * candidateCount, MIN_NARROWED_ENTRY_COUNT, MAX_NARROWED_ENTRY_COUNT);
     unitCounter.startArea(candidates);
     EntryCursor entry = resources.reservations.openCursor(candidates);
     for (int count = 0; entry.advanceEntry() && !view.isAbove(entry.getHandle()); count++) {
-      if (count == MAX_NARROWED_ENTRY_COUNT) {
-        return candidates;
-      }
+      if (count == maxEntryCount) { return candidates; }
+ evaluation.addCost(1);
       if (certificates.getPresence(Rule.CAPACITY, view, entry.getHandle()).compareTo(minPresence)
           >= 0) {
         unitCounter.addEntry(entry);

@@ -136,14 +136,21 @@ public final class AirspaceRules {
 
   /** Returns the highest capacity of a cell and slot that {@code plan} reserves, or 0. */
   public long getMaxCapacity(Plan plan, long endPosition) {
-    return new Footprint(plan, airspace)
-        .getLayerMasks().keySet().stream()
-            .mapToLong(location -> getCapacity(location.cell(), location.slot(), endPosition))
-            .max()
-            .orElse(0);
+    long maxCapacity = 0;
+    for (Reservation reservation : plan.reservations()) {
+      // A capacity is constant between the start slots of changes.
+      for (long slot = airspace.getStartSlot(reservation.window());
+          slot < airspace.getEndSlot(reservation.window());
+          slot = findNextStartSlot(slot)) {
+        for (int index = 0; index < reservation.cells().size(); index++) {
+          maxCapacity = Math.max(maxCapacity, getCapacity(reservation.cells().getCell(index), slot, endPosition));
+        }
+      }
+    }
+    return maxCapacity;
   }
 
-  public boolean isRetired(String corridor, long slot, long endPosition) {
+public boolean isRetired(String corridor, long slot, long endPosition) {
     RuleChange change = findChange(changesByCorridor.get(corridor), slot, endPosition);
     return change != null && change.getEdit().retiredCorridors().contains(corridor);
   }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import java.util.OptionalLong;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -84,35 +85,22 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
     if (window == null) {
       return null;
     }
-    Set<ReservedTriples.Triple> newTriples = new HashSet<>();
-    ReservedTriples.visitTriples(plan.reservations(), airspace, newTriples::add);
-    CellSet cells =
-        CellSet.of(newTriples.stream().mapToLong(ReservedTriples.Triple::cell).toArray());
+    CellSet cells = PlanParts.listCells(plan.withEffects(plan.reservations(), List.of(), List.of()));
     List<Reservation> held =
         targets.stream()
             .filter(target -> coversLoad(target, plan, airspace))
             .flatMap(target ->
-                Amendments.clipReservations(target.reservations(), airspace.alignWindow(window))
+                PlanParts.selectReservations(target, cells, airspace.alignWindow(window))
                     .stream())
-            .map(reservation ->
-                new Reservation(
-                    CellSet.of(reservation.cells().stream().filter(cells::contains).toArray()),
-                    reservation.layerMask(),
-                    reservation.window()))
-            .filter(reservation -> reservation.cells().size() > 0)
             .toList();
-    ReservedTriples.visitTriples(
-        held, airspace, triple -> !newTriples.remove(triple) || !newTriples.isEmpty());
-    if (newTriples.isEmpty()) {
-      return null;
-    }
-    long firstSlot =
-        newTriples.stream().mapToLong(ReservedTriples.Triple::slot).min().orElseThrow();
-    return new Window(
-        Math.max(window.startNanos(), airspace.getSlotStartNanos(firstSlot)), window.endNanos());
+    OptionalLong firstSlot =
+        ReservedIntervals.findFirstNewSlot(
+            plan.reservations(), held, airspace);
+    return firstSlot.isEmpty() ? null : new Window(
+        Math.max(window.startNanos(), airspace.getSlotStartNanos(firstSlot.getAsLong())), window.endNanos());
   }
 
-  /** Returns whether {@code plan} passes every rule in each triple in which {@code target} does. */
+/** Returns whether {@code plan} passes every rule in each triple in which {@code target} does. */
   private static boolean coversLoad(Plan target, Plan plan, Airspace airspace) {
     return target.units() >= plan.units()
         && target.getCountedNoiseDb(airspace) >= plan.getCountedNoiseDb(airspace);

@@ -38,14 +38,15 @@ public final class OccupancyCounter {
   public void addPlan(Plan plan) {
     for (Constraint constraint : plan.constraints()) {
       if (constraint instanceof Constraint.CapacityCap cap) {
-        caps.add(cap);
-        capCellCount += cap.cells().size();
+        CellSet cappedCells = cap.cells().intersectCells(cells);
+        caps.add(new Constraint.CapacityCap(cap.terms(), cappedCells, cap.layerMask(), cap.limit()));
+        capCellCount += cappedCells.size();
       }
     }
     if (!ReservedTriples.visitTriples(
-        Amendments.clipReservations(plan.reservations(), window),
+        PlanParts.selectReservations(plan, cells, window),
         airspace,
-        triple -> !cells.contains(triple.cell()) || addUnits(triple, plan.units()))) {
+        triple ->  addUnits(triple, plan.units()))) {
       throw RequestException.createLimitExceeded(
           "the answer has more than the limit of %d entries", PlanValidator.MAX_QUERY_ENTRY_COUNT);
     }

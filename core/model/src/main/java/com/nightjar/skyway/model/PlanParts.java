@@ -51,6 +51,11 @@ public final class PlanParts {
         plan.replaces());
   }
 
+  /** Returns the reservations of {@code plan} in {@code cells} and {@code window}. */
+  public static List<Reservation> selectReservations(Plan plan, CellSet cells, Window window) {
+    return Amendments.clipReservations(restrictReservations(plan, cells::intersectCells), window);
+  }
+
   public static boolean isEmpty(Plan plan) {
     return plan.reservations().isEmpty()
         && plan.constraints().isEmpty()

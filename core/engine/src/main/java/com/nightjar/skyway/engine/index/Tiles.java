@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine.index;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
@@ -15,15 +16,15 @@ import org.agrona.collections.LongLongConsumer;
  * zone. A <em>period</em> is {@link #PERIOD_SLOT_COUNT} consecutive slots.
  */
 public final class Tiles {
-  private static final int PERIOD_BITS = 4;
+  private static final int PERIOD_BITS = PlanSize.PERIOD_BITS;
   public static final int PERIOD_SLOT_COUNT = 1 << PERIOD_BITS;
   public static final int TILE_CORRIDOR_COUNT = 32;
-  static final int TILE_CELL_COUNT = 49;
+  static final int TILE_CELL_COUNT = PlanSize.TILE_CELL_COUNT;
 
   /** The values of a path's last two digits, neither of which can be 7. */
   private static final long VALID_OFFSETS = 0x7f_7f7f_7f7f_7f7fL;
 
-  private static final int MAX_TILE_DEPTH = 2;
+  
   private static final long CORRIDOR_FLAG = 1L << 52;
   private static final int NETWORK_TILE_COUNT =
       Airspace.MAX_NETWORK_CORRIDOR_COUNT / TILE_CORRIDOR_COUNT;
@@ -38,7 +39,7 @@ public final class Tiles {
 
   public Tiles(int cellResolution) {
     resolution = cellResolution;
-    offsetBitCount = Cells.DIGIT_BITS * Math.min(cellResolution, MAX_TILE_DEPTH);
+    offsetBitCount = Cells.DIGIT_BITS * Math.min(cellResolution, PlanSize.TILE_DEPTH);
     int zoneResolution = Zones.getZoneResolution(cellResolution);
     zonePathShift = Cells.DIGIT_BITS * (cellResolution - zoneResolution) - offsetBitCount;
     zoneShift = Cells.DIGIT_BITS * (Zones.getZoneResolution(Cells.MAX_RESOLUTION) - zoneResolution);
@@ -86,11 +87,15 @@ public final class Tiles {
   /** Returns the mask of each tile that contains one of {@code cells}. */
   public Long2LongHashMap groupCells(CellSet cells) {
     Long2LongHashMap maskByTile = new Long2LongHashMap(0);
-    for (int index = 0; index < cells.size(); index++) {
-      long cell = cells.getCell(index);
-      maskByTile.put(getTile(cell), maskByTile.get(getTile(cell)) | getCellBit(cell));
+    for (int index = 0; index < cells.size(); ) {
+      long tile = getTile(cells.getCell(index));
+      long mask = 0;
+      for (; index < cells.size() && getTile(cells.getCell(index)) == tile; index++) {
+        mask |= getCellBit(cells.getCell(index));
+      }
+      maskByTile.put(tile, mask);
     }
-    return maskByTile;
+return maskByTile;
   }
 
   public int getZone(long tile) {

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.analysis.explanation;
 
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
@@ -36,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 /** Explains a verdict as a pure function of the plan and its related plans. */
 public final class Explainer {
   private final DecidedPlan decided;
-  private final Footprint footprint;
+  private final Plan plan;
+ private final Footprint footprint;
   private final Map<PlanId, PlanState> related;
   private final Airspace airspace;
   private final AirspaceRules rules;
@@ -57,13 +62,14 @@ public final class Explainer {
     this.isVisible = isVisible;
     isCapacityKnown = decided.position() > originPosition;
     this.decided = decided;
-    this.footprint = new Footprint(decided.plan().decodePlan(), rules.getAirspace());
+    plan = decided.plan().decodePlan();
     this.related = new HashMap<>(related);
     for (PlanId id : listRelatedIds(decided)) {
       this.related.putIfAbsent(id, new PlanState(null, false, null));
     }
     this.rules = rules;
     airspace = rules.getAirspace();
+ footprint = createConflictFootprint(plan);
   }
 
   /** Returns the plans that {@link #explainPlan} needs: the core, or the inactive target. */
@@ -135,7 +141,7 @@ public final class Explainer {
 
   private String explainAdmission() {
     Evidence evidence = decided.evidence();
-    footprint.getPlan().replaces().forEach(id -> details.add("It replaced plan " + id + "."));
+    plan.replaces().forEach(id -> details.add("It replaced plan " + id + "."));
     if (!evidence.path().hasPassedGuard()) {
       return "it could have conflicted with earlier plans, so it was decided after them, and every"
           + " rule held";
@@ -145,7 +151,7 @@ public final class Explainer {
     details.add(
         "Every rule holds even if no cancellation or amendment after position %s frees airspace."
             .formatted(frontier));
-    if (!footprint.getLayerMasks().isEmpty()) {
+    if (!plan.reservations().isEmpty()) {
       details.add(
           "In that worst case, a reserved cell holds at most %s in any layer and slot."
               .formatted(formatCount(evidence.worstCaseUnits(), "unit")));
@@ -159,7 +165,7 @@ public final class Explainer {
   }
 
   private String explainQuarantine() {
-    int limit = footprint.getPlan().options().ruleVersion().getMaxLinkedCorridors(airspace);
+    int limit = plan.options().ruleVersion().getMaxLinkedCorridors(airspace);
     details.add("No rule failed, but a component above max_linked_corridors is not solved.");
     details.add("The plan holds no airspace and is listed for review.");
     details.add("Name fewer corridors in choice constraints, or withdraw one that links them.");
@@ -269,7 +275,7 @@ public final class Explainer {
               findLimitDb(getFootprint(Objects.requireNonNull(limitSource)), conflict));
     }
     if (isNoise
-        && footprint.getPlan().noiseDb() == Noise.UNSTATED
+        && plan.noiseDb() == Noise.UNSTATED
         && footprint.getDemand(conflict).load() > 0) {
       details.add(
           "The plan has no noise_db, so it counts as %d dB."
@@ -347,7 +353,18 @@ public final class Explainer {
     if (id.equals(decided.getId())) {
       return footprint;
     }
-    return new Footprint(Objects.requireNonNull(findRelatedPlan(id)).plan().decodePlan(), airspace);
+    return createConflictFootprint(Objects.requireNonNull(findRelatedPlan(id)).plan().decodePlan());
+  }
+
+  /** Omits the reservations outside the conflict's slot, which an explanation never reads. */
+  private Footprint createConflictFootprint(Plan member) {
+    List<Reservation> reservations =
+        decided.verdict().conflict() instanceof Conflict conflict && conflict.target() == null
+            ? Amendments.clipReservations(
+                member.reservations(),
+                new Window(airspace.getSlotStartNanos(conflict.slot()), airspace.getSlotStartNanos(conflict.slot() + 1)))
+            : List.of();
+    return new Footprint(member.withEffects(reservations, member.constraints(), List.of()), airspace);
   }
 
   private @Nullable DecidedPlan findRelatedPlan(PlanId id) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.analysis.order;
 
+import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
@@ -28,7 +29,7 @@ final class QuarantineCore {
 
   /** Returns the core in the first slot and network with a component over the limit. */
   static Conflict findCore(DecidedPlan plan, List<DecidedPlan> related, Airspace airspace) {
-    Vertex own = new Vertex(plan, airspace);
+    Vertex own = new Vertex(plan, Footprint.createWithoutCells(PlanParts.selectCorridorPart(plan.plan().decodePlan(), airspace), airspace));
     List<Vertex> linkers =
         listActiveLinkers(related, airspace).stream()
             .filter(linker -> !own.footprint.getPlan().replaces().contains(linker.decided.getId()))

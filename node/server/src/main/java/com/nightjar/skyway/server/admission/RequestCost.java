@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.admission;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
@@ -33,11 +34,6 @@ public final class RequestCost {
   /** The number of busy periods that is assumed under a long cap. */
   private static final int MAX_CAPPED_PERIOD_COUNT = 100;
 
-  // The shape of a bucket; see docs/engine.md.
-  private static final int TILE_PATH_BITS = 2 * Cells.DIGIT_BITS;
-  private static final int PERIOD_SLOT_COUNT = 16;
-  private static final long FIRST_LAYER_OF_EACH_BAND = 0x1111_1111_1111_1111L;
-
   private static final double COST_PER_ZONE = 1 / 100.0;
   private static final double COST_PER_TARGET = 0.5;
   private static final double COST_PER_CONSTRAINT = 1;
@@ -63,54 +59,27 @@ public final class RequestCost {
   /** Returns the further cost of a valid plan that touches {@code zoneCount} zones. */
   public static double estimatePlan(Plan plan, int zoneCount, int slotSeconds) {
     double cost = zoneCount * COST_PER_ZONE + plan.replaces().size() * COST_PER_TARGET;
-    long periodSeconds = (long) PERIOD_SLOT_COUNT * slotSeconds;
     for (Reservation reservation : plan.reservations()) {
-      long slotCount = countIntervals(reservation.window(), slotSeconds);
-      long layers = reservation.layerMask();
-      int bandCount =
-          Long.bitCount(
-              (layers | layers >>> 1 | layers >>> 2 | layers >>> 3) & FIRST_LAYER_OF_EACH_BAND);
-      long bucketCount =
-          countIntervals(reservation.window(), periodSeconds)
-              * countTiles(reservation.cells())
-              * bandCount;
       cost +=
-          slotCount * reservation.cells().size() * Long.bitCount(layers) * COST_PER_TRIPLE
-              + (bucketCount - 1) * COST_PER_BUCKET;
+          COST_PER_TRIPLE * PlanSize.countSlots(reservation.window(), slotSeconds) * reservation.cells().size() * Long.bitCount(reservation.layerMask())
+              + (PlanSize.countIndexEntries(reservation, slotSeconds) - 1) * COST_PER_BUCKET;
     }
-    for (Constraint constraint : plan.constraints()) {
-      cost += COST_PER_CONSTRAINT + estimateConstraint(constraint, periodSeconds);
+for (Constraint constraint : plan.constraints()) {
+      cost += COST_PER_CONSTRAINT + estimateConstraint(constraint, slotSeconds);
     }
     return cost;
   }
 
-  private static double estimateConstraint(Constraint constraint, long periodSeconds) {
+  private static double estimateConstraint(Constraint constraint, int slotSeconds) {
     long periodCount =
-        Math.min(MAX_CAPPED_PERIOD_COUNT, countIntervals(constraint.window(), periodSeconds));
+        Math.min(MAX_CAPPED_PERIOD_COUNT, PlanSize.countPeriods(constraint.window(), slotSeconds));
     return switch (constraint) {
       case Constraint.CorridorConstraint clause -> clause.corridors().size() * COST_PER_CORRIDOR;
-      case Constraint.Freeze freeze -> countTiles(freeze.cells()) * COST_PER_CONSTRAINED_TILE;
+      case Constraint.Freeze freeze -> PlanSize.countTiles(freeze.cells()) * COST_PER_CONSTRAINED_TILE;
       case Constraint.CellConstraint cap ->
-          countTiles(cap.cells())
+          PlanSize.countTiles(cap.cells())
               * (COST_PER_CONSTRAINED_TILE + periodCount * COST_PER_CAPPED_BUCKET);
     };
   }
 
-  private static long countIntervals(Window window, long intervalSeconds) {
-    return Math.ceilDiv(window.getEndSeconds(), intervalSeconds)
-        - Math.floorDiv(window.getStartSeconds(), intervalSeconds);
   }
-
-  /** {@code cells} are sorted, so those of one tile are consecutive. */
-  private static int countTiles(CellSet cells) {
-    int tileCount = 0;
-    long previousTile = -1;
-    for (int index = 0; index < cells.size(); index++) {
-      long cell = cells.getCell(index);
-      long tile = Cells.getPath(cell, Cells.getResolution(cell)) >>> TILE_PATH_BITS;
-      tileCount += tile == previousTile ? 0 : 1;
-      previousTile = tile;
-    }
-    return tileCount;
-  }
-}

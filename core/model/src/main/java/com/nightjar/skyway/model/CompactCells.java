@@ -1,0 +1,99 @@
+package com.nightjar.skyway.model;
+
+import org.agrona.collections.LongArrayList;
+import java.util.Comparator;
+import java.util.List;
+/** Converts between a set of cells and a form in which H3 parents stand for all their children. */
+public final class CompactCells {
+  /** Requests and answers list a set of up to this many cells one by one. */
+  public static final int MAX_PLAIN_CELL_COUNT = 10_000;
+
+  private static final int CHILD_COUNT = 7;
+
+  private CompactCells() {}
+
+  /**
+   * Returns the form in which {@code cells} are written. Its first cell is never a parent, so a
+   * reader needs no airspace to know the resolution.
+   */
+  public static long[] compactCells(CellSet cells) {
+    if (cells.size() <= MAX_PLAIN_CELL_COUNT) {
+      return cells.stream().toArray();
+    }
+    LongArrayList stack = new LongArrayList();
+    for (int index = 0; index < cells.size(); index++) {
+      long cell = cells.getCell(index);
+      while (stack.size() >= CHILD_COUNT && endsWithSiblings(stack, cell)) {
+        for (int count = 1; count < CHILD_COUNT; count++) {
+          stack.popLong();
+        }
+        int parentResolution = Cells.getResolution(cell) - 1;
+        cell = Cells.createCell(Cells.getPath(cell, parentResolution), parentResolution);
+      }
+      stack.addLong(cell);
+    }
+    return stack.toLongArray();
+  }
+
+  /** Returns how many cells of {@code resolution} the parents among {@code cells} stand for. */
+  public static long countChildren(CellSet cells, int resolution) {
+    long childCount = 0;
+    // Cells sort by resolution first.
+    for (int index = 0; index < cells.size() && isParent(cells.getCell(index), resolution); index++) {
+      // The cap exceeds every limit, and keeps the sum from overflowing.
+      childCount += Math.min(Integer.MAX_VALUE, Cells.H3.cellToChildrenSize(cells.getCell(index), resolution));
+    }
+    return childCount;
+  }
+
+  /** Replaces each parent by its children. The caller must bound {@link #countChildren} first. */
+  public static CellSet expandCells(CellSet cells, int resolution) {
+    LongArrayList expanded = new LongArrayList();
+    // In this order, the children of disjoint cells need no sorting.
+    List<Long> ordered =
+        cells.stream()
+            .boxed()
+            .sorted(Comparator.comparingLong(cell -> Cells.getPath(cell, Cells.MAX_RESOLUTION)))
+            .toList();
+    for (long cell : ordered) {
+      if (!isParent(cell, resolution)) {
+        PlanValidator.validateCell("cells", cell, resolution);
+      }
+    }
+    for (long cell : ordered) {
+      addChildren(cell, resolution, expanded);
+    }
+    return CellSet.of(expanded.toLongArray());
+  }
+
+  private static boolean isParent(long cell, int resolution) {
+    return Cells.getResolution(cell) < resolution && Cells.isValidCell(cell);
+  }
+
+  private static void addChildren(long cell, int resolution, LongArrayList output) {
+    int cellResolution = Cells.getResolution(cell);
+    if (cellResolution == resolution) {
+      output.addLong(cell);
+      return;
+    }
+    long firstPath = Cells.getPath(cell, cellResolution) << Cells.DIGIT_BITS;
+    for (int digit = 0; digit < CHILD_COUNT; digit++) {
+      long child = Cells.createCell(firstPath + digit, cellResolution + 1);
+      // A pentagon has six children.
+      if (Cells.isValidCell(child)) {
+        addChildren(child, resolution, output);
+      }
+    }
+  }
+
+  /** Returns whether {@code cell} is a last child, and {@code stack} ends with the six others. */
+  private static boolean endsWithSiblings(LongArrayList stack, long cell) {
+    int resolution = Cells.getResolution(cell);
+    long path = Cells.getPath(cell, resolution);
+    boolean isComplete = resolution > 0 && path % (1 << Cells.DIGIT_BITS) == CHILD_COUNT - 1;
+    for (int distance = 1; isComplete && distance < CHILD_COUNT; distance++) {
+      isComplete = stack.getLong(stack.size() - distance) == Cells.createCell(path - distance, resolution);
+    }
+    return isComplete;
+  }
+}

@@ -179,9 +179,10 @@ final class CellRuleCheck {
       long startCost = evaluation.getRemainingCost();
       List<TileConstraint> constraints = listConstraints(entry.area(), entry.ownLoad());
       Area area =
-          guard.narrowCandidates(entry.area(), constraints, entry.ownLoad(), evaluation, minPresence);
+          guard.narrowCandidates(
+              entry.area(), constraints, entry.ownLoad(), evaluation, minPresence);
       periodCost += startCost - evaluation.getRemainingCost();
-narrowedAreas.add(new CandidateArea(area, entry.ownLoad()));
+      narrowedAreas.add(new CandidateArea(area, entry.ownLoad()));
       if (entry.ownLoad() > 0) {
         recordPeakUnits();
       }

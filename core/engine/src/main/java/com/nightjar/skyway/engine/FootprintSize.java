@@ -1,14 +1,12 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.PlanSize;
-import com.nightjar.skyway.engine.index.LayerSlots;
 import com.nightjar.skyway.engine.index.SlotSchedule;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PlanSize;
 
 /**
  * Estimates, without building it, the memory that a plan's footprint takes if it shares no bucket
@@ -70,7 +68,7 @@ public final class FootprintSize implements PlanCodec.ReservationVisitor {
     bucketCount +=
         PlanSize.countIndexEntries(isContinued ? newTileCount : tileCount, layerMask, 1)
             + PlanSize.countIndexEntries(tileCount, layerMask, endPeriod - startPeriod);
-lastLayerMask = layerMask;
+    lastLayerMask = layerMask;
     lastPeriod = endPeriod;
     tileCount = 0;
     newTileCount = 0;
@@ -80,8 +78,7 @@ lastLayerMask = layerMask;
     return switch (constraint) {
       case Constraint.CorridorConstraint clause -> CORRIDOR_BYTES * clause.corridors().size();
       case Constraint.CellConstraint area ->
-          TILE_CONSTRAINT_BYTES
-              * PlanSize.countTiles(area.cells());
+          TILE_CONSTRAINT_BYTES * PlanSize.countTiles(area.cells());
     };
   }
 }

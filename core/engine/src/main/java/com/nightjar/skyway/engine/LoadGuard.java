@@ -202,20 +202,28 @@ final class LoadGuard {
       Area candidates,
       List<TileConstraint> constraints,
       long ownUnits,
-      Evaluation evaluation, PlanView.Presence minPresence) {
- PlanView view = evaluation.view;
+      Evaluation evaluation,
+      PlanView.Presence minPresence) {
+    PlanView view = evaluation.view;
     position = view.getEndPosition();
     peakUnits = 0;
     if (isCapacityOrdered) {
       return candidates;
     }
-    long candidateCount = (long) candidates.getLaneCount() * Long.bitCount(candidates.getUnionMask());
-    int maxEntryCount = Math.clamp(NARROWED_ENTRIES_PER_CANDIDATE * candidateCount, MIN_NARROWED_ENTRY_COUNT, MAX_NARROWED_ENTRY_COUNT);
+    long candidateCount =
+        (long) candidates.getLaneCount() * Long.bitCount(candidates.getUnionMask());
+    int maxEntryCount =
+        Math.clamp(
+            NARROWED_ENTRIES_PER_CANDIDATE * candidateCount,
+            MIN_NARROWED_ENTRY_COUNT,
+            MAX_NARROWED_ENTRY_COUNT);
     unitCounter.startArea(candidates);
     EntryCursor entry = resources.reservations.openCursor(candidates);
     for (int count = 0; entry.advanceEntry() && !view.isAbove(entry.getHandle()); count++) {
-      if (count == maxEntryCount) { return candidates; }
- evaluation.addCost(1);
+      if (count == maxEntryCount) {
+        return candidates;
+      }
+      evaluation.addCost(1);
       if (certificates.getPresence(Rule.CAPACITY, view, entry.getHandle()).compareTo(minPresence)
           >= 0) {
         unitCounter.addEntry(entry);

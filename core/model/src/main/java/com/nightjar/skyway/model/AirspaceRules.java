@@ -143,14 +143,16 @@ public final class AirspaceRules {
           slot < airspace.getEndSlot(reservation.window());
           slot = findNextStartSlot(slot)) {
         for (int index = 0; index < reservation.cells().size(); index++) {
-          maxCapacity = Math.max(maxCapacity, getCapacity(reservation.cells().getCell(index), slot, endPosition));
+          maxCapacity =
+              Math.max(
+                  maxCapacity, getCapacity(reservation.cells().getCell(index), slot, endPosition));
         }
       }
     }
     return maxCapacity;
   }
 
-public boolean isRetired(String corridor, long slot, long endPosition) {
+  public boolean isRetired(String corridor, long slot, long endPosition) {
     RuleChange change = findChange(changesByCorridor.get(corridor), slot, endPosition);
     return change != null && change.getEdit().retiredCorridors().contains(corridor);
   }

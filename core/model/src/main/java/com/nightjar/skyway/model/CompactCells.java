@@ -1,8 +1,9 @@
 package com.nightjar.skyway.model;
 
-import org.agrona.collections.LongArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.agrona.collections.LongArrayList;
+
 /** Converts between a set of cells and a form in which H3 parents stand for all their children. */
 public final class CompactCells {
   /** Requests and answers list a set of up to this many cells one by one. */
@@ -39,9 +40,13 @@ public final class CompactCells {
   public static long countChildren(CellSet cells, int resolution) {
     long childCount = 0;
     // Cells sort by resolution first.
-    for (int index = 0; index < cells.size() && isParent(cells.getCell(index), resolution); index++) {
+    for (int index = 0;
+        index < cells.size() && isParent(cells.getCell(index), resolution);
+        index++) {
       // The cap exceeds every limit, and keeps the sum from overflowing.
-      childCount += Math.min(Integer.MAX_VALUE, Cells.H3.cellToChildrenSize(cells.getCell(index), resolution));
+      childCount +=
+          Math.min(
+              Integer.MAX_VALUE, Cells.H3.cellToChildrenSize(cells.getCell(index), resolution));
     }
     return childCount;
   }
@@ -92,7 +97,8 @@ public final class CompactCells {
     long path = Cells.getPath(cell, resolution);
     boolean isComplete = resolution > 0 && path % (1 << Cells.DIGIT_BITS) == CHILD_COUNT - 1;
     for (int distance = 1; isComplete && distance < CHILD_COUNT; distance++) {
-      isComplete = stack.getLong(stack.size() - distance) == Cells.createCell(path - distance, resolution);
+      isComplete =
+          stack.getLong(stack.size() - distance) == Cells.createCell(path - distance, resolution);
     }
     return isComplete;
   }

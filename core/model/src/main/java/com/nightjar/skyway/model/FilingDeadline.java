@@ -1,9 +1,7 @@
 package com.nightjar.skyway.model;
 
-import java.util.OptionalLong;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -85,22 +83,24 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
     if (window == null) {
       return null;
     }
-    CellSet cells = PlanParts.listCells(plan.withEffects(plan.reservations(), List.of(), List.of()));
+    CellSet cells =
+        PlanParts.listCells(plan.withEffects(plan.reservations(), List.of(), List.of()));
     List<Reservation> held =
         targets.stream()
             .filter(target -> coversLoad(target, plan, airspace))
             .flatMap(target ->
-                PlanParts.selectReservations(target, cells, airspace.alignWindow(window))
-                    .stream())
+                PlanParts.selectReservations(target, cells, airspace.alignWindow(window)).stream())
             .toList();
     OptionalLong firstSlot =
-        ReservedIntervals.findFirstNewSlot(
-            plan.reservations(), held, airspace);
-    return firstSlot.isEmpty() ? null : new Window(
-        Math.max(window.startNanos(), airspace.getSlotStartNanos(firstSlot.getAsLong())), window.endNanos());
+        ReservedIntervals.findFirstNewSlot(plan.reservations(), held, airspace);
+    return firstSlot.isEmpty()
+        ? null
+        : new Window(
+            Math.max(window.startNanos(), airspace.getSlotStartNanos(firstSlot.getAsLong())),
+            window.endNanos());
   }
 
-/** Returns whether {@code plan} passes every rule in each triple in which {@code target} does. */
+  /** Returns whether {@code plan} passes every rule in each triple in which {@code target} does. */
   private static boolean coversLoad(Plan target, Plan plan, Airspace airspace) {
     return target.units() >= plan.units()
         && target.getCountedNoiseDb(airspace) >= plan.getCountedNoiseDb(airspace);

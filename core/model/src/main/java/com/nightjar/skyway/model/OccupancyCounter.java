@@ -39,14 +39,15 @@ public final class OccupancyCounter {
     for (Constraint constraint : plan.constraints()) {
       if (constraint instanceof Constraint.CapacityCap cap) {
         CellSet cappedCells = cap.cells().intersectCells(cells);
-        caps.add(new Constraint.CapacityCap(cap.terms(), cappedCells, cap.layerMask(), cap.limit()));
+        caps.add(
+            new Constraint.CapacityCap(cap.terms(), cappedCells, cap.layerMask(), cap.limit()));
         capCellCount += cappedCells.size();
       }
     }
     if (!ReservedTriples.visitTriples(
         PlanParts.selectReservations(plan, cells, window),
         airspace,
-        triple ->  addUnits(triple, plan.units()))) {
+        triple -> addUnits(triple, plan.units()))) {
       throw RequestException.createLimitExceeded(
           "the answer has more than the limit of %d entries", PlanValidator.MAX_QUERY_ENTRY_COUNT);
     }

@@ -1,8 +1,9 @@
 package com.nightjar.skyway.model;
 
+import java.util.List;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
+
 /**
  * The limits on the airspace of one plan. Every count depends on the durations of windows and not
  * on their starts, so no shift changes it. An unaligned window overlaps at most one more slot or
@@ -85,7 +86,8 @@ public final class PlanSize {
     LongHashSet cells = new LongHashSet();
     for (Reservation reservation : reservations) {
       for (int index = 0; index < reservation.cells().size(); index++) {
-        if (cells.add(reservation.cells().getCell(index)) && cells.size() > MAX_RESERVED_CELL_COUNT) {
+        if (cells.add(reservation.cells().getCell(index))
+            && cells.size() > MAX_RESERVED_CELL_COUNT) {
           return true;
         }
       }
@@ -100,7 +102,8 @@ public final class PlanSize {
 
   public static RequestException createTripleLimitError() {
     return RequestException.createLimitExceeded(
-        "reservations cover more than the limit of %d (cell, layer, slot) triples", MAX_TRIPLE_COUNT);
+        "reservations cover more than the limit of %d (cell, layer, slot) triples",
+        MAX_TRIPLE_COUNT);
   }
 
   /** Counts overlapping reservations once, and never more triples than they reserve. */
@@ -108,7 +111,9 @@ public final class PlanSize {
     int slotSeconds = airspace.getConfig().slotSeconds();
     long[] tripleCount = {0};
     ReservedIntervals.visitIntervals(
-        reservations, airspace, (_, _, window) -> tripleCount[0] += countSlots(window, slotSeconds));
+        reservations,
+        airspace,
+        (_, _, window) -> tripleCount[0] += countSlots(window, slotSeconds));
     return tripleCount[0];
   }
 
@@ -140,7 +145,8 @@ public final class PlanSize {
 
   /** Returns the duration of {@code window} in slots, rounded up. */
   public static long countSlots(Window window, int slotSeconds) {
-    return Math.ceilDiv(window.endNanos() - window.startNanos(), slotSeconds * Window.NANOS_PER_SECOND);
+    return Math.ceilDiv(
+        window.endNanos() - window.startNanos(), slotSeconds * Window.NANOS_PER_SECOND);
   }
 
   /** Returns the duration of {@code window} in periods, rounded up. */

@@ -10,6 +10,9 @@ public final class References {
   }
 
   public static String truncateText(String text, int maxCodePointCount) {
-    return text.substring(0, text.offsetByCodePoints(0, Math.min(text.codePointCount(0, text.length()), maxCodePointCount)));
+    return text.substring(
+        0,
+        text.offsetByCodePoints(
+            0, Math.min(text.codePointCount(0, text.length()), maxCodePointCount)));
   }
 }

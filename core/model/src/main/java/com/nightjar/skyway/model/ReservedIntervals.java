@@ -1,14 +1,15 @@
 package com.nightjar.skyway.model;
 
-import java.util.stream.LongStream;
-import java.util.OptionalLong;
-import java.util.Deque;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+
 /**
  * Treats reservations as time intervals of each cell and layer, so that the work does not depend on
  * the number of slots.
@@ -28,7 +29,8 @@ public final class ReservedIntervals {
    * Visits the intervals of each cell and layer in time order. No two share a slot. A gap shorter
    * than a slot frees none under any shift, so it does not end an interval.
    */
-  public static void visitIntervals(List<Reservation> reservations, Airspace airspace, Visitor visitor) {
+  public static void visitIntervals(
+      List<Reservation> reservations, Airspace airspace, Visitor visitor) {
     long slotNanos = airspace.getSlotStartNanos(1);
     Map<CellLayer, Window> openIntervals = new LinkedHashMap<>();
     for (Reservation reservation : reservations.stream().sorted().toList()) {
@@ -43,7 +45,9 @@ public final class ReservedIntervals {
           }
           if (window.startNanos() - previous.endNanos() < slotNanos) {
             openIntervals.put(
-                key, new Window(previous.startNanos(), Math.max(previous.endNanos(), window.endNanos())));
+                key,
+                new Window(
+                    previous.startNanos(), Math.max(previous.endNanos(), window.endNanos())));
           } else {
             visitor.visitInterval(key.cell(), key.layer(), previous);
           }
@@ -54,7 +58,8 @@ public final class ReservedIntervals {
   }
 
   /** Returns sorted, disjoint reservations of the same triples, with each interval in one. */
-  public static List<Reservation> mergeReservations(List<Reservation> reservations, Airspace airspace) {
+  public static List<Reservation> mergeReservations(
+      List<Reservation> reservations, Airspace airspace) {
     Map<Window, Map<Long, Long>> layersByWindowAndCell = new HashMap<>();
     visitIntervals(
         reservations,
@@ -75,7 +80,8 @@ public final class ReservedIntervals {
     layersByCell.forEach(
         (cell, mask) -> cellsByMask.computeIfAbsent(mask, _ -> LongStream.builder()).add(cell));
     return cellsByMask.entrySet().stream()
-        .map(entry -> new Reservation(CellSet.of(entry.getValue().build().toArray()), entry.getKey(), window))
+        .map(entry ->
+            new Reservation(CellSet.of(entry.getValue().build().toArray()), entry.getKey(), window))
         .toList();
   }
 
@@ -87,7 +93,9 @@ public final class ReservedIntervals {
         held,
         airspace,
         (cell, layer, window) ->
-            heldIntervals.computeIfAbsent(new CellLayer(cell, layer), _ -> new ArrayDeque<>(1)).add(window));
+            heldIntervals
+                .computeIfAbsent(new CellLayer(cell, layer), _ -> new ArrayDeque<>(1))
+                .add(window));
     LongStream.Builder newSlots = LongStream.builder();
     visitIntervals(
         reservations,

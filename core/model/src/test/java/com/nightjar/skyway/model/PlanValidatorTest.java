@@ -1,7 +1,5 @@
 package com.nightjar.skyway.model;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import org.junit.jupiter.params.provider.ValueSource;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.CELLS;
 import static com.nightjar.skyway.model.TestPlans.createCancellation;
@@ -11,6 +9,7 @@ import static com.nightjar.skyway.model.TestPlans.createFlight;
 import static com.nightjar.skyway.model.TestPlans.createWindow;
 import static com.nightjar.skyway.model.TestPlans.getCells;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlanValidatorTest {
   private static final Window WINDOW = createWindow(0, 1);
@@ -72,32 +72,59 @@ class PlanValidatorTest {
 
   @Test
   void limitsTriplesAndCountsOverlapsOnce() {
-    assertLimit(1_000_000, count -> createPlan(new Reservation(createCompactArea(1000), 1, createWindow(0, 1000)), reserveSlots(0, count - 999_000)));
+    assertLimit(
+        1_000_000,
+        count ->
+            createPlan(
+                new Reservation(createCompactArea(1000), 1, createWindow(0, 1000)),
+                reserveSlots(0, count - 999_000)));
   }
 
   @Test
   void limitsDistinctReservedCells() {
-    assertLimit(10_000, count -> createPlan(new Reservation(createCompactArea(count), 1, WINDOW), new Reservation(createCompactArea(9000), 2, WINDOW)));
+    assertLimit(
+        10_000,
+        count ->
+            createPlan(
+                new Reservation(createCompactArea(count), 1, WINDOW),
+                new Reservation(createCompactArea(9000), 2, WINDOW)));
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 90, -90, 481})
   void limitsIndexEntriesAndTriplesAlikeAfterEveryShift(long shiftSeconds) {
     long shiftNanos = shiftSeconds * Window.NANOS_PER_SECOND;
-    assertLimit(10_000, count -> createPlan(new Reservation(getCells(0), 1, createWindow(0, 16 * count).shiftWindow(shiftNanos))));
-    assertLimit(1_000_000, count -> createPlan(
-        new Reservation(createCompactArea(10_000), 1, createWindow(0, 100).shiftWindow(shiftNanos)),
-        new Reservation(getCells(0), 1, createWindow(0, count - 999_900).shiftWindow(shiftNanos))));
+    assertLimit(
+        10_000,
+        count ->
+            createPlan(
+                new Reservation(
+                    getCells(0), 1, createWindow(0, 16 * count).shiftWindow(shiftNanos))));
+    assertLimit(
+        1_000_000,
+        count ->
+            createPlan(
+                new Reservation(
+                    createCompactArea(10_000), 1, createWindow(0, 100).shiftWindow(shiftNanos)),
+                new Reservation(
+                    getCells(0), 1, createWindow(0, count - 999_900).shiftWindow(shiftNanos))));
   }
 
   @Test
   void limitsIndexEntriesOnlyOfLargePlans() {
     CellSet scattered = createScatteredArea(10_000);
     Plan plan = createPlan(new Reservation(scattered, 1, WINDOW.shiftWindow(1)));
-    assertThatNoException().isThrownBy(() -> PlanValidator.validatePlan(plan.withEffects(plan.reservations(), List.of(new Constraint.Freeze(WINDOW, scattered)), List.of()), AIRSPACE));
+    assertThatNoException()
+        .isThrownBy(() ->
+            PlanValidator.validatePlan(
+                plan.withEffects(
+                    plan.reservations(),
+                    List.of(new Constraint.Freeze(WINDOW, scattered)),
+                    List.of()),
+                AIRSPACE));
   }
 
-@Test
+  @Test
   void limitsConstraintsCellsAndTargets() {
     assertLimit(
         64,
@@ -107,10 +134,18 @@ class PlanValidatorTest {
                 IntStream.range(0, count)
                     .mapToObj(slot -> new Constraint.Freeze(createWindow(slot, 99), getCells(0)))
                     .toArray(Constraint[]::new)));
-    assertLimit(10_000, count -> createConstraintPlan("a",
+    assertLimit(
+        10_000,
+        count ->
+            createConstraintPlan(
+                "a",
                 new Constraint.Freeze(WINDOW, createScatteredArea(count - 1)),
-                new Constraint.NoiseCap(WINDOW, CompactCells.expandCells(CellSet.of(Cells.H3.cellToParent(CELLS.getFirst(), 7)), 9), 50)));
-assertLimit(
+                new Constraint.NoiseCap(
+                    WINDOW,
+                    CompactCells.expandCells(
+                        CellSet.of(Cells.H3.cellToParent(CELLS.getFirst(), 7)), 9),
+                    50)));
+    assertLimit(
         256,
         count ->
             createCancellation(
@@ -147,10 +182,20 @@ assertLimit(
     return new Plan("acme", "a", 1, 0, false, List.of(reservations), List.of(), List.of());
   }
 
-private static CellSet createCompactArea(int cellCount) {
- return CellSet.of(Cells.H3.gridDisk(CELLS.getFirst(), 60).stream().limit(cellCount).mapToLong(cell -> cell).toArray()); }
+  private static CellSet createCompactArea(int cellCount) {
+    return CellSet.of(
+        Cells.H3.gridDisk(CELLS.getFirst(), 60).stream()
+            .limit(cellCount)
+            .mapToLong(cell -> cell)
+            .toArray());
+  }
 
- /** Returns one cell of each of {@code tileCount} tiles. */
- private static CellSet createScatteredArea(int tileCount) {
- return CellSet.of(Cells.H3.gridDisk(Cells.H3.cellToParent(CELLS.getFirst(), 7), 60).stream().limit(tileCount).mapToLong(tile -> Cells.H3.cellToCenterChild(tile, 9)).toArray()); }
+  /** Returns one cell of each of {@code tileCount} tiles. */
+  private static CellSet createScatteredArea(int tileCount) {
+    return CellSet.of(
+        Cells.H3.gridDisk(Cells.H3.cellToParent(CELLS.getFirst(), 7), 60).stream()
+            .limit(tileCount)
+            .mapToLong(tile -> Cells.H3.cellToCenterChild(tile, 9))
+            .toArray());
+  }
 }

@@ -45,14 +45,17 @@ final class LayerConverter {
     return Math.max(0, meters);
   }
 
-  /** Returns the layers that a flight in {@code volume} reserves. --altitude-m is its upper limit. */
+  /**
+   * Returns the layers that a flight in {@code volume} reserves. --altitude-m is its upper limit.
+   */
   long convertFlightVolume(Volume volume) {
     double lowerMeters = convertLowerLimit(volume.lower());
     double upperMeters = convertUpperLimit(volume.upper());
     if (context.options().altitudeMeters() instanceof Double altitudeMeters) {
       if (volume.upper() != null) {
         throw RequestException.createInvalid(
-            "--altitude-m is %s, but a volume has its own upper limit; omit one of them", altitudeMeters);
+            "--altitude-m is %s, but a volume has its own upper limit; omit one of them",
+            altitudeMeters);
       }
       requireBelowCeiling(altitudeMeters);
       upperMeters = altitudeMeters;

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.engine.index;
 
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Zones;
 import java.util.BitSet;
 import org.agrona.collections.Long2LongHashMap;
@@ -24,7 +24,6 @@ public final class Tiles {
   /** The values of a path's last two digits, neither of which can be 7. */
   private static final long VALID_OFFSETS = 0x7f_7f7f_7f7f_7f7fL;
 
-  
   private static final long CORRIDOR_FLAG = 1L << 52;
   private static final int NETWORK_TILE_COUNT =
       Airspace.MAX_NETWORK_CORRIDOR_COUNT / TILE_CORRIDOR_COUNT;
@@ -95,7 +94,7 @@ public final class Tiles {
       }
       maskByTile.put(tile, mask);
     }
-return maskByTile;
+    return maskByTile;
   }
 
   public int getZone(long tile) {

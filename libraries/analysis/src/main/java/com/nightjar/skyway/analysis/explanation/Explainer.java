@@ -1,13 +1,10 @@
 package com.nightjar.skyway.analysis.explanation;
 
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Amendments;
-import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.AirspaceRules;
+import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellDemand;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Conflict;
@@ -19,12 +16,15 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanState;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Status;
 import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.model.Window;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class Explainer {
   private final DecidedPlan decided;
   private final Plan plan;
- private final Footprint footprint;
+  private final Footprint footprint;
   private final Map<PlanId, PlanState> related;
   private final Airspace airspace;
   private final AirspaceRules rules;
@@ -69,7 +69,7 @@ public final class Explainer {
     }
     this.rules = rules;
     airspace = rules.getAirspace();
- footprint = createConflictFootprint(plan);
+    footprint = createConflictFootprint(plan);
   }
 
   /** Returns the plans that {@link #explainPlan} needs: the core, or the inactive target. */
@@ -274,9 +274,7 @@ public final class Explainer {
               formatCount(flightCount, "flight"),
               findLimitDb(getFootprint(Objects.requireNonNull(limitSource)), conflict));
     }
-    if (isNoise
-        && plan.noiseDb() == Noise.UNSTATED
-        && footprint.getDemand(conflict).load() > 0) {
+    if (isNoise && plan.noiseDb() == Noise.UNSTATED && footprint.getDemand(conflict).load() > 0) {
       details.add(
           "The plan has no noise_db, so it counts as %d dB."
               .formatted(airspace.getConfig().defaultNoiseDb()));
@@ -362,9 +360,12 @@ public final class Explainer {
         decided.verdict().conflict() instanceof Conflict conflict && conflict.target() == null
             ? Amendments.clipReservations(
                 member.reservations(),
-                new Window(airspace.getSlotStartNanos(conflict.slot()), airspace.getSlotStartNanos(conflict.slot() + 1)))
+                new Window(
+                    airspace.getSlotStartNanos(conflict.slot()),
+                    airspace.getSlotStartNanos(conflict.slot() + 1)))
             : List.of();
-    return new Footprint(member.withEffects(reservations, member.constraints(), List.of()), airspace);
+    return new Footprint(
+        member.withEffects(reservations, member.constraints(), List.of()), airspace);
   }
 
   private @Nullable DecidedPlan findRelatedPlan(PlanId id) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.analysis.order;
 
-import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
@@ -12,6 +11,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Footprint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,7 +29,11 @@ final class QuarantineCore {
 
   /** Returns the core in the first slot and network with a component over the limit. */
   static Conflict findCore(DecidedPlan plan, List<DecidedPlan> related, Airspace airspace) {
-    Vertex own = new Vertex(plan, Footprint.createWithoutCells(PlanParts.selectCorridorPart(plan.plan().decodePlan(), airspace), airspace));
+    Vertex own =
+        new Vertex(
+            plan,
+            Footprint.createWithoutCells(
+                PlanParts.selectCorridorPart(plan.plan().decodePlan(), airspace), airspace));
     List<Vertex> linkers =
         listActiveLinkers(related, airspace).stream()
             .filter(linker -> !own.footprint.getPlan().replaces().contains(linker.decided.getId()))

@@ -1,12 +1,9 @@
 package com.nightjar.skyway.server.admission;
 
-import com.nightjar.skyway.model.PlanSize;
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.Window;
 
 /** Estimates the work of a request, as a multiple of that of a usual flight plan. */
 public final class RequestCost {
@@ -61,10 +58,13 @@ public final class RequestCost {
     double cost = zoneCount * COST_PER_ZONE + plan.replaces().size() * COST_PER_TARGET;
     for (Reservation reservation : plan.reservations()) {
       cost +=
-          COST_PER_TRIPLE * PlanSize.countSlots(reservation.window(), slotSeconds) * reservation.cells().size() * Long.bitCount(reservation.layerMask())
+          COST_PER_TRIPLE
+                  * PlanSize.countSlots(reservation.window(), slotSeconds)
+                  * reservation.cells().size()
+                  * Long.bitCount(reservation.layerMask())
               + (PlanSize.countIndexEntries(reservation, slotSeconds) - 1) * COST_PER_BUCKET;
     }
-for (Constraint constraint : plan.constraints()) {
+    for (Constraint constraint : plan.constraints()) {
       cost += COST_PER_CONSTRAINT + estimateConstraint(constraint, slotSeconds);
     }
     return cost;
@@ -75,11 +75,11 @@ for (Constraint constraint : plan.constraints()) {
         Math.min(MAX_CAPPED_PERIOD_COUNT, PlanSize.countPeriods(constraint.window(), slotSeconds));
     return switch (constraint) {
       case Constraint.CorridorConstraint clause -> clause.corridors().size() * COST_PER_CORRIDOR;
-      case Constraint.Freeze freeze -> PlanSize.countTiles(freeze.cells()) * COST_PER_CONSTRAINED_TILE;
+      case Constraint.Freeze freeze ->
+          PlanSize.countTiles(freeze.cells()) * COST_PER_CONSTRAINED_TILE;
       case Constraint.CellConstraint cap ->
           PlanSize.countTiles(cap.cells())
               * (COST_PER_CONSTRAINED_TILE + periodCount * COST_PER_CAPPED_BUCKET);
     };
   }
-
-  }
+}

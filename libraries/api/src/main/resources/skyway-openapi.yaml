@@ -156,7 +156,7 @@ paths:
   /v1/active-plans:
     post:
       operationId: listActivePlans
-      summary: Lists the active plans that reserve or constrain an area.
+      summary: Lists the active plans that reserve or constrain an area, or constrain a corridor through it.
       parameters:
         - $ref: "#/components/parameters/Session"
         - $ref: "#/components/parameters/Consistency"
@@ -164,8 +164,8 @@ paths:
         - $ref: "#/components/parameters/Limit"
         - name: kind
           in: query
-          description: Only the plans that constrain the area or a corridor through it.
-          schema: {type: string, enum: [constraints]}
+          description: "`cells` ignores corridor constraints, and `constraints` ignores reservations."
+          schema: {type: string, enum: [cells, constraints]}
       requestBody: {$ref: "#/components/requestBodies/Area"}
       responses:
         "200": {$ref: "#/components/responses/Listing"}

@@ -20,7 +20,7 @@ const MAX_FLIGHT_COUNT = 1000;
 const FLIGHT_HORIZON_MILLIS = 30 * 86_400_000;
 
 /** Returns the active plans of which `listParts` returns a part that overlaps `closure`. */
-async function listPlansInside(closure, listParts, kind) {
+async function listPlansInside(closure, listParts, kind = "cells") {
   const nowMillis = getServiceMillis();
   const startMillis = Date.parse(closure.start);
   const endMillis = Math.min(

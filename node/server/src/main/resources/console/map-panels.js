@@ -136,7 +136,7 @@ export async function describeCell({ cell }, slotMillis, { airspace, identity })
   const [{ entries, constraints, getCapacity }, listing] = await Promise.all([
     readSlot({ cells: [{ cell }] }, slotMillis, airspace),
     callApi("/v1/active-plans", {
-      query: { limit: MAX_CELL_PLAN_COUNT },
+      query: { kind: "cells", limit: MAX_CELL_PLAN_COUNT },
       body: area,
     }),
   ]);

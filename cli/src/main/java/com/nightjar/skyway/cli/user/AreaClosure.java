@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.client.InactivePlanException;
@@ -101,7 +102,7 @@ final class AreaClosure {
     Map<String, ListedPlan> plansByPosition = new TreeMap<>();
     for (CellSet part : PlanSplitter.splitCells(cells, PlanValidator.MAX_QUERY_CELL_COUNT)) {
       client
-          .listActivePlans(part, new Window(startNanos, window.endNanos()))
+          .listActivePlans(part, new Window(startNanos, window.endNanos()), AreaSelection.CELLS)
           .forEach(plan -> plansByPosition.put(plan.position(), plan));
     }
     return List.copyOf(plansByPosition.values());

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
@@ -92,7 +93,7 @@ public final class DeclareCommand implements Callable<Integer> {
       Constraint.Freeze freeze,
       UndecidedFreezeFile undecidedFile) {
     try {
-      List<ListedPlan> plans = client.listActivePlans(freeze.cells(), freeze.window());
+      List<ListedPlan> plans = client.listActivePlans(freeze.cells(), freeze.window(), AreaSelection.CELLS);
       List<PlanId> cancelledIds =
           new RepeatedFreezes(client, times)
               .cancelEarlierFreezes(plans, List.of(id), undecidedFile);

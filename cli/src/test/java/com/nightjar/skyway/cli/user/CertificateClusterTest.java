@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.AreaSelection;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.getCells;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -124,9 +125,8 @@ class CertificateClusterTest {
     }
   }
 
-  /** Expects the known issue active-plans-omit-corridor-constraints. */
   @Test
-  void activePlansOmitConstraintOfCorridorThroughArea() throws IOException {
+  void activePlansIncludeConstraintOfCorridorThroughArea() throws IOException {
     PlanId first = authority.submitPlan(createFlight("authority", "before", 0, 1)).id();
     PlanId clause = authority.submitPlan(createClause("south", 1, "s0", "s1")).id();
     PlanId last = authority.submitPlan(createFlight("authority", "after", 0, 1)).id();
@@ -134,8 +134,9 @@ class CertificateClusterTest {
 
     assertThat(authority.listActivePlans(getCells(0), window))
         .extracting(ListedPlan::id)
-        .containsExactly(first, last);
-    assertThat(authority.readPlan(clause).active()).isTrue();
+        .containsExactly(first, clause, last);
+assertThat(authority.listActivePlans(getCells(0), window, AreaSelection.CELLS)).extracting(ListedPlan::id).containsExactly(first, last);
+assertThat(authority.listActivePlans(getCells(0), window, AreaSelection.CONSTRAINTS)).extracting(ListedPlan::id).containsExactly(clause);
   }
 
   private static PlanOrder readOrder(SkywayClient client, PlanId id) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationEdit;
@@ -82,14 +83,10 @@ public interface EngineReader {
   @Nullable List<OccupancyEntry> readOccupancy(CellSet cells, Window window, long position);
 
   /**
-   * Lists the rising positions of the plans that are active at {@code position} and reserve or
-   * constrain this partition's part of the area. Returns null until those are applied.
-   *
-   * @param requiresConstraint whether to omit the plans that only reserve the area, and to add
-   *     those that constrain a corridor through it
+   * Lists the rising positions of the selected plans in this partition's part of the area that are active at {@code position}. Returns null until those are applied.
    */
   @Nullable List<Long> listActivePositions(
-      CellSet cells, Window window, long position, boolean requiresConstraint);
+      CellSet cells, Window window, long position, AreaSelection selection);
 
   /** Returns whether the index has a freeze or a cap of 0 on the area, in force or not. */
   boolean mayBeClosed(CellSet cells, Window window);

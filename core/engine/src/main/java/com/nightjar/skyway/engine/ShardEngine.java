@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.engine.index.CorridorTable;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
@@ -347,8 +348,8 @@ final class ShardEngine implements Engine {
 
   @Override
   public @Nullable List<Long> listActivePositions(
-      CellSet cells, Window window, long position, boolean requiresConstraint) {
-    return reader.listActivePositions(cells, window, position, requiresConstraint);
+      CellSet cells, Window window, long position, AreaSelection selection) {
+    return reader.listActivePositions(cells, window, position, selection);
   }
 
   @Override

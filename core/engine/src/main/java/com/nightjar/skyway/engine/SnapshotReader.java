@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.ClauseIndex;
 import com.nightjar.skyway.engine.index.EntryCursor;
@@ -135,10 +136,10 @@ final class SnapshotReader {
   }
 
   @Nullable List<Long> listActivePositions(
-      CellSet cells, Window window, long position, boolean requiresConstraint) {
+      CellSet cells, Window window, long position, AreaSelection selection) {
     PlanView view = createView(position);
     IntHashSet handles = new IntHashSet();
-    for (Area area : requiresConstraint ? List.<Area>of() : listOccupiedAreas(cells, window)) {
+    for (Area area : selection.includesReservations() ? listOccupiedAreas(cells, window) : List.<Area>of()) {
       EntryCursor entry = resources.reservations.openCursor(area);
       while (entry.advanceEntry()) {
         handles.add(entry.getHandle());
@@ -147,7 +148,7 @@ final class SnapshotReader {
     long startSlot = resources.airspace.getStartSlot(window);
     long endSlot = resources.airspace.getEndSlot(window);
     Long2LongHashMap maskByTile = resources.tiles.groupCells(cells);
-    if (requiresConstraint) {
+    if (selection.includesCorridors()) {
       addCorridorTiles(cells, maskByTile);
     }
     ClauseIndex clauses = resources.tileTable.getClauses();

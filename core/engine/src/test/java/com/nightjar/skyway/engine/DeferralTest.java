@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.AreaSelection;
 import static com.nightjar.skyway.engine.ScriptedShard.CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.DISTANT_CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.WINDOW;
@@ -116,9 +117,9 @@ class DeferralTest {
     assertThat(shard.engine.getAppendPosition()).isEqualTo(getPosition(3));
     assertThat(shard.appliedPlans).doesNotContainKey(getPosition(3));
 
-    assertThat(shard.engine.listActivePositions(cells, WINDOW, getPosition(3), false)).isNull();
+    assertThat(shard.engine.listActivePositions(cells, WINDOW, getPosition(3), AreaSelection.CELLS)).isNull();
     admitAttempt(shared);
-    assertThat(shard.engine.listActivePositions(cells, WINDOW, getPosition(3), false))
+    assertThat(shard.engine.listActivePositions(cells, WINDOW, getPosition(3), AreaSelection.CELLS))
         .containsExactly(getPosition(3));
   }
 

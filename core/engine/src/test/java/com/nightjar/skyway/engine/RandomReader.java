@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.AreaSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.engine.RandomHistory.Entry;
@@ -144,9 +145,9 @@ final class RandomReader {
   private void listActivePlans(TestShard shard, long position) {
     CellSet cells = history.chooseCells(3);
     Window window = history.createWindow(getCurrentSeconds(position));
-    boolean requiresConstraint = random.nextInt(3) == 0;
+    AreaSelection selection = AreaSelection.values()[random.nextInt(AreaSelection.values().length)];
     List<Long> answer =
-        shard.engine.listActivePositions(cells, window, position, requiresConstraint);
+        shard.engine.listActivePositions(cells, window, position, selection);
     CellSet ownCells = selectOwnCells(shard, cells);
     checks.add(
         new Check(
@@ -161,20 +162,20 @@ final class RandomReader {
                                         entry.plan().decodePlan(),
                                         ownCells,
                                         window,
-                                        requiresConstraint)
-                                    || (requiresConstraint
+                                        selection)
+                                    || (selection.includesCorridors()
                                         && constrainsOwnCorridor(
                                             shard, entry.plan().decodePlan(), cells, window)))
                             .map(entry -> entry.position())
                             .toList())));
   }
 
-  private boolean touchesArea(Plan plan, CellSet cells, Window window, boolean requiresConstraint) {
+  private boolean touchesArea(Plan plan, CellSet cells, Window window, AreaSelection selection) {
     Footprint footprint = new Footprint(plan, history.airspace);
     var slots =
         new Footprint.Interval<>(
             history.airspace.getStartSlot(window), history.airspace.getEndSlot(window), cells);
-    return (!requiresConstraint
+    return (selection.includesReservations()
             && footprint.getLayerMasks().keySet().stream()
                 .anyMatch(key -> slots.containsSlot(key.slot()) && cells.contains(key.cell())))
         || footprint.getCellConstraints().stream()

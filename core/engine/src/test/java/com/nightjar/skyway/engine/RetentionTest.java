@@ -1,5 +1,6 @@
 package com.nightjar.skyway.engine;
 
+import com.nightjar.skyway.model.AreaSelection;
 import static com.nightjar.skyway.engine.ScriptedShard.BASE_SECONDS;
 import static com.nightjar.skyway.engine.ScriptedShard.CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.DISTANT_CELL;
@@ -74,7 +75,7 @@ class RetentionTest {
     shard.submitPlan(micros, createFlight("new", LATER_WINDOW, 1, DISTANT_CELL));
 
     assertThat(
-            shard.engine.listActivePositions(CellSet.of(CELL), WINDOW, getPosition(micros), false))
+            shard.engine.listActivePositions(CellSet.of(CELL), WINDOW, getPosition(micros), AreaSelection.CELLS))
         .containsExactly(old.getPosition());
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -66,7 +67,7 @@ public sealed interface Query<T> {
   default boolean isLarge(Airspace airspace) {
     return switch (this) {
       case Occupancy area -> countCellSlots(area.cells(), area.window(), airspace) > MAX_SLICE_SIZE;
-      case ActivePlans area when area.requiresConstraint() -> area.cells().size() > MAX_SLICE_SIZE;
+      case ActivePlans area when !area.selection().includesReservations() -> area.cells().size() > MAX_SLICE_SIZE;
       case ActivePlans area ->
           countCellSlots(area.cells(), area.window(), airspace) > MAX_SLICE_SIZE;
       case Violations _ -> true;
@@ -100,11 +101,8 @@ public sealed interface Query<T> {
   /** The triples with load in an area. */
   record Occupancy(CellSet cells, Window window) implements Query<AreaLoad> {}
 
-  /**
-   * The rising positions of the active plans that constrain an area or, unless {@code
-   * requiresConstraint}, reserve it.
-   */
-  record ActivePlans(CellSet cells, Window window, boolean requiresConstraint)
+  /** The rising positions of the selected active plans of an area. */
+  record ActivePlans(CellSet cells, Window window, AreaSelection selection)
       implements Query<List<Long>> {}
 
   /**

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
@@ -169,7 +170,7 @@ final class RandomClients {
                       Positions.ORIGIN,
                       Long.MAX_VALUE,
                       100);
-          case 7 -> new Query.ActivePlans(plans.createCells(client), createReadWindow(), false);
+          case 7 -> new Query.ActivePlans(plans.createCells(client), createReadWindow(), AreaSelection.CELLS);
           default -> new Query.Occupancy(plans.createCells(client), createReadWindow());
         };
     if (query instanceof Query.PlanById(PlanId id) && id.hashLow() % 3 == 0) {

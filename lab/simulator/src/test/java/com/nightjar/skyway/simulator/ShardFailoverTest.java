@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.AreaSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.CellSet;
@@ -139,7 +140,7 @@ final class ShardFailoverTest {
             script.sendQuery(node, new Query.Occupancy(cells, ScriptedCluster.WINDOW)));
     var active =
         script.awaitResult(
-            script.sendQuery(node, new Query.ActivePlans(cells, ScriptedCluster.WINDOW, false)));
+            script.sendQuery(node, new Query.ActivePlans(cells, ScriptedCluster.WINDOW, AreaSelection.CELLS)));
 
     assertThat(occupancy.value().entries())
         .extracting(OccupancyEntry::units)

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.client;
 
+import java.util.Locale;
+import com.nightjar.skyway.model.AreaSelection;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AlternativesAnswer;
@@ -399,9 +401,15 @@ public final class SkywayClient implements AutoCloseable {
         ListingAnswer.class);
   }
 
-  /** Returns all active plans that reserve or constrain an area, reading page after page. */
+  /** Returns all active plans that reserve or constrain an area, or a corridor through it. */
   public List<ListedPlan> listActivePlans(CellSet cells, Window window) {
-    return listings.listAreaPlans("/v1/active-plans", cells, window);
+    return listActivePlans(cells, window, AreaSelection.ALL);
+  }
+
+  /** Returns the selected active plans of an area, reading page after page. */
+  public List<ListedPlan> listActivePlans(CellSet cells, Window window, AreaSelection selection) {
+    String kind = selection == AreaSelection.ALL ? null : selection.name().toLowerCase(Locale.ROOT);
+    return listings.listAreaPlans(ApiRequest.createTarget("/v1/active-plans", "kind", kind), cells, window);
   }
 
   /**

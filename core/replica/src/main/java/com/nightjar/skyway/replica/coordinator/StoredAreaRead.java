@@ -119,9 +119,7 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
             var area = new PlanFilter.InArea(active.cells(), active.window());
             Predicate<Plan> isSelected =
                 plan ->
-                    active.requiresConstraint()
-                        ? area.isConstrainedBy(plan, airspace)
-                        : touchesCells(plan, area, airspace);
+                    switch (active.selection()) { case ALL -> true; case CELLS -> touchesCells(plan, area, airspace); case CONSTRAINTS -> area.isConstrainedBy(plan, airspace); };
             yield new StoredAreaRead<>(
                 router,
                 resources,

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.message;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -32,6 +33,8 @@ public final class QueryCodec {
   private static final int STORED_PLAN = 7;
   private static final int DRY_RUN = 8;
   private static final int VIOLATIONS = 15;
+
+  private static final List<AreaSelection> AREA_SELECTIONS = List.of(AreaSelection.values());
 
   /** The operations on one type of answer. */
   public record ResultType<T>(
@@ -115,7 +118,7 @@ public final class QueryCodec {
           FilterCodec.writeArea(area.cells(), area.window(), writer.writeVarint(OCCUPANCY));
       case Query.ActivePlans area -> {
         FilterCodec.writeArea(area.cells(), area.window(), writer.writeVarint(ACTIVE_PLANS));
-        writer.writeBoolean(area.requiresConstraint());
+        writer.writeVarint(AREA_SELECTIONS.indexOf(area.selection()));
       }
       case Query.Listing listing -> {
         FilterCodec.writeFilter(listing.filter(), writer.writeVarint(LISTING));
@@ -139,7 +142,7 @@ public final class QueryCodec {
           new Query.Occupancy(FilterCodec.readCells(reader), FilterCodec.readWindow(reader));
       case ACTIVE_PLANS ->
           new Query.ActivePlans(
-              FilterCodec.readCells(reader), FilterCodec.readWindow(reader), reader.readBoolean());
+              FilterCodec.readCells(reader), FilterCodec.readWindow(reader), reader.readElement(AREA_SELECTIONS));
       case LISTING ->
           new Query.Listing(
               FilterCodec.readFilter(reader),

@@ -73,7 +73,7 @@ final class ReadSlicer {
           }
           case Query.ActivePlans area ->
               engine.listActivePositions(
-                  area.cells(), area.window(), position, area.requiresConstraint());
+                  area.cells(), area.window(), position, area.selection());
           case Query.DryRun dryRun -> {
             Verdict saved = findSavedVerdict(dryRun.plan(), position);
             yield saved != null || isPending(dryRun.plan(), position)
@@ -154,7 +154,7 @@ final class ReadSlicer {
         area.window(),
         (cells, window) -> {
           List<Long> part =
-              engine.listActivePositions(cells, window, position, area.requiresConstraint());
+              engine.listActivePositions(cells, window, position, area.selection());
           if (part != null) {
             positions.addAll(part);
           }

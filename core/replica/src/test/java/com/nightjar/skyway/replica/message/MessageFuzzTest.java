@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.message;
 
+import com.nightjar.skyway.model.AreaSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.model.BinaryReader;
@@ -75,7 +76,7 @@ final class MessageFuzzTest {
     fuzzRead(
         new Query.Occupancy(CELLS, WINDOW),
         new AreaLoad(List.of(new OccupancyEntry(CELLS.getCell(0), 1, 2, 3, 4)), true));
-    fuzzRead(new Query.ActivePlans(CELLS, WINDOW, false), List.of(5L, 7L));
+    fuzzRead(new Query.ActivePlans(CELLS, WINDOW, AreaSelection.CELLS), List.of(5L, 7L));
     fuzzRead(new Query.AppendPosition(), 5L);
     fuzzRead(new Query.AcknowledgedPosition(), 5L);
     for (PlanFilter filter :

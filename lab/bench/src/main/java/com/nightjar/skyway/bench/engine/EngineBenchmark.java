@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.engine;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.bench.engine.EngineDriver.Delays;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineStatistics;
@@ -251,7 +252,7 @@ public final class EngineBenchmark {
         Engine engine = driver.getEngine();
         List<PlanId> targets =
             Objects.requireNonNull(
-                    engine.listActivePositions(cells, window, engine.getAppliedPosition(), false))
+                    engine.listActivePositions(cells, window, engine.getAppliedPosition(), AreaSelection.CELLS))
                 .stream()
                 .limit(PlanValidator.MAX_REPLACES_COUNT)
                 .map(driver::getPlanAtPosition)

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.AreaSelection;
 import com.google.protobuf.Message;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.ListingAnswer;
@@ -139,7 +141,17 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
                 context,
                 RequestDecoder.decodeArea(request.getArea()),
                 CommonFields.parsePage(request),
-                request.getConstraintsOnly()));
+                decodeSelection(request)));
+  }
+
+  private static AreaSelection decodeSelection(SkywayProto.ListActivePlansRequest request) {
+    if (request.getConstraintsOnly() && request.getCellsOnly()) {
+      throw RequestException.createInvalid("constraints_only and cells_only are both set, expected at most one");
+    }
+    if (request.getCellsOnly()) {
+      return AreaSelection.CELLS;
+    }
+    return request.getConstraintsOnly() ? AreaSelection.CONSTRAINTS : AreaSelection.ALL;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -372,13 +373,14 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> listActivePlans(Request request, RequestContext context) {
+ String kind = request.getChoiceParameter("kind", List.of("cells", "constraints"));
     return services
         .listings()
         .listActivePlans(
             context,
             parseArea(request),
             request.getPage(),
-            request.getChoiceParameter("kind", List.of("constraints")) != null)
+            kind == null ? AreaSelection.ALL : AreaSelection.valueOf(kind.toUpperCase(Locale.ROOT)))
         .thenApply(answer -> createListingResponse(context, answer));
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.model.Airspace;
@@ -74,7 +75,7 @@ final class ClosureFinder {
       ReadBound bound,
       Predicate<Constraint.CellConstraint> isSelected) {
     Query.ActivePlans query =
-        new Query.ActivePlans(area.cells(), area.window(), /* requiresConstraint= */ true);
+        new Query.ActivePlans(area.cells(), area.window(), AreaSelection.CONSTRAINTS);
     List<ClosedArea> closed = new ArrayList<>();
     AtomicLong cellCount = new AtomicLong();
     AtomicLong byteCount = new AtomicLong();
@@ -147,7 +148,7 @@ final class ClosureFinder {
           }
           Query.ActivePlans query =
               new Query.ActivePlans(
-                  closure.cells(), closure.window(), /* requiresConstraint= */ false);
+                  closure.cells(), closure.window(), AreaSelection.CELLS);
           return queryEngine(context, query, plan.position())
               .thenCompose(result -> {
                 usesEngine.set(result.isPresent());

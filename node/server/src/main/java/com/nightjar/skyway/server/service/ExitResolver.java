@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Airspace;
@@ -96,7 +97,7 @@ final class ExitResolver {
                         .flatMapToLong(reservation -> reservation.cells().stream()))
                 .toArray());
     Query.ActivePlans query =
-        new Query.ActivePlans(cells, exit.getWindow(), /* requiresConstraint= */ true);
+        new Query.ActivePlans(cells, exit.getWindow(), AreaSelection.CONSTRAINTS);
     var targets = replica.readDecidedPlans(context, plan.replaces(), bound);
     return replica
         .runQuery(context, query, bound)

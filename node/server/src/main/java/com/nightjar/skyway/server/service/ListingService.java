@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ListedPlan;
@@ -172,10 +173,10 @@ public final class ListingService {
 
   /** Lists the active plans that reserve or constrain {@code area}, apart from rivals' flights. */
   public CompletableFuture<ListingAnswer> listActivePlans(
-      RequestContext context, AreaRequest area, PageRequest request, boolean requiresConstraint) {
+      RequestContext context, AreaRequest area, PageRequest request, AreaSelection selection) {
     Page page = createAreaPage(context, area, request, _ -> true);
     Query.ActivePlans query =
-        new Query.ActivePlans(area.cells(), area.window(), requiresConstraint);
+        new Query.ActivePlans(area.cells(), area.window(), selection);
     return replica
         .runQuery(context, query)
         .thenCompose(result -> {

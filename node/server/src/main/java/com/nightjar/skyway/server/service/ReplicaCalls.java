@@ -438,8 +438,7 @@ final class ReplicaCalls {
       return scheduler.runStep(account, isContinuation, start, getCostNanos);
     }
     String kind =
-        query instanceof Query.ActivePlans area && area.requiresConstraint()
-            ? "Constraints"
+        query instanceof Query.ActivePlans area ? area.selection().name()
             : query.getClass().getSimpleName();
     long queuedNanos = System.nanoTime();
     Supplier<CompletableFuture<T>> startIfRecent =

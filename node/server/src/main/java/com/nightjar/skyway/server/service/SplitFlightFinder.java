@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
@@ -341,7 +342,7 @@ final class SplitFlightFinder {
               plan.withEffects(
                   Amendments.clipReservations(plan.reservations(), window), List.of(), List.of()));
       Query.ActivePlans query =
-          new Query.ActivePlans(cells, window, /* requiresConstraint= */ false);
+          new Query.ActivePlans(cells, window, AreaSelection.CELLS);
       // The shard of an earlier version may have failed since.
       long position =
           versions.size() == 1

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
@@ -95,7 +96,7 @@ final class SuspensionCheck {
                 .toArray());
     Set<CellSet> freezeAreas = new HashSet<>();
     Query.ActivePlans query =
-        new Query.ActivePlans(cells, exit.getWindow(), /* requiresConstraint= */ true);
+        new Query.ActivePlans(cells, exit.getWindow(), AreaSelection.CONSTRAINTS);
     CompletableFuture<ReadResult<List<Long>>> positions =
         replica.runQuery(context.withConsistency(Consistency.LATEST), query);
     replica.flushRequests();

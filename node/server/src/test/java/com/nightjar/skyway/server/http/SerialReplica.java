@@ -396,7 +396,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
           streamRecords(new PlanFilter.InArea(area.cells(), area.window()), 0)
               .filter(PlanRecord::isActive)
               .filter(record ->
-                  !area.requiresConstraint()
+                  area.selection().includesReservations()
                       || !record.decided().plan().decodePlan().constraints().isEmpty())
               .map(PlanRecord::getPosition)
               .toList();

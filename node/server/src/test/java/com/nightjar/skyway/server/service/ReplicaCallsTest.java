@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.AreaSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,7 +65,7 @@ final class ReplicaCallsTest {
     CompletableFuture<Boolean> scan =
         calls.scanActivePlans(
             context,
-            new Query.ActivePlans(CellSet.of(TestServer.CELL), TestServer.WINDOW, true),
+            new Query.ActivePlans(CellSet.of(TestServer.CELL), TestServer.WINDOW, AreaSelection.CONSTRAINTS),
             new ReadResult<>(9, List.of(1L, 2L)),
             0,
             _ -> true);

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.importer.PlanSplitter;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Contingencies;
 import com.nightjar.skyway.model.ErrorCode;
@@ -93,7 +93,8 @@ public final class DeclareCommand implements Callable<Integer> {
       Constraint.Freeze freeze,
       UndecidedFreezeFile undecidedFile) {
     try {
-      List<ListedPlan> plans = client.listActivePlans(freeze.cells(), freeze.window(), AreaSelection.CELLS);
+      List<ListedPlan> plans =
+          client.listActivePlans(freeze.cells(), freeze.window(), AreaSelection.CELLS);
       List<PlanId> cancelledIds =
           new RepeatedFreezes(client, times)
               .cancelEarlierFreezes(plans, List.of(id), undecidedFile);

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.AreaSelection;
 import static com.nightjar.skyway.model.TestPlans.AIRSPACE;
 import static com.nightjar.skyway.model.TestPlans.getCells;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -135,8 +135,12 @@ class CertificateClusterTest {
     assertThat(authority.listActivePlans(getCells(0), window))
         .extracting(ListedPlan::id)
         .containsExactly(first, clause, last);
-assertThat(authority.listActivePlans(getCells(0), window, AreaSelection.CELLS)).extracting(ListedPlan::id).containsExactly(first, last);
-assertThat(authority.listActivePlans(getCells(0), window, AreaSelection.CONSTRAINTS)).extracting(ListedPlan::id).containsExactly(clause);
+    assertThat(authority.listActivePlans(getCells(0), window, AreaSelection.CELLS))
+        .extracting(ListedPlan::id)
+        .containsExactly(first, last);
+    assertThat(authority.listActivePlans(getCells(0), window, AreaSelection.CONSTRAINTS))
+        .extracting(ListedPlan::id)
+        .containsExactly(clause);
   }
 
   private static PlanOrder readOrder(SkywayClient client, PlanId id) {

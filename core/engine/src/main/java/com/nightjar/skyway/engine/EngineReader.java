@@ -83,7 +83,8 @@ public interface EngineReader {
   @Nullable List<OccupancyEntry> readOccupancy(CellSet cells, Window window, long position);
 
   /**
-   * Lists the rising positions of the selected plans in this partition's part of the area that are active at {@code position}. Returns null until those are applied.
+   * Lists the rising positions of the selected plans in this partition's part of the area that are
+   * active at {@code position}. Returns null until those are applied.
    */
   @Nullable List<Long> listActivePositions(
       CellSet cells, Window window, long position, AreaSelection selection);

@@ -1,12 +1,12 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.engine.certificate.ClassCertificates;
 import com.nightjar.skyway.engine.index.CorridorTable;
 import com.nightjar.skyway.engine.index.FootprintBuilder;
 import com.nightjar.skyway.engine.index.PlanTable;
 import com.nightjar.skyway.engine.index.WordArena;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationEdit;

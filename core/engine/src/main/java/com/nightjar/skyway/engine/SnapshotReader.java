@@ -1,6 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.engine.index.Area;
 import com.nightjar.skyway.engine.index.ClauseIndex;
 import com.nightjar.skyway.engine.index.EntryCursor;
@@ -11,6 +10,7 @@ import com.nightjar.skyway.engine.index.TileConstraint;
 import com.nightjar.skyway.engine.index.TileFootprint;
 import com.nightjar.skyway.engine.index.Tiles;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -139,7 +139,8 @@ final class SnapshotReader {
       CellSet cells, Window window, long position, AreaSelection selection) {
     PlanView view = createView(position);
     IntHashSet handles = new IntHashSet();
-    for (Area area : selection.includesReservations() ? listOccupiedAreas(cells, window) : List.<Area>of()) {
+    for (Area area :
+        selection.includesReservations() ? listOccupiedAreas(cells, window) : List.<Area>of()) {
       EntryCursor entry = resources.reservations.openCursor(area);
       while (entry.advanceEntry()) {
         handles.add(entry.getHandle());

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.AreaSelection;
 import static com.nightjar.skyway.engine.ScriptedShard.CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.DISTANT_CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.WINDOW;
@@ -10,6 +9,7 @@ import static com.nightjar.skyway.engine.ScriptedShard.getPosition;
 import static com.nightjar.skyway.engine.ScriptedShard.listIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Evidence;
@@ -117,7 +117,8 @@ class DeferralTest {
     assertThat(shard.engine.getAppendPosition()).isEqualTo(getPosition(3));
     assertThat(shard.appliedPlans).doesNotContainKey(getPosition(3));
 
-    assertThat(shard.engine.listActivePositions(cells, WINDOW, getPosition(3), AreaSelection.CELLS)).isNull();
+    assertThat(shard.engine.listActivePositions(cells, WINDOW, getPosition(3), AreaSelection.CELLS))
+        .isNull();
     admitAttempt(shared);
     assertThat(shard.engine.listActivePositions(cells, WINDOW, getPosition(3), AreaSelection.CELLS))
         .containsExactly(getPosition(3));

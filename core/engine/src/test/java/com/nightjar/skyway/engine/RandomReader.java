@@ -1,9 +1,9 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.AreaSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.engine.RandomHistory.Entry;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -146,8 +146,7 @@ final class RandomReader {
     CellSet cells = history.chooseCells(3);
     Window window = history.createWindow(getCurrentSeconds(position));
     AreaSelection selection = AreaSelection.values()[random.nextInt(AreaSelection.values().length)];
-    List<Long> answer =
-        shard.engine.listActivePositions(cells, window, position, selection);
+    List<Long> answer = shard.engine.listActivePositions(cells, window, position, selection);
     CellSet ownCells = selectOwnCells(shard, cells);
     checks.add(
         new Check(
@@ -158,11 +157,7 @@ final class RandomReader {
                         savedEntries.stream()
                             .filter(entry -> rule.isActive(entry.plan().id()))
                             .filter(entry ->
-                                touchesArea(
-                                        entry.plan().decodePlan(),
-                                        ownCells,
-                                        window,
-                                        selection)
+                                touchesArea(entry.plan().decodePlan(), ownCells, window, selection)
                                     || (selection.includesCorridors()
                                         && constrainsOwnCorridor(
                                             shard, entry.plan().decodePlan(), cells, window)))

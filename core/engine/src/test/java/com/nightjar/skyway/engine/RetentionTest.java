@@ -1,6 +1,5 @@
 package com.nightjar.skyway.engine;
 
-import com.nightjar.skyway.model.AreaSelection;
 import static com.nightjar.skyway.engine.ScriptedShard.BASE_SECONDS;
 import static com.nightjar.skyway.engine.ScriptedShard.CELL;
 import static com.nightjar.skyway.engine.ScriptedShard.DISTANT_CELL;
@@ -11,6 +10,7 @@ import static com.nightjar.skyway.engine.ScriptedShard.getPosition;
 import static com.nightjar.skyway.engine.ScriptedShard.listIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Status;
@@ -75,7 +75,8 @@ class RetentionTest {
     shard.submitPlan(micros, createFlight("new", LATER_WINDOW, 1, DISTANT_CELL));
 
     assertThat(
-            shard.engine.listActivePositions(CellSet.of(CELL), WINDOW, getPosition(micros), AreaSelection.CELLS))
+            shard.engine.listActivePositions(
+                CellSet.of(CELL), WINDOW, getPosition(micros), AreaSelection.CELLS))
         .containsExactly(old.getPosition());
   }
 

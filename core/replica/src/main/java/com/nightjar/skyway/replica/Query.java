@@ -1,7 +1,7 @@
 package com.nightjar.skyway.replica;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Plan;
@@ -67,7 +67,8 @@ public sealed interface Query<T> {
   default boolean isLarge(Airspace airspace) {
     return switch (this) {
       case Occupancy area -> countCellSlots(area.cells(), area.window(), airspace) > MAX_SLICE_SIZE;
-      case ActivePlans area when !area.selection().includesReservations() -> area.cells().size() > MAX_SLICE_SIZE;
+      case ActivePlans area when !area.selection().includesReservations() ->
+          area.cells().size() > MAX_SLICE_SIZE;
       case ActivePlans area ->
           countCellSlots(area.cells(), area.window(), airspace) > MAX_SLICE_SIZE;
       case Violations _ -> true;

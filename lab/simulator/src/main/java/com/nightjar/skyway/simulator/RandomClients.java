@@ -170,7 +170,9 @@ final class RandomClients {
                       Positions.ORIGIN,
                       Long.MAX_VALUE,
                       100);
-          case 7 -> new Query.ActivePlans(plans.createCells(client), createReadWindow(), AreaSelection.CELLS);
+          case 7 ->
+              new Query.ActivePlans(
+                  plans.createCells(client), createReadWindow(), AreaSelection.CELLS);
           default -> new Query.Occupancy(plans.createCells(client), createReadWindow());
         };
     if (query instanceof Query.PlanById(PlanId id) && id.hashLow() % 3 == 0) {

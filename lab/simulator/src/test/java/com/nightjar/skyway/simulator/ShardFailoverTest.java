@@ -1,8 +1,8 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.model.AreaSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.ErrorCode;
@@ -140,7 +140,8 @@ final class ShardFailoverTest {
             script.sendQuery(node, new Query.Occupancy(cells, ScriptedCluster.WINDOW)));
     var active =
         script.awaitResult(
-            script.sendQuery(node, new Query.ActivePlans(cells, ScriptedCluster.WINDOW, AreaSelection.CELLS)));
+            script.sendQuery(
+                node, new Query.ActivePlans(cells, ScriptedCluster.WINDOW, AreaSelection.CELLS)));
 
     assertThat(occupancy.value().entries())
         .extracting(OccupancyEntry::units)

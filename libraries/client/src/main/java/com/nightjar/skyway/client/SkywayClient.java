@@ -1,7 +1,5 @@
 package com.nightjar.skyway.client;
 
-import java.util.Locale;
-import com.nightjar.skyway.model.AreaSelection;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AlternativesAnswer;
@@ -26,6 +24,7 @@ import com.nightjar.skyway.api.SubmitAnswer;
 import com.nightjar.skyway.api.ViolationsAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
@@ -36,6 +35,7 @@ import com.nightjar.skyway.model.Window;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -409,7 +409,8 @@ public final class SkywayClient implements AutoCloseable {
   /** Returns the selected active plans of an area, reading page after page. */
   public List<ListedPlan> listActivePlans(CellSet cells, Window window, AreaSelection selection) {
     String kind = selection == AreaSelection.ALL ? null : selection.name().toLowerCase(Locale.ROOT);
-    return listings.listAreaPlans(ApiRequest.createTarget("/v1/active-plans", "kind", kind), cells, window);
+    return listings.listAreaPlans(
+        ApiRequest.createTarget("/v1/active-plans", "kind", kind), cells, window);
   }
 
   /**

@@ -119,7 +119,11 @@ final class StoredAreaRead<T> implements ResponseHandler<ReadResult<PlanPage>> {
             var area = new PlanFilter.InArea(active.cells(), active.window());
             Predicate<Plan> isSelected =
                 plan ->
-                    switch (active.selection()) { case ALL -> true; case CELLS -> touchesCells(plan, area, airspace); case CONSTRAINTS -> area.isConstrainedBy(plan, airspace); };
+                    switch (active.selection()) {
+                      case ALL -> true;
+                      case CELLS -> touchesCells(plan, area, airspace);
+                      case CONSTRAINTS -> area.isConstrainedBy(plan, airspace);
+                    };
             yield new StoredAreaRead<>(
                 router,
                 resources,

@@ -142,7 +142,9 @@ public final class QueryCodec {
           new Query.Occupancy(FilterCodec.readCells(reader), FilterCodec.readWindow(reader));
       case ACTIVE_PLANS ->
           new Query.ActivePlans(
-              FilterCodec.readCells(reader), FilterCodec.readWindow(reader), reader.readElement(AREA_SELECTIONS));
+              FilterCodec.readCells(reader),
+              FilterCodec.readWindow(reader),
+              reader.readElement(AREA_SELECTIONS));
       case LISTING ->
           new Query.Listing(
               FilterCodec.readFilter(reader),

@@ -72,8 +72,7 @@ final class ReadSlicer {
                 : new AreaLoad(entries, engine.mayBeClosed(area.cells(), area.window()));
           }
           case Query.ActivePlans area ->
-              engine.listActivePositions(
-                  area.cells(), area.window(), position, area.selection());
+              engine.listActivePositions(area.cells(), area.window(), position, area.selection());
           case Query.DryRun dryRun -> {
             Verdict saved = findSavedVerdict(dryRun.plan(), position);
             yield saved != null || isPending(dryRun.plan(), position)
@@ -153,8 +152,7 @@ final class ReadSlicer {
         area.cells(),
         area.window(),
         (cells, window) -> {
-          List<Long> part =
-              engine.listActivePositions(cells, window, position, area.selection());
+          List<Long> part = engine.listActivePositions(cells, window, position, area.selection());
           if (part != null) {
             positions.addAll(part);
           }

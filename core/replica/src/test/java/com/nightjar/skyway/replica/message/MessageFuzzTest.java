@@ -1,8 +1,8 @@
 package com.nightjar.skyway.replica.message;
 
-import com.nightjar.skyway.model.AreaSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.CellSet;

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.bench.engine;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.bench.engine.EngineDriver.Delays;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineStatistics;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -252,7 +252,8 @@ public final class EngineBenchmark {
         Engine engine = driver.getEngine();
         List<PlanId> targets =
             Objects.requireNonNull(
-                    engine.listActivePositions(cells, window, engine.getAppliedPosition(), AreaSelection.CELLS))
+                    engine.listActivePositions(
+                        cells, window, engine.getAppliedPosition(), AreaSelection.CELLS))
                 .stream()
                 .limit(PlanValidator.MAX_REPLACES_COUNT)
                 .map(driver::getPlanAtPosition)

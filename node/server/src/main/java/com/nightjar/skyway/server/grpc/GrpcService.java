@@ -1,14 +1,14 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.AreaSelection;
 import com.google.protobuf.Message;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.OccupancyAnswer;
 import com.nightjar.skyway.api.ReviewRequest;
 import com.nightjar.skyway.api.RoutingAnswer;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.grpc.v1.SkywayGrpc;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.service.ApiServices;
@@ -146,7 +146,8 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
 
   private static AreaSelection decodeSelection(SkywayProto.ListActivePlansRequest request) {
     if (request.getConstraintsOnly() && request.getCellsOnly()) {
-      throw RequestException.createInvalid("constraints_only and cells_only are both set, expected at most one");
+      throw RequestException.createInvalid(
+          "constraints_only and cells_only are both set, expected at most one");
     }
     if (request.getCellsOnly()) {
       return AreaSelection.CELLS;

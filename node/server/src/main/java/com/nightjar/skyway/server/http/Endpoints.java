@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.analysis.explanation.ExplanationJson;
 import com.nightjar.skyway.api.AnswerJson;
@@ -18,6 +17,7 @@ import com.nightjar.skyway.api.RecoveryStatement;
 import com.nightjar.skyway.api.ReviewRequest;
 import com.nightjar.skyway.api.RoutingRequest;
 import com.nightjar.skyway.api.TimeFormat;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
@@ -373,7 +373,7 @@ final class Endpoints {
   }
 
   private CompletableFuture<Response> listActivePlans(Request request, RequestContext context) {
- String kind = request.getChoiceParameter("kind", List.of("cells", "constraints"));
+    String kind = request.getChoiceParameter("kind", List.of("cells", "constraints"));
     return services
         .listings()
         .listActivePlans(

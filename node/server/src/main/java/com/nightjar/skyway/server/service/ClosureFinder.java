@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Constraint;
@@ -147,8 +147,7 @@ final class ClosureFinder {
             return scanStores.get();
           }
           Query.ActivePlans query =
-              new Query.ActivePlans(
-                  closure.cells(), closure.window(), AreaSelection.CELLS);
+              new Query.ActivePlans(closure.cells(), closure.window(), AreaSelection.CELLS);
           return queryEngine(context, query, plan.position())
               .thenCompose(result -> {
                 usesEngine.set(result.isPresent());

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.importer.PlanSplitter;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Closures;
 import com.nightjar.skyway.model.Conflict;

@@ -1,12 +1,12 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.ListingAnswer;
 import com.nightjar.skyway.api.StubPageAnswer;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -175,8 +175,7 @@ public final class ListingService {
   public CompletableFuture<ListingAnswer> listActivePlans(
       RequestContext context, AreaRequest area, PageRequest request, AreaSelection selection) {
     Page page = createAreaPage(context, area, request, _ -> true);
-    Query.ActivePlans query =
-        new Query.ActivePlans(area.cells(), area.window(), selection);
+    Query.ActivePlans query = new Query.ActivePlans(area.cells(), area.window(), selection);
     return replica
         .runQuery(context, query)
         .thenCompose(result -> {

@@ -438,7 +438,8 @@ final class ReplicaCalls {
       return scheduler.runStep(account, isContinuation, start, getCostNanos);
     }
     String kind =
-        query instanceof Query.ActivePlans area ? area.selection().name()
+        query instanceof Query.ActivePlans area
+            ? area.selection().name()
             : query.getClass().getSimpleName();
     long queuedNanos = System.nanoTime();
     Supplier<CompletableFuture<T>> startIfRecent =

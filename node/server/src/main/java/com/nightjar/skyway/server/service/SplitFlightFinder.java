@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
@@ -341,8 +341,7 @@ final class SplitFlightFinder {
           PlanParts.listCells(
               plan.withEffects(
                   Amendments.clipReservations(plan.reservations(), window), List.of(), List.of()));
-      Query.ActivePlans query =
-          new Query.ActivePlans(cells, window, AreaSelection.CELLS);
+      Query.ActivePlans query = new Query.ActivePlans(cells, window, AreaSelection.CELLS);
       // The shard of an earlier version may have failed since.
       long position =
           versions.size() == 1

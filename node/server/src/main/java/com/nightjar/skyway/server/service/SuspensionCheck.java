@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.AreaSelection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nightjar.skyway.model.AreaSelection;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Conflict;
@@ -65,7 +65,8 @@ final class ReplicaCallsTest {
     CompletableFuture<Boolean> scan =
         calls.scanActivePlans(
             context,
-            new Query.ActivePlans(CellSet.of(TestServer.CELL), TestServer.WINDOW, AreaSelection.CONSTRAINTS),
+            new Query.ActivePlans(
+                CellSet.of(TestServer.CELL), TestServer.WINDOW, AreaSelection.CONSTRAINTS),
             new ReadResult<>(9, List.of(1L, 2L)),
             0,
             _ -> true);

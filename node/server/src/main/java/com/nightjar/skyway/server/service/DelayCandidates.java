@@ -70,19 +70,19 @@ final class DelayCandidates {
 
   /** Returns the index of the candidate with {@code delaySeconds}, or null. */
   @Nullable Integer findIndex(long delaySeconds) {
-    int index = Math.clamp(delaySeconds / airspace.getConfig().slotSeconds(), 0, lastIndex);
+    int index = Math.clamp(delaySeconds / airspace.getConfig().slotSeconds(), 0, DelayedFiling.MAX_DELAY_SLOT_COUNT);
     return getDelaySeconds(index) == delaySeconds ? index : null;
   }
 
   /**
-   * Finds every candidate that was decided before the call. It reads the engine of the flight's
+   * Finds every candidate that was decided before the call, also beyond the request's limit. It reads the engine of the flight's
    * home partition, because a listing ends below a plan that waits for another shard.
    */
   CompletableFuture<Lookup> findDecidedCandidates(RequestContext context) {
     int cellCount =
         flight.reservations().stream().mapToInt(reservation -> reservation.cells().size()).sum();
     Stream<List<Integer>> steps =
-        IntStream.rangeClosed(0, lastIndex)
+        IntStream.rangeClosed(0, DelayedFiling.MAX_DELAY_SLOT_COUNT)
             .boxed()
             .gather(Gatherers.windowFixed(Math.ceilDiv(STEP_CELL_COUNT, cellCount)));
     CompletableFuture<ReadResult<PlanState>> latest =

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.service;
 
+import java.util.Optional;
+import java.util.Set;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -28,14 +30,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One request to file a flight at the shortest delay that fits. Each delay is an ordinary plan, a
- * <em>candidate</em>. The request's <em>outcome</em> is the first saved candidate, in position
- * order, that is admitted or has the longest delay.
+ * <em>candidate</em>.
  *
  * <p>An attempt outlives its request, so no lookup can rule out another copy's booking. Instead all
  * copies file the same sequence of candidates, each only once its predecessor can never be
  * admitted. The sequence continues with the candidate that the saved predecessor names in {@link
  * PlanAnnotations#retryShiftSeconds}, or else with the shortest delay that it has not had. Dry runs
- * only choose that annotation. See journal/bug-delayed-flight-books-twice.md.
+ * only choose that annotation.
+ *
+ * <p>The sequence depends only on saved plans, so requests with different limits share it. A limit
+ * only bounds the delays that its request chooses, and where the request stops extending it.
  */
 final class DelayedFiling {
   /** Each delay costs a lookup and a dry run. */
@@ -48,7 +52,7 @@ final class DelayedFiling {
   private final PlanService plans;
   private final AlternativeFinder finder;
   private final Plan flight;
-  private final List<String> warnings;
+  private final FlightAnswer requested;
   private final DelayCandidates candidates;
 
   /** The candidates of the sequence so far: those with a verdict, and those that have expired. */
@@ -56,6 +60,7 @@ final class DelayedFiling {
 
   private RequestContext context;
   private long lookupPosition;
+  private Set<Integer> savedIndexes = Set.of();
   private boolean mayHaveSavedPlan;
 
   /** The candidate that the last verdict's plan names. */
@@ -77,7 +82,7 @@ final class DelayedFiling {
     this.finder = finder;
     this.context = context;
     this.flight = flight.plan();
-    warnings = new ArrayList<>(flight.warnings());
+    requested = flight;
     candidates = new DelayCandidates(airspace, replica, flight.plan(), maxDelaySeconds);
   }
 
@@ -87,24 +92,23 @@ final class DelayedFiling {
         .thenCompose(lookup -> {
           lookupPosition = lookup.through();
           context = context.withSession(Math.max(context.session(), lookupPosition));
-          successorIndex = findOutcome(lookup);
-          if (successorIndex != null) {
-            warnings.add(
-                "an earlier request filed this plan; another flight needs another reference");
-          }
+          savedIndexes = Set.copyOf(lookup.planByIndex().keySet());
+ successorIndex = findOutcome(lookup);
           return Futures.repeatStep(this::submitNextCandidate);
         })
         .thenApply(_ -> Objects.requireNonNull(lastAnswer))
         .exceptionally(this::throwFailure);
   }
 
+  /** Returns the admitted candidate, or else the last one if it was saved outside a sequence. */
   private @Nullable Integer findOutcome(DelayCandidates.Lookup lookup) {
     return lookup.planByIndex().entrySet().stream()
-        .filter(entry ->
-            entry.getValue().verdict().status() == Status.ADMITTED
-                || entry.getKey() == candidates.getLastIndex())
+        .filter(entry -> entry.getValue().verdict().status() == Status.ADMITTED)
         .min(Comparator.comparingLong(entry -> entry.getValue().position()))
         .map(Map.Entry::getKey)
+        .or(() ->
+            Optional.of(candidates.getLastIndex())
+                .filter(index -> savedIndexes.contains(index) && !savedIndexes.contains(0)))
         .orElse(null);
   }
 
@@ -115,7 +119,10 @@ final class DelayedFiling {
       return submitCandidate(index, index);
     }
     int index = visitedIndexes.nextClearBit(0);
-    return index > candidates.getLastFileableIndex()
+    if (savedIndexes.contains(index)) {
+      return submitCandidate(index, index);
+    }
+    return index > candidates.getLastFileableIndex() || visitedIndexes.get(candidates.getLastIndex())
         ? CompletableFuture.completedFuture(false)
         : findFittingIndex().thenCompose(fittingIndex -> submitCandidate(index, fittingIndex));
   }
@@ -191,8 +198,12 @@ final class DelayedFiling {
           ErrorCode.OUTCOME_UNKNOWN,
           "plan " + verdict.id() + " is pending; send the same request again");
     }
-    lastAnswer = new FlightAnswer(verdict, plan, warnings);
-    if (verdict.status() == PlanStatus.ADMITTED || index == candidates.getLastIndex()) {
+    boolean isAdmitted = verdict.status() == PlanStatus.ADMITTED;
+    int lastIndex = candidates.getLastIndex();
+    if (isAdmitted || index == lastIndex || !visitedIndexes.get(lastIndex)) {
+      lastAnswer = createAnswer(index, plan, verdict);
+    }
+    if (isAdmitted) {
       return CompletableFuture.completedFuture(false);
     }
     long position = Positions.parsePosition("position", Objects.requireNonNull(verdict.position()));
@@ -208,6 +219,14 @@ final class DelayedFiling {
           return followAnnotation(
               index, PlanCodec.decodeOptions(saved.plan().content()).annotations());
         });
+  }
+
+  private FlightAnswer createAnswer(int index, Plan plan, SubmitAnswer verdict) {
+    List<String> warnings = new ArrayList<>(requested.warnings());
+    if (savedIndexes.contains(index) || index > candidates.getLastIndex()) {
+      warnings.add("an earlier request filed this plan; another flight needs another reference");
+    }
+    return new FlightAnswer(verdict, plan, warnings);
   }
 
   /**

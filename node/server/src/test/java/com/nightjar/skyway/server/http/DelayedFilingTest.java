@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.nightjar.skyway.server.http.TestServer.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -77,6 +78,27 @@ class DelayedFilingTest {
     FlightAnswer answer = sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class);
     server.getReplica().applyDelayedSubmission();
 
+    assertThat(listAdmittedIds()).containsExactly(answer.verdict().id());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "120, true", "0, false", "120, false"})
+  void resendWithLowerLimitBooksOnce(int maxDelaySeconds, boolean isAttemptInTransit)
+      throws Exception {
+    List<Plan> blockers = saveBlockers(5);
+    if (isAttemptInTransit) {
+      server.getReplica().delaySubmission(2);
+    }
+    assertThat(sendFlight(FLIGHT, 600).getStatus()).isEqualTo(isAttemptInTransit ? 504 : 200);
+    cancelPlan(blockers.get(1));
+
+    FlightAnswer answer = sendFlight(FLIGHT, maxDelaySeconds).parseSuccess(FlightAnswer.class);
+    if (isAttemptInTransit) {
+      server.getReplica().applyDelayedSubmission();
+    }
+
+    assertThat(answer.plan()).isEqualTo(delayFlight(5));
+    assertThat(answer.warnings()).singleElement().asString().contains("an earlier request");
     assertThat(listAdmittedIds()).containsExactly(answer.verdict().id());
   }
 
@@ -158,16 +180,14 @@ class DelayedFilingTest {
 
   @Test
   void higherLimitAfterExclusionTakesShortestDelay() throws Exception {
-    List<Plan> blockers =
-        IntStream.range(0, 5)
-            .mapToObj(index -> delayFlight(index).withReference("blocker"))
-            .toList();
-    blockers.forEach(server.getReplica()::savePlan);
+    List<Plan> blockers = saveBlockers(5);
     assertThat(sendFlight(FLIGHT, 240).parseSuccess(FlightAnswer.class).verdict().status())
         .isEqualTo(PlanStatus.EXCLUDED);
     cancelPlan(blockers.get(2));
 
     assertThat(sendFlight(FLIGHT, 600).parseSuccess(FlightAnswer.class).plan())
+        .isEqualTo(delayFlight(2));
+    assertThat(sendFlight(FLIGHT, 240).parseSuccess(FlightAnswer.class).plan())
         .isEqualTo(delayFlight(2));
   }
 
@@ -242,6 +262,15 @@ class DelayedFilingTest {
   private static long measureLiveBytes() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  private List<Plan> saveBlockers(int slotCount) {
+    List<Plan> blockers =
+        IntStream.range(0, slotCount)
+            .mapToObj(index -> delayFlight(index).withReference("blocker"))
+            .toList();
+    blockers.forEach(server.getReplica()::savePlan);
+    return blockers;
   }
 
   private void cancelPlan(Plan plan) {

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.user;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -47,22 +49,22 @@ final class Withdrawals {
   static final Plan.Options UNLESS_STARTED =
       new Plan.Options(RuleVersion.CURRENT, null, null, true);
 
+  private static final int MAX_CONCURRENT_READ_COUNT = 32;
+
   private final SkywayClient client;
   private final String operator;
   private final String reference;
-  private final SavedFlights savedFlights;
-
-  /** Also has the parts that were withdrawn with a plan of an earlier call. */
-  private final Map<PlanId, FlightState> states = new HashMap<>();
+  
+  private final Map<PlanId, FlightState> states = new ConcurrentHashMap<>();
 
   private final Map<Set<Integer>, RequestException> errorByShards = new HashMap<>();
-  private boolean hasUnknownStart;
+  private volatile boolean hasUnknownStart;
 
   Withdrawals(SkywayClient client, String operator, String reference) {
     this.client = client;
     this.operator = operator;
     this.reference = reference;
-    savedFlights = new SavedFlights(client);
+    
   }
 
   /** Returns whether each of the active {@code plans} has started, and withdraws none. */
@@ -71,23 +73,22 @@ final class Withdrawals {
     return getStates(plans);
   }
 
-  /**
-   * Withdraws those of {@code plans} that have not started, each with the other parts of its
-   * flight, and returns the state of each.
-   */
+  /** Withdraws those of {@code plans} that have not started, and returns the state of each. */
   Map<PlanId, FlightState> withdrawFlights(List<ListedPlan> plans) {
-    Map<PlanId, ListedPlan> planById =
-        plans.stream().collect(Collectors.toMap(ListedPlan::id, plan -> plan));
-    Map<Set<Integer>, List<List<PlanId>>> flightsByShards =
+    Map<Set<Integer>, List<PlanId>> flightsByShards =
         selectUnstartedFlights(plans).stream()
-            .collect(Collectors.groupingBy(parts -> listShards(parts, planById)));
+            .collect(
+                Collectors.groupingBy(
+                    this::listShards, Collectors.mapping(ListedPlan::id, Collectors.toList())));
     // A plan needs all shards of its targets, so one shard's outage must not fail the other
     // flights.
     for (Set<Integer> shards :
         flightsByShards.keySet().stream().sorted(Comparator.comparingInt(Set::size)).toList()) {
       try {
         if (errorByShards.keySet().stream().noneMatch(shards::containsAll)) {
-          withdrawInBatches(Objects.requireNonNull(flightsByShards.get(shards)));
+          Objects.requireNonNull(flightsByShards.get(shards)).stream()
+              .gather(Gatherers.windowFixed(PlanValidator.MAX_REPLACES_COUNT))
+              .forEach(this::withdrawBatch);
         }
       } catch (RequestException error) {
         if (client.getCluster().shardMap().shardCount() == 1
@@ -118,50 +119,38 @@ final class Withdrawals {
     }
   }
 
-  /** Of a part that is not in {@code planById}, only the home shard is known. */
-  private Set<Integer> listShards(List<PlanId> parts, Map<PlanId, ListedPlan> planById) {
-    return parts.stream()
-        .flatMapToInt(id ->
-            planById.get(id) instanceof ListedPlan listed && listed.plan() instanceof Plan plan
-                ? IntStream.of(Zones.listPlanZones(id, plan, List.of(), client.getAirspace()))
-                : IntStream.of(id.getHomeZone()))
+  private Set<Integer> listShards(ListedPlan flight) {
+    Plan plan = Objects.requireNonNull(flight.plan());
+    return IntStream.of(Zones.listPlanZones(flight.id(), plan, List.of(), client.getAirspace()))
         .mapToObj(client.getCluster().shardMap()::getShard)
         .collect(Collectors.toSet());
   }
 
-  private void withdrawInBatches(List<List<PlanId>> flights) {
-    List<List<PlanId>> batch = new ArrayList<>();
-    int targetCount = 0;
-    for (List<PlanId> parts : flights) {
-      if (targetCount + parts.size() > PlanValidator.MAX_REPLACES_COUNT) {
-        withdrawBatch(batch);
-        batch.clear();
-        targetCount = 0;
-      }
-      batch.add(parts);
-      targetCount += parts.size();
-    }
-    withdrawBatch(batch);
+  /** Records the started ones of {@code plans}, and returns those that are known not to be. */
+  private List<ListedPlan> selectUnstartedFlights(List<ListedPlan> plans) {
+    return plans.stream()
+        .filter(plan -> !states.containsKey(plan.id()))
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_READ_COUNT, plan -> Optional.of(plan).filter(this::checkUnstarted)))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
-  /** Records the started plans, and returns the active parts of each other flight. */
-  private Set<List<PlanId>> selectUnstartedFlights(List<ListedPlan> plans) {
-    List<ListedPlan> newPlans =
-        plans.stream().filter(plan -> !states.containsKey(plan.id())).toList();
-    List<SavedFlights.Flight> flights = savedFlights.findFlights(newPlans, operator);
-    Set<List<PlanId>> unstarted = new LinkedHashSet<>();
-    for (int index = 0; index < flights.size(); index++) {
-      if (savedFlights.isStartAssumed(flights.get(index))) {
-        hasUnknownStart = true;
-      } else if (flights.get(index).hasStarted()) {
-        states.put(newPlans.get(index).id(), FlightState.STARTED);
-      } else {
-        flights.get(index).activeIds().stream()
-            .gather(Gatherers.windowFixed(PlanValidator.MAX_REPLACES_COUNT))
-            .forEach(unstarted::add);
+  private boolean checkUnstarted(ListedPlan flight) {
+    try {
+      if (!FlightStartReader.hasStarted(
+          client, flight.id(), Objects.requireNonNull(flight.plan()), flight.filedAt())) {
+        return true;
       }
+      states.put(flight.id(), FlightState.STARTED);
+    } catch (RequestException error) {
+      if (error.getCode() != ErrorCode.UNAVAILABLE) {
+        throw error;
+      }
+      hasUnknownStart = true;
     }
-    return unstarted;
+    return false;
   }
 
   private Map<PlanId, FlightState> getStates(List<ListedPlan> plans) {
@@ -175,8 +164,7 @@ final class Withdrawals {
    * One inactive or started target fails a whole batch. The rest is retried in halves, so that a
    * stream of cancellations cannot delay the other withdrawals for long.
    */
-  private void withdrawBatch(List<List<PlanId>> flights) {
-    List<PlanId> targets = flights.stream().flatMap(List::stream).toList();
+  private void withdrawBatch(List<PlanId> targets) {
     if (targets.isEmpty()) {
       return;
     }
@@ -191,10 +179,10 @@ final class Withdrawals {
       if (error.getCode() != ErrorCode.INVALID_REQUEST) {
         throw error;
       }
-      if (flights.size() == 1) {
-        targets.forEach(target -> states.put(target, FlightState.STARTED));
-      } else {
-        withdrawHalves(flights);
+      if (targets.size() == 1) {
+ states.put(targets.getFirst(), FlightState.STARTED);
+ } else {
+ withdrawHalves(targets);
       }
       return;
     }
@@ -205,15 +193,12 @@ final class Withdrawals {
       return;
     }
     states.put(inactive, FlightState.REPLACED);
-    withdrawHalves(
-        flights.stream()
-            .map(parts -> savedFlights.replacePart(parts, inactive, answer.current()))
-            .toList());
+    withdrawHalves(targets.stream().filter(target -> !target.equals(inactive)).toList());
   }
 
-  private void withdrawHalves(List<List<PlanId>> flights) {
-    withdrawBatch(flights.subList(0, flights.size() / 2));
-    withdrawBatch(flights.subList(flights.size() / 2, flights.size()));
+  private void withdrawHalves(List<PlanId> targets) {
+    withdrawBatch(targets.subList(0, targets.size() / 2));
+    withdrawBatch(targets.subList(targets.size() / 2, targets.size()));
   }
 
   static void requireAdmitted(String description, SubmitAnswer answer) {

@@ -203,34 +203,6 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
   }
 
   @Test
-  void withdrawalsSpareFlightThatTookOffEarlyUnderAnotherReference() throws IOException {
-    List<Plan> parts = createParts(41, 600, 2, false);
-    assertThat(runSubmit(parts).exitCode()).isZero();
-    clients.submitPlan(
-        authority
-            .prepareAmendments(authority.computePlanId(parts.getFirst()))
-            .shiftFlight("early", Duration.ofMinutes(-11)));
-
-    runAllWithdrawals(parts.getLast());
-  }
-
-  @Test
-  void withdrawalsSpareBothContinuationsOfUnlinkedFlight() throws IOException {
-    List<Plan> parts = createParts(42, -60, 2, false);
-    Plan last = parts.getLast();
-    long startSeconds = last.findFlightWindow().getStartSeconds();
-    Plan shortLast =
-        last.withEffects(
-            Amendments.clipReservations(
-                last.reservations(), Window.ofSeconds(startSeconds, startSeconds + 60)),
-            List.of(),
-            List.of());
-    List.of(parts.getFirst(), shortLast, last).forEach(clients::submitPlan);
-
-    runAllWithdrawals(last);
-  }
-
-  @Test
   void extensionAndSomePartsAreNotBookedAgain() throws IOException {
     List<Plan> parts = createParts(43, 1800, 3, false);
 
@@ -322,22 +294,6 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
     assertThat(clients.listActiveIds(parts.getFirst())).isEmpty();
   }
 
-  /** Parts that were filed one by one do not state the flight's start, like those of 0.2.0. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void withdrawalsSpareLaterPartsOfStartedFlight(boolean isFiledOneByOne) throws IOException {
-    List<Plan> parts = createParts(isFiledOneByOne ? 26 : 27, -60, 2, false);
-    if (isFiledOneByOne) {
-      parts.reversed().forEach(clients::submitPlan);
-    } else {
-      assertThat(runSubmit(parts).exitCode()).isZero();
-    }
-
-    runAllWithdrawals(parts.getLast());
-
-    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(2);
-  }
-
   @Test
   void nodeSparesLaterPartAndItsAmendment() throws IOException {
     List<Plan> parts = createParts(28, -60, 2, false);
@@ -348,26 +304,6 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
     assertWithdrawalRefused(id);
     assertWithdrawalRefused(
         clients.submitPlan(last.withEffects(last.reservations(), List.of(), List.of(id))).id());
-  }
-
-  @Test
-  void closureWithdrawsAllPartsOfUnstartedFlight() throws IOException {
-    List<Plan> parts = createParts(29, 1800, 3, false);
-    assertThat(runSubmit(parts).exitCode()).isZero();
-    Plan first = parts.getFirst();
-    PlanId namesake =
-        clients
-            .submitPlan(
-                SecureCluster.createFlight(first.operator(), first.reference(), 29.5, 1, false))
-            .id();
-
-    assertThat(
-            cluster
-                .runAs("authority", "close-area", "--withdraw", "--at=29,-100", "--end=+40m")
-                .exitCode())
-        .isZero();
-
-    assertThat(clients.listActiveIds(first)).containsExactly(namesake);
   }
 
   @Test
@@ -394,38 +330,6 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
                 .runAs("authority", "operator", "plans", flight.operator(), "--withdraw")
                 .output())
         .startsWith("withdrawn");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void renamedPartIsWithdrawnOnlyWithItsFlight(boolean hasStarted) throws IOException {
-    int latitude = hasStarted ? 58 : 59;
-    List<Plan> parts = createParts(latitude, 600, 2, false);
-    assertThat(runSubmit(parts).exitCode()).isZero();
-    List<PlanId> ids = clients.listActiveIds(parts.getFirst());
-    PlanId firstId =
-        clients
-            .submitPlan(
-                authority
-                    .prepareAmendments(ids.getFirst())
-                    .shiftFlight("survey", Duration.ofMinutes(hasStarted ? -11 : -1)))
-            .id();
-    PlanId lastId =
-        clients
-            .submitPlan(
-                authority.prepareAmendments(ids.getLast()).shiftFlight("renamed", Duration.ZERO))
-            .id();
-
-    cluster.runAs(
-        "authority",
-        "close-area",
-        "--withdraw",
-        "--at=" + latitude + ",-100",
-        "--start=+50m",
-        "--end=+3h");
-
-    assertThat(List.of(firstId, lastId))
-        .allMatch(id -> authority.readPlan(id).active() == hasStarted);
   }
 
   @Test
@@ -516,24 +420,6 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
     assertWithdrawalRefused(delayFlight(ids.getLast()));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void statedStartWithoutEarlierPartDoesNotSpareFlight(boolean isPreempted) throws IOException {
-    Plan flight =
-        shortenPart(createParts(isPreempted ? 55 : 56, 86_400, 1, false).getFirst())
-            .withAnnotations(PlanAnnotations.NONE.withFlightStart(0L));
-    clients.submitPlan(flight);
-
-    if (isPreempted) {
-      cluster.runAs(
-          "authority", "submit", "--preempt", cluster.writePlans(createObstacle(flight, true)));
-    } else {
-      cluster.runAs("authority", "operator", "plans", flight.operator(), "--withdraw");
-    }
-
-    assertThat(clients.listActiveIds(flight)).isEmpty();
-  }
-
   @Test
   void nodeSparesLaterPartOfFlightThatTookOffEarly() throws IOException {
     List<Plan> parts = createParts(61, 600, 2, false);
@@ -545,41 +431,5 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
             .shiftFlight("early", Duration.ofMinutes(-11)));
 
     assertWithdrawalRefused(authority.computePlanId(parts.getLast()));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void partThatIsAmendedDuringWithdrawalIsWithdrawnToo(boolean isPreempted) throws IOException {
-    int latitude = isPreempted ? 62 : 63;
-    List<Plan> parts = createParts(latitude, 1800, 2, false);
-    assertThat(runSubmit(parts).exitCode()).isZero();
-    PlanId firstId = authority.computePlanId(parts.getFirst());
-    Plan amendment =
-        authority.prepareAmendments(firstId).shiftFlight("survey", Duration.ofMinutes(-1));
-    SubmissionProxy proxy =
-        new SubmissionProxy(
-            authority,
-            cluster.cluster.getTopology().nodes().getFirst(),
-            _ -> {},
-            (target, answer) -> {
-              if (target.contains(firstId.toString()) && authority.readPlan(firstId).active()) {
-                clients.submitPlan(amendment);
-              }
-              return answer;
-            });
-
-    CommandResult result =
-        isPreempted
-            ? proxy.runCommand(
-                "submit", "--preempt", cluster.writePlans(createObstacle(parts.getLast(), true)))
-            : proxy.runCommand(
-                "close-area",
-                "--withdraw",
-                "--at=" + latitude + ",-100",
-                "--start=+70m",
-                "--end=+3h");
-
-    assertThat(result.exitCode()).as("%s", result).isZero();
-    assertThat(authority.readPlan(authority.computePlanId(amendment)).active()).isFalse();
   }
 }

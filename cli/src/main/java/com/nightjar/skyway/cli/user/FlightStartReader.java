@@ -1,16 +1,17 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.client.SkywayClient;
-import java.time.temporal.ChronoUnit;
 import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.RequestException;
-import org.jspecify.annotations.Nullable;
+import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.RequestException;
 import java.time.Instant;
-import com.nightjar.skyway.model.FlightStarts;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the earlier versions of a flight for {@link FlightStarts}. */
 final class FlightStartReader {
   private FlightStartReader() {}

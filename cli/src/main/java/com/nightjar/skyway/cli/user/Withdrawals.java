@@ -1,7 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
 import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -14,15 +12,15 @@ import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.Zones;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -54,7 +52,7 @@ final class Withdrawals {
   private final SkywayClient client;
   private final String operator;
   private final String reference;
-  
+
   private final Map<PlanId, FlightState> states = new ConcurrentHashMap<>();
 
   private final Map<Set<Integer>, RequestException> errorByShards = new HashMap<>();
@@ -64,7 +62,6 @@ final class Withdrawals {
     this.client = client;
     this.operator = operator;
     this.reference = reference;
-    
   }
 
   /** Returns whether each of the active {@code plans} has started, and withdraws none. */
@@ -180,9 +177,9 @@ final class Withdrawals {
         throw error;
       }
       if (targets.size() == 1) {
- states.put(targets.getFirst(), FlightState.STARTED);
- } else {
- withdrawHalves(targets);
+        states.put(targets.getFirst(), FlightState.STARTED);
+      } else {
+        withdrawHalves(targets);
       }
       return;
     }

@@ -70,13 +70,18 @@ final class DelayCandidates {
 
   /** Returns the index of the candidate with {@code delaySeconds}, or null. */
   @Nullable Integer findIndex(long delaySeconds) {
-    int index = Math.clamp(delaySeconds / airspace.getConfig().slotSeconds(), 0, DelayedFiling.MAX_DELAY_SLOT_COUNT);
+    int index =
+        Math.clamp(
+            delaySeconds / airspace.getConfig().slotSeconds(),
+            0,
+            DelayedFiling.MAX_DELAY_SLOT_COUNT);
     return getDelaySeconds(index) == delaySeconds ? index : null;
   }
 
   /**
-   * Finds every candidate that was decided before the call, also beyond the request's limit. It reads the engine of the flight's
-   * home partition, because a listing ends below a plan that waits for another shard.
+   * Finds every candidate that was decided before the call, also beyond the request's limit. It
+   * reads the engine of the flight's home partition, because a listing ends below a plan that waits
+   * for another shard.
    */
   CompletableFuture<Lookup> findDecidedCandidates(RequestContext context) {
     int cellCount =

@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import java.util.Optional;
-import java.util.Set;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
@@ -22,6 +20,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -93,7 +93,7 @@ final class DelayedFiling {
           lookupPosition = lookup.through();
           context = context.withSession(Math.max(context.session(), lookupPosition));
           savedIndexes = Set.copyOf(lookup.planByIndex().keySet());
- successorIndex = findOutcome(lookup);
+          successorIndex = findOutcome(lookup);
           return Futures.repeatStep(this::submitNextCandidate);
         })
         .thenApply(_ -> Objects.requireNonNull(lastAnswer))
@@ -122,7 +122,8 @@ final class DelayedFiling {
     if (savedIndexes.contains(index)) {
       return submitCandidate(index, index);
     }
-    return index > candidates.getLastFileableIndex() || visitedIndexes.get(candidates.getLastIndex())
+    return index > candidates.getLastFileableIndex()
+            || visitedIndexes.get(candidates.getLastIndex())
         ? CompletableFuture.completedFuture(false)
         : findFittingIndex().thenCompose(fittingIndex -> submitCandidate(index, fittingIndex));
   }

@@ -602,15 +602,21 @@ components:
           description: Exempts the plan from freezes, noise caps and capacity caps of 0. Needs scope emergency.
           type: boolean
           default: false
-        exit:
-          description: Lets an amendment of an airborne flight leave the freezes over this cell, layer and time.
+        exit: {$ref: "#/components/schemas/Exit"}
+        amendment:
+          description: The request of POST /v1/plans/{id}/amend that created the plan. Omit it from a plan that you change.
           type: object
           additionalProperties: false
-          required: [cell, layer, time]
+          required: [as_of]
           properties:
-            cell: {type: string}
-            layer: {type: integer, minimum: 0}
-            time: {$ref: "#/components/schemas/Time"}
+            as_of: {$ref: "#/components/schemas/Time"}
+            shift_seconds: {type: integer}
+            release_after: {$ref: "#/components/schemas/Time"}
+            starts_in_air: {type: boolean, description: The route begins after the take-off.}
+            passed_route:
+              description: The unclipped reservations that begin before the slot of as_of. They hold no airspace.
+              type: array
+              items: {$ref: "#/components/schemas/Reservation"}
         contingency_for:
           description: The id of the airborne flight whose overstay or stray the plan's one freeze declares.
           type: string
@@ -677,6 +683,25 @@ components:
         reservations: {type: array, items: {$ref: "#/components/schemas/Reservation"}}
         constraints: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Constraint"}}
         replaces: {type: array, maxItems: 256, items: {type: string}}
+    Exit:
+      description: Lets an amendment of an airborne flight leave the freezes over this cell, layer and time.
+      type: object
+      additionalProperties: false
+      required: [cell, layer, time]
+      properties:
+        cell: {type: string}
+        layer: {type: integer, minimum: 0}
+        time: {$ref: "#/components/schemas/Time"}
+        current:
+          description: Where the aircraft is now, if a target has the same exit. The freezes over it are passed too.
+          type: object
+          additionalProperties: false
+          required: [cell, layer, time]
+          properties:
+            cell: {type: string}
+            layer: {type: integer, minimum: 0}
+            time: {$ref: "#/components/schemas/Time"}
+    OriginalId: {type: string, description: "The id of the flight's first version. Absent while the plan is pending."}
     Reservation:
       type: object
       additionalProperties: false
@@ -768,6 +793,7 @@ components:
       required: [id, status, session]
       properties:
         id: {type: string}
+        original_id: {$ref: "#/components/schemas/OriginalId"}
         status: {$ref: "#/components/schemas/Status"}
         active: {$ref: "#/components/schemas/Active"}
         current: {$ref: "#/components/schemas/Current"}
@@ -780,6 +806,7 @@ components:
       required: [id, saved, status, applied_set]
       properties:
         id: {type: string}
+        original_id: {$ref: "#/components/schemas/OriginalId"}
         saved: {const: false}
         status: {$ref: "#/components/schemas/Status"}
         active: {$ref: "#/components/schemas/Active"}
@@ -792,6 +819,7 @@ components:
       required: [id, status, session, applied_set]
       properties:
         id: {type: string}
+        original_id: {$ref: "#/components/schemas/OriginalId"}
         status: {$ref: "#/components/schemas/Status"}
         active: {$ref: "#/components/schemas/Active"}
         filed_at: {$ref: "#/components/schemas/Time"}
@@ -811,6 +839,7 @@ components:
       required: [id, operator, reference, status, position, filed_at]
       properties:
         id: {type: string}
+        original_id: {$ref: "#/components/schemas/OriginalId"}
         operator: {type: string}
         reference: {type: string}
         status: {$ref: "#/components/schemas/Status"}

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.cli.maintenance;
 
+import com.nightjar.skyway.model.Amendment;
+import com.nightjar.skyway.model.Reservation;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,7 +67,7 @@ class PlanFidelityTest extends ArchiveFixture {
             true,
             null,
             List.of(flown.getId()),
-            3,
+            3, new Amendment(exit.timeNanos(), -90L, null, true, List.of(new Reservation(getCells(3), 1, createWindow(0)))),
             createAnnotations());
     RuleEdit edit = new RuleEdit(9L, List.of(), CellSet.of(), List.of(), List.of(), null);
     return List.of(

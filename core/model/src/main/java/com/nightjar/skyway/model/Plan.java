@@ -30,6 +30,7 @@ public record Plan(
    * @param change the change of the configuration that the plan carries instead of any effect
    * @param exemptTargets the targets to which {@code rejectsStartedTargets} does not apply
    * @param retryCount makes the plan another one than an excluded plan with the same reference
+   * @param amendment present if {@link Amendments} created the plan
    */
   public record Options(
       RuleVersion ruleVersion,
@@ -38,8 +39,7 @@ public record Plan(
       boolean rejectsStartedTargets,
       @Nullable ConfigurationChange change,
       List<PlanId> exemptTargets,
-      int retryCount,
-      PlanAnnotations annotations) {
+      int retryCount, @Nullable Amendment amendment, PlanAnnotations annotations) {
     public static final Options DEFAULT = new Options(RuleVersion.CURRENT, null, null, false);
 
     /** Creates the options of a plan that is no change of the configuration. */
@@ -51,7 +51,7 @@ public record Plan(
       this(ruleVersion, exit, contingencyFor, rejectsStartedTargets, null);
     }
 
-    /** Creates options without unspared targets, retries and annotations. */
+    /** Creates options without exempt targets, retries and annotations. */
     public Options(
         RuleVersion ruleVersion,
         @Nullable FreezeExit exit,
@@ -65,8 +65,7 @@ public record Plan(
           rejectsStartedTargets,
           change,
           List.of(),
-          0,
-          PlanAnnotations.NONE);
+          0, null, PlanAnnotations.NONE);
     }
 
     public Options withRuleVersion(RuleVersion newRuleVersion) {
@@ -77,8 +76,7 @@ public record Plan(
           rejectsStartedTargets,
           change,
           exemptTargets,
-          retryCount,
-          annotations);
+          retryCount, amendment, annotations);
     }
 
     public Options withRetryCount(int newRetryCount) {
@@ -89,11 +87,14 @@ public record Plan(
           rejectsStartedTargets,
           change,
           exemptTargets,
-          newRetryCount,
-          annotations);
+          newRetryCount, amendment, annotations);
     }
 
-    public Options withAnnotations(PlanAnnotations newAnnotations) {
+    public Options withAmendment(@Nullable Amendment newAmendment) {
+ return new Options(ruleVersion, exit, contingencyFor, rejectsStartedTargets, change, exemptTargets, retryCount, newAmendment, annotations);
+ }
+
+ public Options withAnnotations(PlanAnnotations newAnnotations) {
       return new Options(
           ruleVersion,
           exit,
@@ -101,14 +102,13 @@ public record Plan(
           rejectsStartedTargets,
           change,
           exemptTargets,
-          retryCount,
-          newAnnotations);
+          retryCount, amendment, newAnnotations);
     }
 
     /** Returns the options of a plan that spares every started target but {@code exceptions}. */
     public Options spareStartedTargets(List<PlanId> exceptions) {
       return new Options(
-          ruleVersion, exit, contingencyFor, true, change, exceptions, retryCount, annotations);
+          ruleVersion, exit, contingencyFor, true, change, exceptions, retryCount, amendment, annotations);
     }
 
     /** See {@link RuleVersion#getCountedNoiseDb}. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     if it is that of its target
  * @param extendedParts those of {@code flightParts} whose saved copies may not name this plan. The
  *     receiving node sets them, and the plan also touches their home zones
+ * @param originalId the id of the first version, or null if this is it. See {@link OriginalIds}
  */
 public record PlanAnnotations(
     @Nullable Long flightStartNanos,
@@ -29,9 +30,9 @@ public record PlanAnnotations(
     List<Window> exitFreezeWindows,
     boolean isSilent,
     @Nullable Long totalShiftNanos,
-    List<PlanId> extendedParts) {
+    List<PlanId> extendedParts, @Nullable PlanId originalId) {
   public static final PlanAnnotations NONE =
-      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false, null, List.of());
+      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false, null, List.of(), null);
 
   public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
     return new PlanAnnotations(
@@ -42,7 +43,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts, originalId);
   }
 
   public PlanAnnotations withFlightParts(List<PlanId> partIds) {
@@ -54,7 +55,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts, originalId);
   }
 
   public PlanAnnotations withRetryShift(long shiftSeconds) {
@@ -66,7 +67,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts, originalId);
   }
 
   public PlanAnnotations withPreemptionTargets(List<PlanId> targets) {
@@ -78,7 +79,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts, originalId);
   }
 
   public PlanAnnotations withExitFreezeWindows(List<Window> windows) {
@@ -90,7 +91,7 @@ public record PlanAnnotations(
         windows,
         isSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts, originalId);
   }
 
   public PlanAnnotations withSilence(boolean newIsSilent) {
@@ -102,7 +103,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         newIsSilent,
         totalShiftNanos,
-        extendedParts);
+        extendedParts, originalId);
   }
 
   public PlanAnnotations withTotalShift(@Nullable Long shiftNanos) {
@@ -114,7 +115,7 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         shiftNanos,
-        extendedParts);
+        extendedParts, originalId);
   }
 
   public PlanAnnotations withExtendedParts(List<PlanId> partIds) {
@@ -126,10 +127,14 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        partIds);
+        partIds, originalId);
   }
 
-  static PlanAnnotations decodeAnnotations(byte[] bytes) {
+  public PlanAnnotations withOriginalId(@Nullable PlanId id) {
+ return new PlanAnnotations(flightStartNanos, flightParts, retryShiftSeconds, preemptionTargets, exitFreezeWindows, isSilent, totalShiftNanos, extendedParts, id);
+ }
+
+ static PlanAnnotations decodeAnnotations(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
     return new PlanAnnotations(
         readOptionalLong(reader),
@@ -139,7 +144,7 @@ public record PlanAnnotations(
         reader.readList(_ -> new Window(reader.readLong(), reader.readLong())),
         reader.hasRemaining() && reader.readBoolean(),
         reader.hasRemaining() ? readOptionalLong(reader) : null,
-        reader.hasRemaining() ? reader.readList(PlanId::readFrom) : List.of());
+        reader.hasRemaining() ? reader.readList(PlanId::readFrom) : List.of(), reader.hasRemaining() ? reader.readOptional(PlanId::readFrom) : null);
   }
 
   byte[] encodeAnnotations() {
@@ -152,16 +157,16 @@ public record PlanAnnotations(
         .writeList(
             exitFreezeWindows,
             (window, _) -> writer.writeLong(window.startNanos()).writeLong(window.endNanos()));
-    boolean needsShift = totalShiftNanos != null || !extendedParts.isEmpty();
+    // Trailing defaults are omitted, so the plans of earlier formats keep their bytes.
+ boolean needsParts = !extendedParts.isEmpty() || originalId != null;
+ boolean needsShift = totalShiftNanos != null || needsParts;
     if (isSilent || needsShift) {
       writer.writeBoolean(isSilent);
     }
     if (needsShift) {
       writeOptionalLong(totalShiftNanos, writer);
     }
-    if (!extendedParts.isEmpty()) {
-      writer.writeList(extendedParts, PlanId::writeTo);
-    }
+    if (needsParts) { writer.writeList(extendedParts, PlanId::writeTo); } if (originalId != null) { writer.writeOptional(originalId, PlanId::writeTo); }
     return writer.toByteArray();
   }
 

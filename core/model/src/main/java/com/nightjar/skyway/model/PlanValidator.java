@@ -65,13 +65,10 @@ public final class PlanValidator {
     }
     validateWithdrawalOptions(plan);
     requireLimit("constraints", plan.constraints().size(), MAX_CONSTRAINT_COUNT);
-    for (Reservation reservation : plan.reservations()) {
-      validateCells("reservations.cells", reservation.cells(), airspace);
-      validateLayers("reservations.layers", reservation.layerMask(), airspace);
-      validateWindowOrder(reservation.window());
-    }
-    validateTripleCount(plan.reservations(), airspace);
-    long cellCount = 0;
+    validateReservations(plan.reservations(), airspace);
+ if (plan.options().amendment() instanceof Amendment amendment) { validateReservations(amendment.passedRoute(), airspace); }
+ validateTripleCount(Amendment.listRoute(plan), airspace);
+long cellCount = 0;
     for (Constraint constraint : plan.constraints()) {
       validateConstraint(constraint, airspace);
       if (constraint instanceof Constraint.CellConstraint cellConstraint) {
@@ -79,12 +76,10 @@ public final class PlanValidator {
       }
     }
     requireLimit("cells in constraints", cellCount, MAX_CONSTRAINT_CELL_COUNT);
-    FreezeExit exit = plan.options().exit();
-    if (exit != null) {
-      validateCell("exit.cell", exit.cell(), airspace.getCellResolution());
-      requireRange("exit.layer", exit.layer(), 0, airspace.getConfig().layerCount() - 1L);
-    }
-    if (plan.isContingency()) {
+    if (plan.options().exit() instanceof FreezeExit exit) { for (FreezeExit.Position position : exit.listPositions()) {
+ validateCell("exit.cell", position.cell(), airspace.getCellResolution());
+ requireRange("exit.layer", position.layer(), 0, airspace.getConfig().layerCount() - 1L); } }
+if (plan.isContingency()) {
       Contingencies.validateDeclaration(plan);
     }
   }
@@ -147,7 +142,14 @@ public final class PlanValidator {
     }
   }
 
-  private static void validateWithdrawalOptions(Plan plan) {
+  static void validateReservations(List<Reservation> reservations, Airspace airspace) {
+    for (Reservation reservation : reservations) {
+      validateCells("reservations.cells", reservation.cells(), airspace);
+      validateLayers("reservations.layers", reservation.layerMask(), airspace);
+      validateWindowOrder(reservation.window());
+    } }
+
+ private static void validateWithdrawalOptions(Plan plan) {
     Plan.Options options = plan.options();
     requireRange("retry_count", options.retryCount(), 0, Integer.MAX_VALUE);
     validateIds("preemption_targets", options.annotations().preemptionTargets());

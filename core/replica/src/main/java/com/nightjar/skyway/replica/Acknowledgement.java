@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica;
 
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the plan's position if {@code verdict} is present
  * @param verdict null while the plan is pending
+ * @param originalId that of the saved copy, or null while the plan is pending
  * @param otherOperatorFlights the members of the core that are other operators' flights, unless the
  *     submission may replace any plan
  */
@@ -20,16 +22,15 @@ public record Acknowledgement(
     PlanId id,
     long session,
     long position,
-    @Nullable Verdict verdict,
-    @Nullable PlanId replacedBy,
+    @Nullable Verdict verdict, @Nullable PlanId originalId, @Nullable PlanId replacedBy,
     List<PlanId> otherOperatorFlights) {
   public Acknowledgement(PlanId id, long session, long position, @Nullable Verdict verdict) {
-    this(id, session, position, verdict, null, List.of());
+    this(id, session, position, verdict, verdict == null ? null : id, null, List.of());
   }
 
   public static Acknowledgement of(DecidedPlan plan, @Nullable PlanId replacedBy) {
     return new Acknowledgement(
-        plan.getId(), plan.position(), plan.position(), plan.verdict(), replacedBy, List.of());
+        plan.getId(), plan.position(), plan.position(), plan.verdict(), OriginalIds.getOriginalId(plan.plan()), replacedBy, List.of());
   }
 
   public static Acknowledgement readFrom(BinaryReader reader) {
@@ -37,7 +38,7 @@ public record Acknowledgement(
         PlanId.readFrom(reader),
         reader.readLong(),
         reader.readLong(),
-        reader.readOptional(Verdict::readFrom),
+        reader.readOptional(Verdict::readFrom), reader.readOptional(PlanId::readFrom),
         reader.readOptional(PlanId::readFrom),
         reader.readList(PlanId::readFrom));
   }
@@ -46,7 +47,7 @@ public record Acknowledgement(
     id.writeTo(writer);
     writer.writeLong(session).writeLong(position).writeOptional(verdict, Verdict::writeTo);
     writer
-        .writeOptional(replacedBy, PlanId::writeTo)
+        .writeOptional(originalId, PlanId::writeTo).writeOptional(replacedBy, PlanId::writeTo)
         .writeList(otherOperatorFlights, PlanId::writeTo);
   }
 }

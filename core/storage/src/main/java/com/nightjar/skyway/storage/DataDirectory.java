@@ -24,14 +24,14 @@ import org.slf4j.LoggerFactory;
 /** A node's data directory, locked against other processes and checked against its identity. */
 public final class DataDirectory implements Closeable {
   /** Rises with each change to any file in the directory that older versions cannot read. */
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   private static final String IDENTITY_FILE_NAME = "identity.properties";
 
   /** Set by format 2 in a directory that began in format 1. */
   private static final String UPGRADED_KEY = "upgraded_from_format_1";
 
-  /** Lists the {@link Format1Files} that such a directory had when it became format 3. */
+  /** Lists the {@link Format1Files} that such a directory had when it left format 1 or 2. */
   private static final String FINGERPRINTS_KEY = "format_1_fingerprints";
 
   /**

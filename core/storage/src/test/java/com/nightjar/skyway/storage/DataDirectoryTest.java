@@ -58,7 +58,7 @@ class DataDirectoryTest {
   @Test
   void refusesNewerFormat() throws IOException {
     Files.writeString(root.resolve("identity.properties"), "format_version=99\n");
-    assertRefusal(IDENTITY, "has format version 99, newer than version 3 of this program");
+    assertRefusal(IDENTITY, "has format version 99, newer than version 4 of this program");
   }
 
   @Test
@@ -146,7 +146,7 @@ class DataDirectoryTest {
             .replace("version=3", "version=1")
             .replace("=1/2/", "=\u0661/\u0662/"));
     DataDirectory.open(root, IDENTITY).close();
-    assertThat(Files.readString(file)).contains("format_version=3", "shard_map=1/2/");
+    assertThat(Files.readString(file)).contains("format_version=4", "shard_map=1/2/");
     try (DataDirectory directory = DataDirectory.open(root, IDENTITY)) {
       assertThat(directory.getLogIdentity().format1Fingerprints()).contains("07");
     }

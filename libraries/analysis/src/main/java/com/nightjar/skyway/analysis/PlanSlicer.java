@@ -87,7 +87,7 @@ public final class PlanSlicer {
                         plans.stream()
                             .map(plan -> plan.options().exit())
                             .filter(Objects::nonNull)
-                            .mapToLong(FreezeExit::cell))
+                            .flatMap(exit -> exit.listPositions().stream()).mapToLong(FreezeExit.Position::cell))
                     .toArray());
     List<Plan> parts =
         plans.stream()

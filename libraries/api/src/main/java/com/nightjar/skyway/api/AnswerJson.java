@@ -113,7 +113,7 @@ public final class AnswerJson {
           @Override
           public T deserialize(JsonParser parser, DeserializationContext context)
               throws IOException {
-            return reader.readValue(new JsonInput(parser));
+            return reader.readValue(new JsonInput(parser, /* skipsUnknownFields= */ true));
           }
         });
   }

@@ -14,7 +14,7 @@ import java.util.List;
  */
 public final class AnswerWriter {
   /** The sizes of usual answers. The buffer grows for others. */
-  private static final int VERDICT_BYTES = 160;
+  private static final int VERDICT_BYTES = 232;
 
   private static final int CONFLICT_BYTES = 384;
   private static final int ENTRY_BYTES = 96;
@@ -25,7 +25,8 @@ public final class AnswerWriter {
   private static final byte[] INACTIVE = encodeText(",\"active\":false");
   private static final byte[] REPLACED_BY = encodeText(",\"replaced_by\":");
   private static final byte[] CURRENT = encodeText(",\"current\":");
-  private static final byte[] POSITION = encodeText(",\"position\":");
+  private static final byte[] ORIGINAL_ID = encodeText(",\"original_id\":");
+ private static final byte[] POSITION = encodeText(",\"position\":");
   private static final byte[] SESSION = encodeText(",\"session\":");
   private static final byte[] CONFLICT_RULE = encodeText(",\"conflict\":{\"rule\":");
   private static final byte[] CELL = encodeText(",\"cell\":");
@@ -74,7 +75,7 @@ public final class AnswerWriter {
     }
     if (answer.current() != null) {
       writer.writeRaw(CURRENT).writeId(answer.current());
-    }
+    } if (answer.originalId() != null) { writer.writeRaw(ORIGINAL_ID).writeId(answer.originalId()); }
     return writer.finishDocument();
   }
 

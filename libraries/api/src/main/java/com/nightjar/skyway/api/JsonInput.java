@@ -33,13 +33,14 @@ public final class JsonInput {
     T readValue(JsonInput input) throws IOException;
   }
 
-  private final JsonParser parser;
+  private final JsonParser parser; private final boolean skipsUnknownFields;
   private long[] cellBuffer = new long[16];
 
   /** Reads from the current token of {@code parser}. */
-  public JsonInput(JsonParser parser) {
-    this.parser = parser;
-  }
+  public JsonInput(JsonParser parser) { this(parser, /* skipsUnknownFields= */ false); }
+
+ /** A response is read with {@code skipsUnknownFields}, because a later release may add fields. */
+ JsonInput(JsonParser parser, boolean skipsUnknownFields) { this.parser = parser; this.skipsUnknownFields = skipsUnknownFields; }
 
   /** Reads a document that consists of exactly one value. A byte order mark is skipped. */
   public static <T> T parseDocument(byte[] bytes, ValueReader<T> reader) {
@@ -307,7 +308,7 @@ public final class JsonInput {
             index + 1 < names.size() && names.get(index + 1).equals(next)
                 ? index + 1
                 : names.indexOf(next);
-        if (index < 0) {
+        if (index < 0 && skipsUnknownFields) { parser.nextToken(); parser.skipChildren(); continue; } if (index < 0) {
           throw RequestException.createInvalid(
               "%s is an unknown field, expected one of %s", getPath(), String.join(", ", names));
         }
@@ -347,7 +348,7 @@ public final class JsonInput {
     /** Checks, at the end of the object, that it had only fields among {@code allowedNames}. */
     public void restrictFields(List<String> allowedNames, String objectDescription) {
       for (String fieldName : names) {
-        if (hasField(fieldName) && !allowedNames.contains(fieldName)) {
+        if (!skipsUnknownFields && hasField(fieldName) && !allowedNames.contains(fieldName)) {
           throw RequestException.createInvalid(
               "%s.%s does not apply to %s", getPath(), fieldName, objectDescription);
         }

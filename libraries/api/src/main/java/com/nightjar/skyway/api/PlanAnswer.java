@@ -6,10 +6,10 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to a read of one plan. {@code position} and {@code plan} are null while it is pending.
+ * The answer to a read of one plan. {@code originalId}, {@code position} and {@code plan} are null while it is pending.
  */
 public record PlanAnswer(
-    PlanId id,
+    PlanId id, @Nullable PlanId originalId,
     PlanStatus status,
     @Nullable Boolean active,
     @Nullable String position,

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
@@ -49,9 +50,10 @@ public final class PlanReader {
           "silent",
           "retry_count",
           "preemption_targets",
-          "rule_version",
-          "change");
-  private static final List<String> EXIT_FIELDS = List.of("cell", "layer", "time");
+          "rule_version", "change", "amendment");
+  private static final List<String> POSITION_FIELDS = List.of("cell", "layer", "time");
+ private static final List<String> EXIT_FIELDS = List.of("cell", "layer", "time", "current");
+ private static final List<String> AMENDMENT_FIELDS = List.of("as_of", "shift_seconds", "release_after", "starts_in_air", "passed_route");
   private static final List<String> WINDOW_FIELDS = List.of("start", "end");
   private static final List<String> REQUIRED_PLAN_FIELDS = List.of("operator", "reference");
   private static final List<String> RESERVATION_FIELDS = List.of("cells", "layers", "start", "end");
@@ -109,7 +111,7 @@ public final class PlanReader {
     List<PlanId> exemptTargets = List.of();
     int retryCount = 0;
     PlanAnnotations annotations = PlanAnnotations.NONE;
-    ConfigurationChange change = null;
+    ConfigurationChange change = null; Amendment amendment = null;
     JsonInput.Fields fields = input.startObject(PLAN_FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -145,7 +147,7 @@ public final class PlanReader {
         case "rule_version" ->
             ruleVersion = RuleVersion.ofNumber(input.readInt(1, RuleVersion.CURRENT.getNumber()));
         case "change" -> change = ChangeJson.readChange(input);
-        case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
+        case "amendment" -> amendment = readAmendment(input); case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
         default -> throw fields.createUnhandled();
       }
     }
@@ -166,8 +168,7 @@ public final class PlanReader {
             rejectsStartedTargets,
             change,
             exemptTargets,
-            retryCount,
-            annotations));
+            retryCount, amendment, annotations));
   }
 
   private static List<String> readIds(JsonInput input) throws IOException {
@@ -211,24 +212,39 @@ public final class PlanReader {
     return new Window(startNanos, endNanos);
   }
 
-  private FreezeExit readExit(JsonInput input) throws IOException {
+  private Amendment readAmendment(JsonInput input) throws IOException {
+ long asOfNanos = 0; Long shiftSeconds = null; Long releaseAfterNanos = null; boolean startsInAir = false; List<Reservation> passedRoute = List.of();
+ JsonInput.Fields fields = input.startObject(AMENDMENT_FIELDS);
+ while (fields.advanceField()) { switch (fields.getName()) {
+ case "as_of" -> asOfNanos = timeFormat.readNanos(input);
+ case "shift_seconds" -> shiftSeconds = input.readLong(-PlanValidator.MAX_FUTURE_SECONDS, PlanValidator.MAX_FUTURE_SECONDS);
+ case "release_after" -> releaseAfterNanos = timeFormat.readNanos(input);
+ case "starts_in_air" -> startsInAir = input.readBoolean();
+ case "passed_route" -> passedRoute = input.readList(this::readReservation);
+ default -> throw fields.createUnhandled(); } }
+ fields.requireFields(List.of("as_of"));
+ return new Amendment(asOfNanos, shiftSeconds, releaseAfterNanos, startsInAir, passedRoute);
+ }
+
+ public FreezeExit readExit(JsonInput input) throws IOException { return readPositions(input, EXIT_FIELDS); }
+
+ private FreezeExit readPositions(JsonInput input, List<String> fieldNames) throws IOException {
     long cell = 0;
     int layer = 0;
     long timeNanos = 0;
-    JsonInput.Fields fields = input.startObject(EXIT_FIELDS);
+    FreezeExit.Position current = null; JsonInput.Fields fields = input.startObject(fieldNames);
     while (fields.advanceField()) {
       switch (fields.getName()) {
         case "cell" -> cell = input.readCell();
         case "layer" -> layer = input.readInt(0, grid.layerCount() - 1);
-        case "time" -> timeNanos = timeFormat.readNanos(input);
+        case "time" -> timeNanos = timeFormat.readNanos(input); case "current" -> current = readPositions(input, POSITION_FIELDS).getOrigin();
         default -> throw fields.createUnhandled();
       }
     }
-    fields.requireFields(EXIT_FIELDS);
-    return new FreezeExit(cell, layer, timeNanos);
+    fields.requireFields(POSITION_FIELDS); return new FreezeExit(cell, layer, timeNanos, current);
   }
 
-  private Reservation readReservation(JsonInput input) throws IOException {
+  public Reservation readReservation(JsonInput input) throws IOException {
     CellSet cells = null;
     long layerMask = 0;
     long startNanos = 0;

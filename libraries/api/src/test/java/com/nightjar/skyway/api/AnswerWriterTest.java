@@ -52,8 +52,7 @@ class AnswerWriterTest {
               createPosition(),
               chooseOptional(conflict),
               chooseOptional(chooseElement(List.of(createId(), PlanId.REDACTED))),
-              chooseOptional(createId()));
-      assertEqualJson(AnswerWriter.formatSubmitAnswer(answer), answer);
+              chooseOptional(createId()), chooseOptional(createId())); assertEqualJson(AnswerWriter.formatSubmitAnswer(answer), answer);
     }
   }
 

@@ -111,8 +111,7 @@ final class LayoutCache {
   }
 
   private Airspace readAirspace(Router router) {
-    return AirspaceJson.parseAirspace(
-        requestDocument(router.listDefaultEndpoints(), "/v1/airspace").body());
+    return RequestSender.parseAnswer(requestDocument(router.listDefaultEndpoints(), "/v1/airspace").body(), Airspace.class);
   }
 
   private HttpResponse<byte[]> requestDocument(List<URI> endpoints, String path) {

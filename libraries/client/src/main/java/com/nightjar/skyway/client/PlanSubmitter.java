@@ -147,8 +147,7 @@ final class PlanSubmitter implements AutoCloseable {
               session.getToken(),
               answer.conflict(),
               answer.replacedBy(),
-              answer.current());
-        }
+              answer.current(), answer.originalId()); }
         RequestSender.sleepWithJitter(POLL_DELAY);
       }
       return acknowledgement;

@@ -171,7 +171,7 @@ class SkywayClientTest {
                 exchange,
                 200,
                 new PlanAnswer(
-                    ID,
+                    ID, ID,
                     PlanStatus.QUARANTINED,
                     null,
                     position,

@@ -59,8 +59,7 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
                         answer.id(),
                         answer.session(),
                         answer.position(),
-                        answer.verdict(),
-                        null,
+                        answer.verdict(), answer.originalId(), null,
                         members.stream().flatMap(Optional::stream).toList())),
             // The plan is saved, so a failed read must not be reported as a refusal.
             _ ->

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.coordinator;
 
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -123,7 +124,7 @@ final class PlanRouter {
       List<DecidedPlan> targets,
       FilingDeadline deadline,
       ResponseHandler<Acknowledgement> handler) {
-    EncodedPlan plan = submission.encodedPlan();
+    
     long after = submission.session();
     long until = submission.until();
     List<EncodedPlan> targetPlans = new ArrayList<>(targets.size());
@@ -146,18 +147,10 @@ final class PlanRouter {
     checker.computeFromTargets(
         submission,
         targets,
-        () -> selectZones(submission, targetPlans),
-        zones ->
-            callHomePartition(
-                new PartitionRequest.Submit(
-                    plan,
-                    zones,
-                    minPosition,
-                    maxPosition,
-                    deadline.unixMicros(),
-                    Math.min(submission.waitMillis(), MAX_WAIT_MILLIS),
-                    submission.authorizedVersion()),
-                () -> handleExpiry(submission, targets, deadline, handler),
+        () -> {
+ EncodedPlan plan = OriginalIds.annotatePlan(submission.encodedPlan(), targets);
+ return new PartitionRequest.Submit(plan, selectZones(plan, submission.zones(), targetPlans), minPosition, maxPosition, deadline.unixMicros(), Math.min(submission.waitMillis(), MAX_WAIT_MILLIS), submission.authorizedVersion()); },
+ submit -> callHomePartition(submit, () -> handleExpiry(submission, targets, deadline, handler),
                 ResponseHandlers.createHandler(
                     answer -> confirmAtSession(answer, submission.session(), handler),
                     handler::onError)),
@@ -186,21 +179,20 @@ final class PlanRouter {
                         answer.id(),
                         answer.session(),
                         answer.position(),
-                        answer.verdict(),
-                        read.value().replacedBy(),
+                        answer.verdict(), answer.originalId(), read.value().replacedBy(),
                         answer.otherOperatorFlights())),
             handler::onError));
   }
 
   /** Takes one target at a time, because all together can have millions of zones. */
-  private int[] selectZones(Submission submission, List<EncodedPlan> targets) {
-    int[] zones = EntryPayload.selectZones(submission.zones(), config.shardMap());
+  private int[] selectZones(EncodedPlan plan, int[] ownZones, List<EncodedPlan> targets) {
+    int[] zones = EntryPayload.selectZones(ownZones, config.shardMap());
     for (EncodedPlan target : targets) {
       zones =
           EntryPayload.selectZones(
               Zones.mergeTargetZones(zones, List.of(target), config.airspace()), config.shardMap());
     }
-    EntryPayload.validateSize(submission.encodedPlan(), zones);
+    EntryPayload.validateSize(plan, zones);
     return zones;
   }
 

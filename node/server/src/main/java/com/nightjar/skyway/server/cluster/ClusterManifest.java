@@ -23,7 +23,7 @@ record ClusterManifest(
     long configurationHash,
     ClusterOrigin origin,
     @Nullable UUID sessionKey) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final List<String> REQUIRED_FIELDS =
       List.of("format_version", "cluster_id", "secure", "configuration_hash");
   private static final List<String> FIELDS =

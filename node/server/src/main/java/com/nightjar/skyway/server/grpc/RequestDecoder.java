@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.model.Amendment;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AirspaceGrid;
 import com.nightjar.skyway.api.AreaRequest;
@@ -57,27 +58,33 @@ final class RequestDecoder {
                   grid.getSlotSeconds()));
     }
     PlanValidator.requireRange("noise_db", plan.getNoiseDb(), 0, Noise.MAX_DECIBELS);
-    List<Reservation> reservations = new ArrayList<>(plan.getReservationsCount());
-    for (SkywayProto.Reservation reservation : plan.getReservationsList()) {
-      reservations.add(
-          new Reservation(
-              decodeCells("reservations.cells", reservation.getCellsList()),
-              decodeLayers("reservations.layers", reservation.getLayersList()),
-              decodeWindow("reservations", reservation.getWindow())));
-    }
     return new Plan(
         plan.getOperator(),
         plan.getReference(),
         plan.hasUnits() ? plan.getUnits() : 1,
         plan.hasNoiseDb() ? plan.getNoiseDb() : Noise.UNSTATED,
-        plan.getEmergency(),
-        reservations,
+        plan.getEmergency(), decodeReservations(plan.getReservationsList()),
         plan.getConstraintsList().stream().map(this::decodeConstraint).toList(),
         PlanReader.parseTargets(plan.getReplacesList()),
         decodeOptions(plan));
   }
 
-  private static Plan.Options decodeOptions(SkywayProto.Plan plan) {
+  private List<Reservation> decodeReservations(List<SkywayProto.Reservation> messages) {
+    List<Reservation> reservations = new ArrayList<>(messages.size());
+    for (SkywayProto.Reservation reservation : messages) {
+      reservations.add(new Reservation(decodeCells("reservations.cells", reservation.getCellsList()),
+              decodeLayers("reservations.layers", reservation.getLayersList()), decodeWindow("reservations", reservation.getWindow())));
+    }
+    return reservations;
+ }
+
+ private Amendment decodeAmendment(SkywayProto.Amendment amendment) {
+ PlanValidator.requireRange("amendment.shift_seconds", amendment.getShiftSeconds(), -PlanValidator.MAX_FUTURE_SECONDS, PlanValidator.MAX_FUTURE_SECONDS);
+ return new Amendment(decodeTime(amendment.getAsOf()), amendment.hasShiftSeconds() ? amendment.getShiftSeconds() : null,
+  amendment.hasReleaseAfter() ? decodeTime(amendment.getReleaseAfter()) : null, amendment.getStartsInAir(), decodeReservations(amendment.getPassedRouteList()));
+ }
+
+ private Plan.Options decodeOptions(SkywayProto.Plan plan) {
     return new Plan.Options(
         RuleVersion.CURRENT,
         plan.hasExit() ? decodeExit(plan.getExit()) : null,
@@ -85,7 +92,7 @@ final class RequestDecoder {
         plan.getUnlessStarted(),
         /* change= */ null,
         PlanReader.parseIds(plan.getUnlessStartedExceptList()),
-        plan.getRetryCount(),
+        plan.getRetryCount(), plan.hasAmendment() ? decodeAmendment(plan.getAmendment()) : null,
         decodeAnnotations(plan));
   }
 
@@ -118,7 +125,7 @@ final class RequestDecoder {
     return new FreezeExit(
         decodeCells("exit.cell", List.of(exit.getCell())).getCell(0),
         exit.getLayer(),
-        decodeTime(exit.getTime()));
+        decodeTime(exit.getTime()), exit.hasCurrent() ? decodeExit(exit.getCurrent()).getOrigin() : null);
   }
 
   private static Constraint.Terms decodeTerms(SkywayProto.Constraint constraint) {

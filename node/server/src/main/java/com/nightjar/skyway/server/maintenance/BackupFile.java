@@ -37,7 +37,7 @@ public final class BackupFile implements History {
   static final String PARTIAL_SUFFIX = ".partial";
 
   private static final long MAGIC = 0x534b59574159424bL;
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final Path file;

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ConflictAnswer;
@@ -203,8 +204,7 @@ public final class PlanService {
                         answer.position(),
                         answer.session(),
                         answer.conflict(),
-                        replacedBy,
-                        currentId))
+                        replacedBy, currentId, answer.originalId()))
             .exceptionally(failure -> {
               throw new RequestException(
                   ErrorCode.OUTCOME_UNKNOWN,
@@ -258,8 +258,7 @@ public final class PlanService {
                       context.requireCurrent(
                           result.isStale() && status == PlanStatus.ADMITTED && replacedBy == null);
                       return new CheckAnswer(
-                          saved.id(),
-                          false,
+                          saved.id(), saved.originalId(), false,
                           status,
                           status.getActiveField(replacedBy),
                           ConflictAnswer.of(verdict, airspace.get()),
@@ -282,8 +281,7 @@ public final class PlanService {
                 ? flushAfter(checkResolvedPlan(context.withSession(chain.getThrough()), plan))
                 : replacement.thenApply(replacedBy ->
                     new CheckAnswer(
-                        answer.id(),
-                        false,
+                        answer.id(), answer.originalId(), false,
                         answer.status(),
                         answer.active(),
                         answer.conflict(),
@@ -298,7 +296,7 @@ public final class PlanService {
         .thenApply(ResolvedId::id);
   }
 
-  private record ResolvedId(PlanId id, @Nullable PlanId replacedBy) {}
+  private record ResolvedId(PlanId id, PlanId originalId, @Nullable PlanId replacedBy) {}
 
   /** Yields the id that {@code plan} has at {@code position}, or would get there. */
   private CompletableFuture<ResolvedId> resolveId(
@@ -315,11 +313,11 @@ public final class PlanService {
         .thenApply(_ -> {
           Function<PlanId, @Nullable DecidedPlan> findById =
               id -> Objects.requireNonNull(states.get(id)).decided();
-          return PlanIdentity.findSavedPlan(plan, current, findById) instanceof DecidedPlan saved
-              ? new ResolvedId(
-                  saved.getId(), Objects.requireNonNull(states.get(saved.getId())).replacedBy())
-              : new ResolvedId(PlanIdentity.selectNewId(plan, current, findById), null);
-        });
+          if (PlanIdentity.findSavedPlan(plan, current, findById) instanceof DecidedPlan saved) {
+ return new ResolvedId(saved.getId(), OriginalIds.getOriginalId(saved.plan()), Objects.requireNonNull(states.get(saved.getId())).replacedBy()); }
+ PlanId newId = PlanIdentity.selectNewId(plan, current, findById);
+ return new ResolvedId(newId, OriginalIds.getOriginalId(new EncodedPlan(newId, plan.content())), null);
+});
   }
 
   StatusAnswer.Latency getVerdictLatency() {
@@ -422,8 +420,7 @@ public final class PlanService {
 
   Query.DryRun createDryRun(Plan plan, EncodedPlan encoded, List<DecidedPlan> targets) {
     List<EncodedPlan> targetPlans = targets.stream().map(DecidedPlan::plan).toList();
-    return new Query.DryRun(
-        encoded,
+    return new Query.DryRun(OriginalIds.annotatePlan(encoded, targets),
         Arrays.stream(Zones.listPlanZones(encoded.id(), plan, targetPlans, airspace.get()))
             .boxed()
             .toList());
@@ -476,7 +473,5 @@ public final class PlanService {
         Positions.formatPosition(acknowledgement.position()),
         session,
         ConflictAnswer.of(verdict, airspace.get()),
-        replacedBy,
-        null);
-  }
+        replacedBy, null, acknowledgement.originalId()); }
 }

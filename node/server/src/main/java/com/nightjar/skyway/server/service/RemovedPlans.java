@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -112,8 +113,7 @@ final class RemovedPlans {
                           saved.getId(),
                           Math.max(context.session(), saved.position()),
                           saved.position(),
-                          verdict,
-                          replacedBy,
+                          verdict, OriginalIds.getOriginalId(saved.plan()), replacedBy,
                           List.of()),
                   context.executor());
         });

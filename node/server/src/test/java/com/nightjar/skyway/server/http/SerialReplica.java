@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.http;
 
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Configuration;
@@ -359,7 +360,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
         plan.id(),
         decided.position(),
         decided.position(),
-        submission.waitMillis() == 0 ? null : decided.verdict(),
+        submission.waitMillis() == 0 ? null : decided.verdict(), OriginalIds.getOriginalId(decided.plan()),
         replacementByTarget.get(plan.id()),
         Stream.ofNullable(decided.verdict().conflict())
             .flatMap(conflict -> conflict.core().stream())

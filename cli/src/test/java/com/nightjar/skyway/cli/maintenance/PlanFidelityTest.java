@@ -1,10 +1,9 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import com.nightjar.skyway.model.Amendment;
-import com.nightjar.skyway.model.Reservation;
 import static com.nightjar.skyway.cli.maintenance.TestCluster.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
@@ -12,6 +11,7 @@ import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.RuleVersion;
 import com.nightjar.skyway.model.Window;
@@ -67,7 +67,13 @@ class PlanFidelityTest extends ArchiveFixture {
             true,
             null,
             List.of(flown.getId()),
-            3, new Amendment(exit.timeNanos(), -90L, null, true, List.of(new Reservation(getCells(3), 1, createWindow(0)))),
+            3,
+            new Amendment(
+                exit.timeNanos(),
+                -90L,
+                null,
+                true,
+                List.of(new Reservation(getCells(3), 1, createWindow(0)))),
             createAnnotations());
     RuleEdit edit = new RuleEdit(9L, List.of(), CellSet.of(), List.of(), List.of(), null);
     return List.of(

@@ -1,9 +1,10 @@
 package com.nightjar.skyway.model;
 
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.LinkedHashSet;
+
 /**
  * What a version of a flight records of the request that created it. The id includes it. With it, a
  * later change needs no earlier version.
@@ -14,7 +15,12 @@ import java.util.LinkedHashSet;
  * @param startsInAir whether the route begins after the take-off, as that of a diversion in the air
  * @param passedRoute the unclipped reservations that begin before the slot of {@code asOfNanos}
  */
-public record Amendment(long asOfNanos, @Nullable Long shiftSeconds, @Nullable Long releaseAfterNanos, boolean startsInAir, List<Reservation> passedRoute) {
+public record Amendment(
+    long asOfNanos,
+    @Nullable Long shiftSeconds,
+    @Nullable Long releaseAfterNanos,
+    boolean startsInAir,
+    List<Reservation> passedRoute) {
   /** Sorts {@code passedRoute}, so that its order does not change the id. */
   public Amendment {
     passedRoute = passedRoute.stream().sorted().distinct().toList();
@@ -29,7 +35,9 @@ public record Amendment(long asOfNanos, @Nullable Long shiftSeconds, @Nullable L
     Set<Reservation> route = new LinkedHashSet<>(plan.reservations());
     // If any reservation was clipped, the plan starts where it was.
     if (plan.findFlightWindow() instanceof Window window) {
-      Amendments.clipReservations(amendment.passedRoute, Window.createOpenEnded(window.startNanos())).forEach(route::remove);
+      Amendments.clipReservations(
+              amendment.passedRoute, Window.createOpenEnded(window.startNanos()))
+          .forEach(route::remove);
     }
     route.addAll(amendment.passedRoute);
     return List.copyOf(route);
@@ -42,8 +50,13 @@ public record Amendment(long asOfNanos, @Nullable Long shiftSeconds, @Nullable L
         reader.readOptional(BinaryReader::readSignedVarint),
         reader.readOptional(BinaryReader::readSignedVarint),
         reader.readBoolean(),
-        reader.readList(_ -> new Reservation(CellSet.readFrom(reader), reader.readVarint(),
-            new Window(asOfNanos + reader.readSignedVarint(), asOfNanos + reader.readSignedVarint()))));
+        reader.readList(_ ->
+            new Reservation(
+                CellSet.readFrom(reader),
+                reader.readVarint(),
+                new Window(
+                    asOfNanos + reader.readSignedVarint(),
+                    asOfNanos + reader.readSignedVarint()))));
   }
 
   void writeTo(BinaryWriter writer) {
@@ -52,11 +65,14 @@ public record Amendment(long asOfNanos, @Nullable Long shiftSeconds, @Nullable L
         .writeOptional(shiftSeconds, (value, _) -> writer.writeSignedVarint(value))
         .writeOptional(releaseAfterNanos, (value, _) -> writer.writeSignedVarint(value))
         .writeBoolean(startsInAir)
-        .writeList(passedRoute, (reservation, _) -> {
-          reservation.cells().writeTo(writer);
-          writer.writeVarint(reservation.layerMask())
-              .writeSignedVarint(reservation.window().startNanos() - asOfNanos)
-              .writeSignedVarint(reservation.window().endNanos() - asOfNanos);
-        });
+        .writeList(
+            passedRoute,
+            (reservation, _) -> {
+              reservation.cells().writeTo(writer);
+              writer
+                  .writeVarint(reservation.layerMask())
+                  .writeSignedVarint(reservation.window().startNanos() - asOfNanos)
+                  .writeSignedVarint(reservation.window().endNanos() - asOfNanos);
+            });
   }
 }

@@ -1,8 +1,9 @@
 package com.nightjar.skyway.model;
 
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where and when an airborne flight starts to leave a freeze. For {@link #DURATION}, the freezes
  * that cover this cell, layer and time do not bind the plan, and nor do those over {@code current}.
@@ -26,13 +27,15 @@ public record FreezeExit(long cell, int layer, long timeNanos, @Nullable Positio
     }
 
     private boolean isUnder(Constraint.Freeze freeze, Airspace airspace) {
-      return isIn(freeze.cells(), freeze.layerMask()) && freeze.coversSlot(getSlot(airspace), airspace);
+      return isIn(freeze.cells(), freeze.layerMask())
+          && freeze.coversSlot(getSlot(airspace), airspace);
     }
 
     private boolean isReservedBy(Plan flight, Airspace airspace) {
       return flight.reservations().stream()
-          .anyMatch(reservation -> isIn(reservation.cells(), reservation.layerMask())
-                && airspace.overlapsSlot(reservation.window(), getSlot(airspace)));
+          .anyMatch(reservation ->
+              isIn(reservation.cells(), reservation.layerMask())
+                  && airspace.overlapsSlot(reservation.window(), getSlot(airspace)));
     }
 
     private boolean isIn(CellSet cells, long layerMask) {
@@ -44,7 +47,8 @@ public record FreezeExit(long cell, int layer, long timeNanos, @Nullable Positio
     }
 
     private String formatPosition() {
-      return "cell %s, layer %d, time %s".formatted(Cells.formatCell(cell), layer, PlanValidator.formatTime(timeNanos));
+      return "cell %s, layer %d, time %s"
+          .formatted(Cells.formatCell(cell), layer, PlanValidator.formatTime(timeNanos));
     }
   }
 
@@ -67,18 +71,21 @@ public record FreezeExit(long cell, int layer, long timeNanos, @Nullable Positio
           && nowNanos < earlier.getExpiryNanos(airspace)) {
         throw RequestException.createInvalid(
             "a plan in replaces has the exit %s, expected the same exit in its amendments until %s; state a later position as exit.current",
-            earlier.getOrigin().formatPosition(), PlanValidator.formatTime(earlier.getExpiryNanos(airspace)));
+            earlier.getOrigin().formatPosition(),
+            PlanValidator.formatTime(earlier.getExpiryNanos(airspace)));
       }
     }
     if (exit != null) {
-      List<Plan> anchors = targets.stream().filter(target -> target.units() >= plan.units()).toList();
+      List<Plan> anchors =
+          targets.stream().filter(target -> target.units() >= plan.units()).toList();
       exit.validateOrigin(anchors, plan.units(), nowNanos, airspace);
       exit.validateCurrent(anchors, nowNanos, airspace);
     }
   }
 
   private void validateOrigin(List<Plan> targets, int units, long nowNanos, Airspace airspace) {
-    if (targets.stream().noneMatch(target -> isStatedBy(target) || getOrigin().isReservedBy(target, airspace))) {
+    if (targets.stream()
+        .noneMatch(target -> isStatedBy(target) || getOrigin().isReservedBy(target, airspace))) {
       throw RequestException.createInvalid(
           "exit is %s, expected a triple that a plan in replaces reserves with at least %d units",
           getOrigin().formatPosition(), units);
@@ -90,7 +97,9 @@ public record FreezeExit(long cell, int layer, long timeNanos, @Nullable Positio
     }
   }
 
-  /** Without the bound on the time, a triple that is booked for another day would open its freeze. */
+  /**
+   * Without the bound on the time, a triple that is booked for another day would open its freeze.
+   */
   private void validateCurrent(List<Plan> targets, long nowNanos, Airspace airspace) {
     if (!(current instanceof Position position)) {
       return;
@@ -98,17 +107,25 @@ public record FreezeExit(long cell, int layer, long timeNanos, @Nullable Positio
     if (Math.abs(position.timeNanos() - nowNanos) > MAX_CLOCK_DIFFERENCE.toNanos()) {
       throw RequestException.createInvalid(
           "exit.current.time is %s, expected a time within %d seconds of %s",
-          PlanValidator.formatTime(position.timeNanos()), MAX_CLOCK_DIFFERENCE.toSeconds(), PlanValidator.formatTime(nowNanos));
+          PlanValidator.formatTime(position.timeNanos()),
+          MAX_CLOCK_DIFFERENCE.toSeconds(),
+          PlanValidator.formatTime(nowNanos));
     }
-    if (targets.stream().noneMatch(target -> isStatedBy(target) && position.isReservedBy(target, airspace))) {
+    if (targets.stream()
+        .noneMatch(target -> isStatedBy(target) && position.isReservedBy(target, airspace))) {
       throw RequestException.createInvalid(
-          "exit.current is %s, expected a triple that a plan in replaces with the same exit reserves", position.formatPosition());
+          "exit.current is %s, expected a triple that a plan in replaces with the same exit reserves",
+          position.formatPosition());
     }
   }
 
   static FreezeExit readFrom(BinaryReader reader, boolean hasCurrent) {
     Position origin = Position.readFrom(reader);
-    return new FreezeExit(origin.cell(), origin.layer(), origin.timeNanos(), hasCurrent ? Position.readFrom(reader) : null);
+    return new FreezeExit(
+        origin.cell(),
+        origin.layer(),
+        origin.timeNanos(),
+        hasCurrent ? Position.readFrom(reader) : null);
   }
 
   void writeTo(BinaryWriter writer) {
@@ -144,9 +161,11 @@ public record FreezeExit(long cell, int layer, long timeNanos, @Nullable Positio
    * Returns whether a plan with {@code annotations} may reserve the cells of {@code freeze} in
    * {@code slot}.
    */
-  public boolean passesFreeze(Constraint.Freeze freeze, long slot, PlanAnnotations annotations, Airspace airspace) {
+  public boolean passesFreeze(
+      Constraint.Freeze freeze, long slot, PlanAnnotations annotations, Airspace airspace) {
     return airspace.overlapsSlot(getWindow(), slot)
-        && (startsUnder(freeze, airspace) || annotations.exitFreezeWindows().contains(freeze.window()));
+        && (startsUnder(freeze, airspace)
+            || annotations.exitFreezeWindows().contains(freeze.window()));
   }
 
   public boolean startsUnder(Constraint.Freeze freeze, Airspace airspace) {
@@ -154,6 +173,7 @@ public record FreezeExit(long cell, int layer, long timeNanos, @Nullable Positio
   }
 
   private boolean isStatedBy(Plan plan) {
-    return plan.options().exit() instanceof FreezeExit other && getOrigin().equals(other.getOrigin());
+    return plan.options().exit() instanceof FreezeExit other
+        && getOrigin().equals(other.getOrigin());
   }
 }

@@ -1,19 +1,26 @@
 package com.nightjar.skyway.model;
 
-import java.util.List;
-import java.util.function.Predicate;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+
 /** Carries the id of a flight's first version through its amendments and its cancellation. */
 public final class OriginalIds {
   private OriginalIds() {}
 
-  /** Returns the {@code original_id} of a plan that is saved, or that {@link #annotatePlan} returned. */
+  /**
+   * Returns the {@code original_id} of a plan that is saved, or that {@link #annotatePlan}
+   * returned.
+   */
   public static PlanId getOriginalId(EncodedPlan plan) {
-    return Objects.requireNonNullElse(PlanCodec.decodeAnnotations(plan.content()).originalId(), plan.id());
+    return Objects.requireNonNullElse(
+        PlanCodec.decodeAnnotations(plan.content()).originalId(), plan.id());
   }
 
-  /** Returns {@code plan} with the {@link PlanAnnotations#originalId} that {@code targets} give it. */
+  /**
+   * Returns {@code plan} with the {@link PlanAnnotations#originalId} that {@code targets} give it.
+   */
   public static EncodedPlan annotatePlan(EncodedPlan plan, List<DecidedPlan> targets) {
     if (targets.isEmpty()) {
       return plan;
@@ -23,10 +30,15 @@ public final class OriginalIds {
         .filter(createAmendedFilter(plan))
         .filter(target -> !isFlight || PlanCodec.hasReservations(target.plan().content()))
         // A declared overstay may be older than the version of its flight that is replaced with it.
-        .min(Comparator.<DecidedPlan, Boolean>comparing(target -> !PlanCodec.hasReservations(target.plan().content()))
-            .thenComparingLong(DecidedPlan::position))
-        .map(target -> PlanCodec.replaceAnnotations(plan,
-            PlanCodec.decodeAnnotations(plan.content()).withOriginalId(getOriginalId(target.plan()))))
+        .min(
+            Comparator.<DecidedPlan, Boolean>comparing(
+                    target -> !PlanCodec.hasReservations(target.plan().content()))
+                .thenComparingLong(DecidedPlan::position))
+        .map(target ->
+            PlanCodec.replaceAnnotations(
+                plan,
+                PlanCodec.decodeAnnotations(plan.content())
+                    .withOriginalId(getOriginalId(target.plan()))))
         .orElse(plan);
   }
 

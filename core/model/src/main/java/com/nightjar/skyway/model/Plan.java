@@ -39,7 +39,9 @@ public record Plan(
       boolean rejectsStartedTargets,
       @Nullable ConfigurationChange change,
       List<PlanId> exemptTargets,
-      int retryCount, @Nullable Amendment amendment, PlanAnnotations annotations) {
+      int retryCount,
+      @Nullable Amendment amendment,
+      PlanAnnotations annotations) {
     public static final Options DEFAULT = new Options(RuleVersion.CURRENT, null, null, false);
 
     /** Creates the options of a plan that is no change of the configuration. */
@@ -65,7 +67,9 @@ public record Plan(
           rejectsStartedTargets,
           change,
           List.of(),
-          0, null, PlanAnnotations.NONE);
+          0,
+          null,
+          PlanAnnotations.NONE);
     }
 
     public Options withRuleVersion(RuleVersion newRuleVersion) {
@@ -76,7 +80,9 @@ public record Plan(
           rejectsStartedTargets,
           change,
           exemptTargets,
-          retryCount, amendment, annotations);
+          retryCount,
+          amendment,
+          annotations);
     }
 
     public Options withRetryCount(int newRetryCount) {
@@ -87,14 +93,12 @@ public record Plan(
           rejectsStartedTargets,
           change,
           exemptTargets,
-          newRetryCount, amendment, annotations);
+          newRetryCount,
+          amendment,
+          annotations);
     }
 
     public Options withAmendment(@Nullable Amendment newAmendment) {
- return new Options(ruleVersion, exit, contingencyFor, rejectsStartedTargets, change, exemptTargets, retryCount, newAmendment, annotations);
- }
-
- public Options withAnnotations(PlanAnnotations newAnnotations) {
       return new Options(
           ruleVersion,
           exit,
@@ -102,13 +106,36 @@ public record Plan(
           rejectsStartedTargets,
           change,
           exemptTargets,
-          retryCount, amendment, newAnnotations);
+          retryCount,
+          newAmendment,
+          annotations);
+    }
+
+    public Options withAnnotations(PlanAnnotations newAnnotations) {
+      return new Options(
+          ruleVersion,
+          exit,
+          contingencyFor,
+          rejectsStartedTargets,
+          change,
+          exemptTargets,
+          retryCount,
+          amendment,
+          newAnnotations);
     }
 
     /** Returns the options of a plan that spares every started target but {@code exceptions}. */
     public Options spareStartedTargets(List<PlanId> exceptions) {
       return new Options(
-          ruleVersion, exit, contingencyFor, true, change, exceptions, retryCount, amendment, annotations);
+          ruleVersion,
+          exit,
+          contingencyFor,
+          true,
+          change,
+          exceptions,
+          retryCount,
+          amendment,
+          annotations);
     }
 
     /** See {@link RuleVersion#getCountedNoiseDb}. */

@@ -30,9 +30,11 @@ public record PlanAnnotations(
     List<Window> exitFreezeWindows,
     boolean isSilent,
     @Nullable Long totalShiftNanos,
-    List<PlanId> extendedParts, @Nullable PlanId originalId) {
+    List<PlanId> extendedParts,
+    @Nullable PlanId originalId) {
   public static final PlanAnnotations NONE =
-      new PlanAnnotations(null, List.of(), null, List.of(), List.of(), false, null, List.of(), null);
+      new PlanAnnotations(
+          null, List.of(), null, List.of(), List.of(), false, null, List.of(), null);
 
   public PlanAnnotations withFlightStart(@Nullable Long startNanos) {
     return new PlanAnnotations(
@@ -43,7 +45,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts, originalId);
+        extendedParts,
+        originalId);
   }
 
   public PlanAnnotations withFlightParts(List<PlanId> partIds) {
@@ -55,7 +58,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts, originalId);
+        extendedParts,
+        originalId);
   }
 
   public PlanAnnotations withRetryShift(long shiftSeconds) {
@@ -67,7 +71,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts, originalId);
+        extendedParts,
+        originalId);
   }
 
   public PlanAnnotations withPreemptionTargets(List<PlanId> targets) {
@@ -79,7 +84,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        extendedParts, originalId);
+        extendedParts,
+        originalId);
   }
 
   public PlanAnnotations withExitFreezeWindows(List<Window> windows) {
@@ -91,7 +97,8 @@ public record PlanAnnotations(
         windows,
         isSilent,
         totalShiftNanos,
-        extendedParts, originalId);
+        extendedParts,
+        originalId);
   }
 
   public PlanAnnotations withSilence(boolean newIsSilent) {
@@ -103,7 +110,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         newIsSilent,
         totalShiftNanos,
-        extendedParts, originalId);
+        extendedParts,
+        originalId);
   }
 
   public PlanAnnotations withTotalShift(@Nullable Long shiftNanos) {
@@ -115,7 +123,8 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         shiftNanos,
-        extendedParts, originalId);
+        extendedParts,
+        originalId);
   }
 
   public PlanAnnotations withExtendedParts(List<PlanId> partIds) {
@@ -127,14 +136,24 @@ public record PlanAnnotations(
         exitFreezeWindows,
         isSilent,
         totalShiftNanos,
-        partIds, originalId);
+        partIds,
+        originalId);
   }
 
   public PlanAnnotations withOriginalId(@Nullable PlanId id) {
- return new PlanAnnotations(flightStartNanos, flightParts, retryShiftSeconds, preemptionTargets, exitFreezeWindows, isSilent, totalShiftNanos, extendedParts, id);
- }
+    return new PlanAnnotations(
+        flightStartNanos,
+        flightParts,
+        retryShiftSeconds,
+        preemptionTargets,
+        exitFreezeWindows,
+        isSilent,
+        totalShiftNanos,
+        extendedParts,
+        id);
+  }
 
- static PlanAnnotations decodeAnnotations(byte[] bytes) {
+  static PlanAnnotations decodeAnnotations(byte[] bytes) {
     BinaryReader reader = new BinaryReader(bytes);
     return new PlanAnnotations(
         readOptionalLong(reader),
@@ -144,7 +163,8 @@ public record PlanAnnotations(
         reader.readList(_ -> new Window(reader.readLong(), reader.readLong())),
         reader.hasRemaining() && reader.readBoolean(),
         reader.hasRemaining() ? readOptionalLong(reader) : null,
-        reader.hasRemaining() ? reader.readList(PlanId::readFrom) : List.of(), reader.hasRemaining() ? reader.readOptional(PlanId::readFrom) : null);
+        reader.hasRemaining() ? reader.readList(PlanId::readFrom) : List.of(),
+        reader.hasRemaining() ? reader.readOptional(PlanId::readFrom) : null);
   }
 
   byte[] encodeAnnotations() {
@@ -158,15 +178,20 @@ public record PlanAnnotations(
             exitFreezeWindows,
             (window, _) -> writer.writeLong(window.startNanos()).writeLong(window.endNanos()));
     // Trailing defaults are omitted, so the plans of earlier formats keep their bytes.
- boolean needsParts = !extendedParts.isEmpty() || originalId != null;
- boolean needsShift = totalShiftNanos != null || needsParts;
+    boolean needsParts = !extendedParts.isEmpty() || originalId != null;
+    boolean needsShift = totalShiftNanos != null || needsParts;
     if (isSilent || needsShift) {
       writer.writeBoolean(isSilent);
     }
     if (needsShift) {
       writeOptionalLong(totalShiftNanos, writer);
     }
-    if (needsParts) { writer.writeList(extendedParts, PlanId::writeTo); } if (originalId != null) { writer.writeOptional(originalId, PlanId::writeTo); }
+    if (needsParts) {
+      writer.writeList(extendedParts, PlanId::writeTo);
+    }
+    if (originalId != null) {
+      writer.writeOptional(originalId, PlanId::writeTo);
+    }
     return writer.toByteArray();
   }
 

@@ -32,8 +32,8 @@ public final class PlanCodec {
   private static final int HAS_ANNOTATIONS = 1 << 5;
   private static final int HAS_EXEMPT_TARGETS = 1 << 6;
   private static final int HAS_RETRY_COUNT = 1 << 7;
- private static final int HAS_CURRENT_POSITION = 1 << 8;
- private static final int HAS_AMENDMENT = 1 << 9;
+  private static final int HAS_CURRENT_POSITION = 1 << 8;
+  private static final int HAS_AMENDMENT = 1 << 9;
 
   // The type of a constraint, and the flags above it.
   private static final int CAPACITY_CAP = 0;
@@ -185,7 +185,9 @@ public final class PlanCodec {
             .writeSignedVarint(noiseDb)
             .writeVarint(flags & ~HAS_ANNOTATIONS)
             .toByteArray();
-    byte[] input = replaceRange(content, noiseOffset, reader.getOffset(), noiseAndFlags); input[0] = HASHED_VERSION;PlanHasher hasher = PlanHasher.getInstance();
+    byte[] input = replaceRange(content, noiseOffset, reader.getOffset(), noiseAndFlags);
+    input[0] = HASHED_VERSION;
+    PlanHasher hasher = PlanHasher.getInstance();
     hasher.hashBytes(input, 0, input.length);
     return new PlanId(plan.id().prefix(), hasher.getHashWord(0), hasher.getHashWord(1));
   }
@@ -287,49 +289,61 @@ public final class PlanCodec {
 
   /** Decodes only {@link Plan#options}. */
   public static Plan.Options decodeOptions(byte[] content) {
-    BinaryReader reader = skipToFlags(content); return readOptions(content, readFlags(reader), reader);
+    BinaryReader reader = skipToFlags(content);
+    return readOptions(content, readFlags(reader), reader);
   }
 
   /** Decodes only {@link Plan.Options#annotations}. */
- public static PlanAnnotations decodeAnnotations(byte[] content) {
- BinaryReader reader = skipToFlags(content);
- return readAnnotations(readFlags(reader), reader);
- }
+  public static PlanAnnotations decodeAnnotations(byte[] content) {
+    BinaryReader reader = skipToFlags(content);
+    return readAnnotations(readFlags(reader), reader);
+  }
 
- /** Returns {@code plan} with {@code annotations}, which are not empty, without decoding it. */
- static EncodedPlan replaceAnnotations(EncodedPlan plan, PlanAnnotations annotations) {
- byte[] content = plan.content();
- BinaryReader reader = skipToFlags(content);
- int flagsOffset = reader.getOffset();
- int flags = readFlags(reader);
- PlanAnnotations _ = readAnnotations(flags, reader);
- byte[] replacement = new BinaryWriter(64).writeVarint(flags | HAS_ANNOTATIONS).writeBytes(annotations.encodeAnnotations()).toByteArray();
- return new EncodedPlan(plan.id(), replaceRange(content, flagsOffset, reader.getOffset(), replacement), plan.clockOffsetMicros());
- }
+  /** Returns {@code plan} with {@code annotations}, which are not empty, without decoding it. */
+  static EncodedPlan replaceAnnotations(EncodedPlan plan, PlanAnnotations annotations) {
+    byte[] content = plan.content();
+    BinaryReader reader = skipToFlags(content);
+    int flagsOffset = reader.getOffset();
+    int flags = readFlags(reader);
+    PlanAnnotations _ = readAnnotations(flags, reader);
+    byte[] replacement =
+        new BinaryWriter(64)
+            .writeVarint(flags | HAS_ANNOTATIONS)
+            .writeBytes(annotations.encodeAnnotations())
+            .toByteArray();
+    return new EncodedPlan(
+        plan.id(),
+        replaceRange(content, flagsOffset, reader.getOffset(), replacement),
+        plan.clockOffsetMicros());
+  }
 
- private static byte[] replaceRange(byte[] content, int startOffset, int endOffset, byte[] replacement) {
- int suffixLength = content.length - endOffset;
- byte[] result = Arrays.copyOf(content, startOffset + replacement.length + suffixLength);
- ByteBuffer.wrap(result).position(startOffset).put(replacement).put(content, endOffset, suffixLength);
- return result;
- }
+  private static byte[] replaceRange(
+      byte[] content, int startOffset, int endOffset, byte[] replacement) {
+    int suffixLength = content.length - endOffset;
+    byte[] result = Arrays.copyOf(content, startOffset + replacement.length + suffixLength);
+    ByteBuffer.wrap(result)
+        .position(startOffset)
+        .put(replacement)
+        .put(content, endOffset, suffixLength);
+    return result;
+  }
 
- /** Returns whether the plan has a reservation, without decoding any. */
- static boolean hasReservations(byte[] content) {
- BinaryReader reader = skipToFlags(content);
- Plan.Options _ = readOptions(content, readFlags(reader), reader);
- reader.readVarint();
- reader.readVarint();
- return reader.readCount() > 0;
- }
+  /** Returns whether the plan has a reservation, without decoding any. */
+  static boolean hasReservations(byte[] content) {
+    BinaryReader reader = skipToFlags(content);
+    Plan.Options _ = readOptions(content, readFlags(reader), reader);
+    reader.readVarint();
+    reader.readVarint();
+    return reader.readCount() > 0;
+  }
 
- private static BinaryReader skipToFlags(byte[] content) {
- BinaryReader reader = skipToNoise(content);
- reader.readVarint();
- return reader;
- }
+  private static BinaryReader skipToFlags(byte[] content) {
+    BinaryReader reader = skipToNoise(content);
+    reader.readVarint();
+    return reader;
+  }
 
- public static Plan decodePlan(byte[] content) {
+  public static Plan decodePlan(byte[] content) {
     BinaryReader reader = new BinaryReader(content);
     Header header = readHeader(reader);
     int units = reader.readInt();
@@ -420,7 +434,9 @@ public final class PlanCodec {
     PlanId flight = plan.options().contingencyFor();
     ConfigurationChange change = plan.options().change();
     List<PlanId> exemptTargets = plan.options().exemptTargets();
-    int retryCount = plan.options().retryCount(); FreezeExit.Position current = exit == null ? null : exit.current(); Amendment amendment = plan.options().amendment();
+    int retryCount = plan.options().retryCount();
+    FreezeExit.Position current = exit == null ? null : exit.current();
+    Amendment amendment = plan.options().amendment();
     writer.writeVarint(
         (plan.isEmergency() ? IS_EMERGENCY : 0)
             | (exit == null ? 0 : HAS_EXIT)
@@ -429,7 +445,9 @@ public final class PlanCodec {
             | (change == null ? 0 : HAS_CHANGE)
             | (hasAnnotations(plan) ? HAS_ANNOTATIONS : 0)
             | (exemptTargets.isEmpty() ? 0 : HAS_EXEMPT_TARGETS)
-            | (retryCount == 0 ? 0 : HAS_RETRY_COUNT) | (current == null ? 0 : HAS_CURRENT_POSITION) | (amendment == null ? 0 : HAS_AMENDMENT));
+            | (retryCount == 0 ? 0 : HAS_RETRY_COUNT)
+            | (current == null ? 0 : HAS_CURRENT_POSITION)
+            | (amendment == null ? 0 : HAS_AMENDMENT));
     if (hasAnnotations(plan)) {
       writer.writeBytes(plan.options().annotations().encodeAnnotations());
     }
@@ -447,7 +465,10 @@ public final class PlanCodec {
     }
     if (retryCount != 0) {
       writer.writeVarint(retryCount);
-    } if (amendment != null) { amendment.writeTo(writer); }
+    }
+    if (amendment != null) {
+      amendment.writeTo(writer);
+    }
   }
 
   private static int readFlags(BinaryReader reader) {
@@ -459,22 +480,28 @@ public final class PlanCodec {
     if (version == RuleVersion.CURRENT && flags <= IS_EMERGENCY) {
       return Plan.Options.DEFAULT;
     }
-    PlanAnnotations annotations = readAnnotations(flags, reader);return new Plan.Options(
+    PlanAnnotations annotations = readAnnotations(flags, reader);
+    return new Plan.Options(
         version,
-        (flags & HAS_EXIT) == 0 ? null : FreezeExit.readFrom(reader, (flags & HAS_CURRENT_POSITION) != 0),
+        (flags & HAS_EXIT) == 0
+            ? null
+            : FreezeExit.readFrom(reader, (flags & HAS_CURRENT_POSITION) != 0),
         (flags & HAS_CONTINGENCY) == 0 ? null : PlanId.readFrom(reader),
         (flags & REJECTS_STARTED_TARGETS) != 0,
         (flags & HAS_CHANGE) == 0 ? null : ConfigurationChange.readFrom(reader),
         (flags & HAS_EXEMPT_TARGETS) == 0 ? List.of() : reader.readList(PlanId::readFrom),
-        (flags & HAS_RETRY_COUNT) == 0 ? 0 : reader.readInt(), (flags & HAS_AMENDMENT) == 0 ? null : Amendment.readFrom(reader),
+        (flags & HAS_RETRY_COUNT) == 0 ? 0 : reader.readInt(),
+        (flags & HAS_AMENDMENT) == 0 ? null : Amendment.readFrom(reader),
         annotations);
   }
 
   private static PlanAnnotations readAnnotations(int flags, BinaryReader reader) {
- return (flags & HAS_ANNOTATIONS) == 0 ? PlanAnnotations.NONE : PlanAnnotations.decodeAnnotations(reader.readBytes());
- }
+    return (flags & HAS_ANNOTATIONS) == 0
+        ? PlanAnnotations.NONE
+        : PlanAnnotations.decodeAnnotations(reader.readBytes());
+  }
 
- private static long readLatestEndSeconds(BinaryReader reader) {
+  private static long readLatestEndSeconds(BinaryReader reader) {
     RuleVersion _ = RuleVersion.ofNumber(reader.readVarint());
     return reader.readVarint();
   }

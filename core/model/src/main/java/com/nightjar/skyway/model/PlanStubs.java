@@ -30,7 +30,9 @@ public final class PlanStubs {
     boolean isFlight = !plan.reservations().isEmpty();
     Plan.Options stubOptions =
         new Plan.Options(options.ruleVersion(), null, options.contingencyFor(), false);
-    PlanAnnotations annotations = PlanAnnotations.NONE.withOriginalId(options.annotations().originalId()); Plan stub =
+    PlanAnnotations annotations =
+        PlanAnnotations.NONE.withOriginalId(options.annotations().originalId());
+    Plan stub =
         new Plan(
             plan.operator(),
             "",
@@ -45,7 +47,8 @@ public final class PlanStubs {
                     : stubOptions)
                 .withAnnotations(
                     options.annotations().retryShiftSeconds() instanceof Long shiftSeconds
-                        ? annotations.withRetryShift(shiftSeconds) : annotations));
+                        ? annotations.withRetryShift(shiftSeconds)
+                        : annotations));
     EncodedPlan encoded =
         new EncodedPlan(
             decided.getId(), PlanCodec.encodeSavedPlan(stub, PLACEHOLDER_AIRSPACE).content());

@@ -66,9 +66,11 @@ public final class PlanValidator {
     validateWithdrawalOptions(plan);
     requireLimit("constraints", plan.constraints().size(), MAX_CONSTRAINT_COUNT);
     validateReservations(plan.reservations(), airspace);
- if (plan.options().amendment() instanceof Amendment amendment) { validateReservations(amendment.passedRoute(), airspace); }
- validateTripleCount(Amendment.listRoute(plan), airspace);
-long cellCount = 0;
+    if (plan.options().amendment() instanceof Amendment amendment) {
+      validateReservations(amendment.passedRoute(), airspace);
+    }
+    validateTripleCount(Amendment.listRoute(plan), airspace);
+    long cellCount = 0;
     for (Constraint constraint : plan.constraints()) {
       validateConstraint(constraint, airspace);
       if (constraint instanceof Constraint.CellConstraint cellConstraint) {
@@ -76,10 +78,13 @@ long cellCount = 0;
       }
     }
     requireLimit("cells in constraints", cellCount, MAX_CONSTRAINT_CELL_COUNT);
-    if (plan.options().exit() instanceof FreezeExit exit) { for (FreezeExit.Position position : exit.listPositions()) {
- validateCell("exit.cell", position.cell(), airspace.getCellResolution());
- requireRange("exit.layer", position.layer(), 0, airspace.getConfig().layerCount() - 1L); } }
-if (plan.isContingency()) {
+    if (plan.options().exit() instanceof FreezeExit exit) {
+      for (FreezeExit.Position position : exit.listPositions()) {
+        validateCell("exit.cell", position.cell(), airspace.getCellResolution());
+        requireRange("exit.layer", position.layer(), 0, airspace.getConfig().layerCount() - 1L);
+      }
+    }
+    if (plan.isContingency()) {
       Contingencies.validateDeclaration(plan);
     }
   }
@@ -147,9 +152,10 @@ if (plan.isContingency()) {
       validateCells("reservations.cells", reservation.cells(), airspace);
       validateLayers("reservations.layers", reservation.layerMask(), airspace);
       validateWindowOrder(reservation.window());
-    } }
+    }
+  }
 
- private static void validateWithdrawalOptions(Plan plan) {
+  private static void validateWithdrawalOptions(Plan plan) {
     Plan.Options options = plan.options();
     requireRange("retry_count", options.retryCount(), 0, Integer.MAX_VALUE);
     validateIds("preemption_targets", options.annotations().preemptionTargets());

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.replica;
 
-import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Verdict;
 import java.util.List;
@@ -22,7 +22,9 @@ public record Acknowledgement(
     PlanId id,
     long session,
     long position,
-    @Nullable Verdict verdict, @Nullable PlanId originalId, @Nullable PlanId replacedBy,
+    @Nullable Verdict verdict,
+    @Nullable PlanId originalId,
+    @Nullable PlanId replacedBy,
     List<PlanId> otherOperatorFlights) {
   public Acknowledgement(PlanId id, long session, long position, @Nullable Verdict verdict) {
     this(id, session, position, verdict, verdict == null ? null : id, null, List.of());
@@ -30,7 +32,13 @@ public record Acknowledgement(
 
   public static Acknowledgement of(DecidedPlan plan, @Nullable PlanId replacedBy) {
     return new Acknowledgement(
-        plan.getId(), plan.position(), plan.position(), plan.verdict(), OriginalIds.getOriginalId(plan.plan()), replacedBy, List.of());
+        plan.getId(),
+        plan.position(),
+        plan.position(),
+        plan.verdict(),
+        OriginalIds.getOriginalId(plan.plan()),
+        replacedBy,
+        List.of());
   }
 
   public static Acknowledgement readFrom(BinaryReader reader) {
@@ -38,7 +46,8 @@ public record Acknowledgement(
         PlanId.readFrom(reader),
         reader.readLong(),
         reader.readLong(),
-        reader.readOptional(Verdict::readFrom), reader.readOptional(PlanId::readFrom),
+        reader.readOptional(Verdict::readFrom),
+        reader.readOptional(PlanId::readFrom),
         reader.readOptional(PlanId::readFrom),
         reader.readList(PlanId::readFrom));
   }
@@ -47,7 +56,8 @@ public record Acknowledgement(
     id.writeTo(writer);
     writer.writeLong(session).writeLong(position).writeOptional(verdict, Verdict::writeTo);
     writer
-        .writeOptional(originalId, PlanId::writeTo).writeOptional(replacedBy, PlanId::writeTo)
+        .writeOptional(originalId, PlanId::writeTo)
+        .writeOptional(replacedBy, PlanId::writeTo)
         .writeList(otherOperatorFlights, PlanId::writeTo);
   }
 }

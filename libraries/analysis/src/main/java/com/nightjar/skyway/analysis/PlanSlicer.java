@@ -87,7 +87,8 @@ public final class PlanSlicer {
                         plans.stream()
                             .map(plan -> plan.options().exit())
                             .filter(Objects::nonNull)
-                            .flatMap(exit -> exit.listPositions().stream()).mapToLong(FreezeExit.Position::cell))
+                            .flatMap(exit -> exit.listPositions().stream())
+                            .mapToLong(FreezeExit.Position::cell))
                     .toArray());
     List<Plan> parts =
         plans.stream()

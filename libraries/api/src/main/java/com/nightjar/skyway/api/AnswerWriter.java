@@ -26,7 +26,7 @@ public final class AnswerWriter {
   private static final byte[] REPLACED_BY = encodeText(",\"replaced_by\":");
   private static final byte[] CURRENT = encodeText(",\"current\":");
   private static final byte[] ORIGINAL_ID = encodeText(",\"original_id\":");
- private static final byte[] POSITION = encodeText(",\"position\":");
+  private static final byte[] POSITION = encodeText(",\"position\":");
   private static final byte[] SESSION = encodeText(",\"session\":");
   private static final byte[] CONFLICT_RULE = encodeText(",\"conflict\":{\"rule\":");
   private static final byte[] CELL = encodeText(",\"cell\":");
@@ -75,7 +75,10 @@ public final class AnswerWriter {
     }
     if (answer.current() != null) {
       writer.writeRaw(CURRENT).writeId(answer.current());
-    } if (answer.originalId() != null) { writer.writeRaw(ORIGINAL_ID).writeId(answer.originalId()); }
+    }
+    if (answer.originalId() != null) {
+      writer.writeRaw(ORIGINAL_ID).writeId(answer.originalId());
+    }
     return writer.finishDocument();
   }
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param current the active amendment of this plan, or of the inactive target that excluded it
  */
 public record CheckAnswer(
-    PlanId id, PlanId originalId,
+    PlanId id,
+    PlanId originalId,
     boolean saved,
     PlanStatus status,
     @Nullable Boolean active,

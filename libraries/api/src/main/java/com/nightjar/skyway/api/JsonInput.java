@@ -33,14 +33,20 @@ public final class JsonInput {
     T readValue(JsonInput input) throws IOException;
   }
 
-  private final JsonParser parser; private final boolean skipsUnknownFields;
+  private final JsonParser parser;
+  private final boolean skipsUnknownFields;
   private long[] cellBuffer = new long[16];
 
   /** Reads from the current token of {@code parser}. */
-  public JsonInput(JsonParser parser) { this(parser, /* skipsUnknownFields= */ false); }
+  public JsonInput(JsonParser parser) {
+    this(parser, /* skipsUnknownFields= */ false);
+  }
 
- /** A response is read with {@code skipsUnknownFields}, because a later release may add fields. */
- JsonInput(JsonParser parser, boolean skipsUnknownFields) { this.parser = parser; this.skipsUnknownFields = skipsUnknownFields; }
+  /** A response is read with {@code skipsUnknownFields}, because a later release may add fields. */
+  JsonInput(JsonParser parser, boolean skipsUnknownFields) {
+    this.parser = parser;
+    this.skipsUnknownFields = skipsUnknownFields;
+  }
 
   /** Reads a document that consists of exactly one value. A byte order mark is skipped. */
   public static <T> T parseDocument(byte[] bytes, ValueReader<T> reader) {
@@ -308,7 +314,12 @@ public final class JsonInput {
             index + 1 < names.size() && names.get(index + 1).equals(next)
                 ? index + 1
                 : names.indexOf(next);
-        if (index < 0 && skipsUnknownFields) { parser.nextToken(); parser.skipChildren(); continue; } if (index < 0) {
+        if (index < 0 && skipsUnknownFields) {
+          parser.nextToken();
+          parser.skipChildren();
+          continue;
+        }
+        if (index < 0) {
           throw RequestException.createInvalid(
               "%s is an unknown field, expected one of %s", getPath(), String.join(", ", names));
         }

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.model.PlanAnnotations;
-import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     request can set it
  */
 public record ListedPlan(
-    PlanId id, PlanId originalId,
+    PlanId id,
+    PlanId originalId,
     String operator,
     String reference,
     PlanStatus status,
@@ -52,7 +53,8 @@ public record ListedPlan(
     Replacement replacement = record.replacement();
     Plan plan = includesPlan ? decided.plan().decodePlan() : null;
     return new ListedPlan(
-        decided.getId(), OriginalIds.getOriginalId(decided.plan()),
+        decided.getId(),
+        OriginalIds.getOriginalId(decided.plan()),
         header.operator(),
         header.reference(),
         status,
@@ -78,8 +80,14 @@ public record ListedPlan(
         new Verdict(
             Status.valueOf(status.name()), conflict == null ? null : conflict.toConflict(airspace));
     long parsedPosition = Positions.parsePosition("position", position);
-    PlanAnnotations annotations = plan.options().annotations().withOriginalId(id.equals(originalId) ? null : originalId);
- Plan annotated = plan.withAnnotations(retryShiftSeconds == null ? annotations : annotations.withRetryShift(retryShiftSeconds));return new DecidedPlan(
+    PlanAnnotations annotations =
+        plan.options().annotations().withOriginalId(id.equals(originalId) ? null : originalId);
+    Plan annotated =
+        plan.withAnnotations(
+            retryShiftSeconds == null
+                ? annotations
+                : annotations.withRetryShift(retryShiftSeconds));
+    return new DecidedPlan(
         new EncodedPlan(
             id,
             PlanCodec.encodeSavedPlan(annotated, airspace).content(),

@@ -6,10 +6,12 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to a read of one plan. {@code originalId}, {@code position} and {@code plan} are null while it is pending.
+ * The answer to a read of one plan. {@code originalId}, {@code position} and {@code plan} are null
+ * while it is pending.
  */
 public record PlanAnswer(
-    PlanId id, @Nullable PlanId originalId,
+    PlanId id,
+    @Nullable PlanId originalId,
     PlanStatus status,
     @Nullable Boolean active,
     @Nullable String position,

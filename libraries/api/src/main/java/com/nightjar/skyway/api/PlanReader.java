@@ -1,8 +1,8 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
@@ -50,10 +50,13 @@ public final class PlanReader {
           "silent",
           "retry_count",
           "preemption_targets",
-          "rule_version", "change", "amendment");
+          "rule_version",
+          "change",
+          "amendment");
   private static final List<String> POSITION_FIELDS = List.of("cell", "layer", "time");
- private static final List<String> EXIT_FIELDS = List.of("cell", "layer", "time", "current");
- private static final List<String> AMENDMENT_FIELDS = List.of("as_of", "shift_seconds", "release_after", "starts_in_air", "passed_route");
+  private static final List<String> EXIT_FIELDS = List.of("cell", "layer", "time", "current");
+  private static final List<String> AMENDMENT_FIELDS =
+      List.of("as_of", "shift_seconds", "release_after", "starts_in_air", "passed_route");
   private static final List<String> WINDOW_FIELDS = List.of("start", "end");
   private static final List<String> REQUIRED_PLAN_FIELDS = List.of("operator", "reference");
   private static final List<String> RESERVATION_FIELDS = List.of("cells", "layers", "start", "end");
@@ -111,7 +114,8 @@ public final class PlanReader {
     List<PlanId> exemptTargets = List.of();
     int retryCount = 0;
     PlanAnnotations annotations = PlanAnnotations.NONE;
-    ConfigurationChange change = null; Amendment amendment = null;
+    ConfigurationChange change = null;
+    Amendment amendment = null;
     JsonInput.Fields fields = input.startObject(PLAN_FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
@@ -147,7 +151,8 @@ public final class PlanReader {
         case "rule_version" ->
             ruleVersion = RuleVersion.ofNumber(input.readInt(1, RuleVersion.CURRENT.getNumber()));
         case "change" -> change = ChangeJson.readChange(input);
-        case "amendment" -> amendment = readAmendment(input); case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
+        case "amendment" -> amendment = readAmendment(input);
+        case "airspace" -> grid.requireEqualGrid(grid.readOverrides(input));
         default -> throw fields.createUnhandled();
       }
     }
@@ -168,7 +173,9 @@ public final class PlanReader {
             rejectsStartedTargets,
             change,
             exemptTargets,
-            retryCount, amendment, annotations));
+            retryCount,
+            amendment,
+            annotations));
   }
 
   private static List<String> readIds(JsonInput input) throws IOException {
@@ -213,35 +220,49 @@ public final class PlanReader {
   }
 
   private Amendment readAmendment(JsonInput input) throws IOException {
- long asOfNanos = 0; Long shiftSeconds = null; Long releaseAfterNanos = null; boolean startsInAir = false; List<Reservation> passedRoute = List.of();
- JsonInput.Fields fields = input.startObject(AMENDMENT_FIELDS);
- while (fields.advanceField()) { switch (fields.getName()) {
- case "as_of" -> asOfNanos = timeFormat.readNanos(input);
- case "shift_seconds" -> shiftSeconds = input.readLong(-PlanValidator.MAX_FUTURE_SECONDS, PlanValidator.MAX_FUTURE_SECONDS);
- case "release_after" -> releaseAfterNanos = timeFormat.readNanos(input);
- case "starts_in_air" -> startsInAir = input.readBoolean();
- case "passed_route" -> passedRoute = input.readList(this::readReservation);
- default -> throw fields.createUnhandled(); } }
- fields.requireFields(List.of("as_of"));
- return new Amendment(asOfNanos, shiftSeconds, releaseAfterNanos, startsInAir, passedRoute);
- }
+    long asOfNanos = 0;
+    Long shiftSeconds = null;
+    Long releaseAfterNanos = null;
+    boolean startsInAir = false;
+    List<Reservation> passedRoute = List.of();
+    JsonInput.Fields fields = input.startObject(AMENDMENT_FIELDS);
+    while (fields.advanceField()) {
+      switch (fields.getName()) {
+        case "as_of" -> asOfNanos = timeFormat.readNanos(input);
+        case "shift_seconds" ->
+            shiftSeconds =
+                input.readLong(-PlanValidator.MAX_FUTURE_SECONDS, PlanValidator.MAX_FUTURE_SECONDS);
+        case "release_after" -> releaseAfterNanos = timeFormat.readNanos(input);
+        case "starts_in_air" -> startsInAir = input.readBoolean();
+        case "passed_route" -> passedRoute = input.readList(this::readReservation);
+        default -> throw fields.createUnhandled();
+      }
+    }
+    fields.requireFields(List.of("as_of"));
+    return new Amendment(asOfNanos, shiftSeconds, releaseAfterNanos, startsInAir, passedRoute);
+  }
 
- public FreezeExit readExit(JsonInput input) throws IOException { return readPositions(input, EXIT_FIELDS); }
+  public FreezeExit readExit(JsonInput input) throws IOException {
+    return readPositions(input, EXIT_FIELDS);
+  }
 
- private FreezeExit readPositions(JsonInput input, List<String> fieldNames) throws IOException {
+  private FreezeExit readPositions(JsonInput input, List<String> fieldNames) throws IOException {
     long cell = 0;
     int layer = 0;
     long timeNanos = 0;
-    FreezeExit.Position current = null; JsonInput.Fields fields = input.startObject(fieldNames);
+    FreezeExit.Position current = null;
+    JsonInput.Fields fields = input.startObject(fieldNames);
     while (fields.advanceField()) {
       switch (fields.getName()) {
         case "cell" -> cell = input.readCell();
         case "layer" -> layer = input.readInt(0, grid.layerCount() - 1);
-        case "time" -> timeNanos = timeFormat.readNanos(input); case "current" -> current = readPositions(input, POSITION_FIELDS).getOrigin();
+        case "time" -> timeNanos = timeFormat.readNanos(input);
+        case "current" -> current = readPositions(input, POSITION_FIELDS).getOrigin();
         default -> throw fields.createUnhandled();
       }
     }
-    fields.requireFields(POSITION_FIELDS); return new FreezeExit(cell, layer, timeNanos, current);
+    fields.requireFields(POSITION_FIELDS);
+    return new FreezeExit(cell, layer, timeNanos, current);
   }
 
   public Reservation readReservation(JsonInput input) throws IOException {

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.model.Amendment;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
@@ -50,7 +50,8 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
       grid.writeFields(generator);
       generator.writeEndObject();
     }
-    writeReservationsField(generator, "reservations", plan.reservations());if (!plan.constraints().isEmpty()) {
+    writeReservationsField(generator, "reservations", plan.reservations());
+    if (!plan.constraints().isEmpty()) {
       generator.writeArrayFieldStart("constraints");
       for (Constraint constraint : plan.constraints()) {
         writeConstraint(generator, constraint);
@@ -67,8 +68,13 @@ public record PlanWriter(TimeFormat timeFormat, @Nullable AirspaceGrid grid) {
     if (options.ruleVersion() != RuleVersion.CURRENT) {
       generator.writeNumberField("rule_version", options.ruleVersion().getNumber());
     }
-    if (options.exit() instanceof FreezeExit exit) { writeExitField(generator, exit); }
-if (options.amendment() instanceof Amendment amendment) { writeAmendmentField(generator, amendment); }PlanId flight = options.contingencyFor();
+    if (options.exit() instanceof FreezeExit exit) {
+      writeExitField(generator, exit);
+    }
+    if (options.amendment() instanceof Amendment amendment) {
+      writeAmendmentField(generator, amendment);
+    }
+    PlanId flight = options.contingencyFor();
     if (flight != null) {
       generator.writeStringField("contingency_for", flight.toString());
     }
@@ -116,36 +122,53 @@ if (options.amendment() instanceof Amendment amendment) { writeAmendmentField(ge
   }
 
   void writeExitField(JsonGenerator generator, FreezeExit exit) throws IOException {
- generator.writeObjectFieldStart("exit");
- writePositionFields(generator, exit.getOrigin());
- if (exit.current() instanceof FreezeExit.Position current) { generator.writeObjectFieldStart("current"); writePositionFields(generator, current); generator.writeEndObject(); }
- generator.writeEndObject();
- }
+    generator.writeObjectFieldStart("exit");
+    writePositionFields(generator, exit.getOrigin());
+    if (exit.current() instanceof FreezeExit.Position current) {
+      generator.writeObjectFieldStart("current");
+      writePositionFields(generator, current);
+      generator.writeEndObject();
+    }
+    generator.writeEndObject();
+  }
 
- private void writePositionFields(JsonGenerator generator, FreezeExit.Position position) throws IOException {
-      generator.writeStringField("cell", Cells.formatCell(position.cell()));
-      generator.writeNumberField("layer", position.layer());
-      timeFormat.writeTimeField(generator, "time", position.timeNanos());
- }
+  private void writePositionFields(JsonGenerator generator, FreezeExit.Position position)
+      throws IOException {
+    generator.writeStringField("cell", Cells.formatCell(position.cell()));
+    generator.writeNumberField("layer", position.layer());
+    timeFormat.writeTimeField(generator, "time", position.timeNanos());
+  }
 
- private void writeAmendmentField(JsonGenerator generator, Amendment amendment) throws IOException {
- generator.writeObjectFieldStart("amendment");
- timeFormat.writeTimeField(generator, "as_of", amendment.asOfNanos());
- if (amendment.shiftSeconds() instanceof Long shiftSeconds) { generator.writeNumberField("shift_seconds", shiftSeconds); }
- if (amendment.releaseAfterNanos() instanceof Long releaseNanos) { timeFormat.writeTimeField(generator, "release_after", releaseNanos); }
- if (amendment.startsInAir()) { generator.writeBooleanField("starts_in_air", true); }
- writeReservationsField(generator, "passed_route", amendment.passedRoute());
- generator.writeEndObject();
- }
+  private void writeAmendmentField(JsonGenerator generator, Amendment amendment)
+      throws IOException {
+    generator.writeObjectFieldStart("amendment");
+    timeFormat.writeTimeField(generator, "as_of", amendment.asOfNanos());
+    if (amendment.shiftSeconds() instanceof Long shiftSeconds) {
+      generator.writeNumberField("shift_seconds", shiftSeconds);
+    }
+    if (amendment.releaseAfterNanos() instanceof Long releaseNanos) {
+      timeFormat.writeTimeField(generator, "release_after", releaseNanos);
+    }
+    if (amendment.startsInAir()) {
+      generator.writeBooleanField("starts_in_air", true);
+    }
+    writeReservationsField(generator, "passed_route", amendment.passedRoute());
+    generator.writeEndObject();
+  }
 
- /** Writes nothing if {@code reservations} is empty. */
- void writeReservationsField(JsonGenerator generator, String name, List<Reservation> reservations) throws IOException {
- if (!reservations.isEmpty()) { generator.writeArrayFieldStart(name);
- for (Reservation reservation : reservations) { writeReservation(generator, reservation); }
- generator.writeEndArray(); }
- }
+  /** Writes nothing if {@code reservations} is empty. */
+  void writeReservationsField(JsonGenerator generator, String name, List<Reservation> reservations)
+      throws IOException {
+    if (!reservations.isEmpty()) {
+      generator.writeArrayFieldStart(name);
+      for (Reservation reservation : reservations) {
+        writeReservation(generator, reservation);
+      }
+      generator.writeEndArray();
+    }
+  }
 
- private void writeReservation(JsonGenerator generator, Reservation reservation)
+  private void writeReservation(JsonGenerator generator, Reservation reservation)
       throws IOException {
     generator.writeStartObject();
     JsonOutput.writeCellsField(generator, reservation.cells());

@@ -4,7 +4,8 @@ import com.nightjar.skyway.model.PlanId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answer to a submission. {@code position} and {@code originalId} are null while the plan is pending.
+ * The answer to a submission. {@code position} and {@code originalId} are null while the plan is
+ * pending.
  *
  * @param active null unless the plan is admitted; false if {@code replacedBy} has replaced it
  * @param current the active amendment of this plan, or of the inactive target that excluded it;
@@ -19,7 +20,8 @@ public record SubmitAnswer(
     String session,
     @Nullable ConflictAnswer conflict,
     @Nullable PlanId replacedBy,
-    @Nullable PlanId current, @Nullable PlanId originalId) {
+    @Nullable PlanId current,
+    @Nullable PlanId originalId) {
   /** Creates the answer for a first version that has no replacement. */
   public SubmitAnswer(
       PlanId id,
@@ -27,6 +29,15 @@ public record SubmitAnswer(
       @Nullable String position,
       String session,
       @Nullable ConflictAnswer conflict) {
-    this(id, status, status.getActiveField(null), position, session, conflict, null, null, position == null ? null : id);
+    this(
+        id,
+        status,
+        status.getActiveField(null),
+        position,
+        session,
+        conflict,
+        null,
+        null,
+        position == null ? null : id);
   }
 }

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.api;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
@@ -81,20 +81,25 @@ class AnswerJsonTest {
     assertThat(parsed.plans().getFirst().decidedAt()).isEqualTo("1970-01-01T01:00:00.081123Z");
   }
 
-
- @Test
- void skipsUnknownFieldsInsidePlans() throws IOException {
- String template = """
+  @Test
+  void skipsUnknownFieldsInsidePlans() throws IOException {
+    String template =
+        """
         {%1$s"operator": "acme", "reference": "a",
          "exit": {%1$s"cell": "8926cb91287ffff", "layer": 1, "time": "2027-01-15T08:00:00Z"},
          "reservations": [{"cells": ["8926cb91287ffff"], %1$s"layers": [1],
            "start": "2027-01-15T08:00:00Z", "end": "2027-01-15T08:01:00Z"}],
          "constraints": [{"type": "freeze", %1$s"cells": ["8926cb91287ffff"], "start": "2027-01-15T08:00:00Z"}]}
         """;
- byte[] known = template.formatted("").getBytes(StandardCharsets.UTF_8);
- byte[] extended = template.formatted("\"future\": {\"cells\": [1]}, \"other\": 2, ").getBytes(StandardCharsets.UTF_8);
+    byte[] known = template.formatted("").getBytes(StandardCharsets.UTF_8);
+    byte[] extended =
+        template
+            .formatted("\"future\": {\"cells\": [1]}, \"other\": 2, ")
+            .getBytes(StandardCharsets.UTF_8);
 
- assertThat(AnswerJson.parseAnswer(extended, Plan.class)).isEqualTo(AnswerJson.parseAnswer(known, Plan.class));
- assertThatThrownBy(() -> new PlanReader(AirspaceConfig.DEFAULT).parsePlan(extended)).hasMessageContaining("future is an unknown field");
- }
+    assertThat(AnswerJson.parseAnswer(extended, Plan.class))
+        .isEqualTo(AnswerJson.parseAnswer(known, Plan.class));
+    assertThatThrownBy(() -> new PlanReader(AirspaceConfig.DEFAULT).parsePlan(extended))
+        .hasMessageContaining("future is an unknown field");
+  }
 }

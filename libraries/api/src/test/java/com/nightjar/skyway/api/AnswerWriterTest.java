@@ -52,7 +52,9 @@ class AnswerWriterTest {
               createPosition(),
               chooseOptional(conflict),
               chooseOptional(chooseElement(List.of(createId(), PlanId.REDACTED))),
-              chooseOptional(createId()), chooseOptional(createId())); assertEqualJson(AnswerWriter.formatSubmitAnswer(answer), answer);
+              chooseOptional(createId()),
+              chooseOptional(createId()));
+      assertEqualJson(AnswerWriter.formatSubmitAnswer(answer), answer);
     }
   }
 

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.client;
 
-import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.ClusterAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Constraint;
@@ -111,7 +110,8 @@ final class LayoutCache {
   }
 
   private Airspace readAirspace(Router router) {
-    return RequestSender.parseAnswer(requestDocument(router.listDefaultEndpoints(), "/v1/airspace").body(), Airspace.class);
+    return RequestSender.parseAnswer(
+        requestDocument(router.listDefaultEndpoints(), "/v1/airspace").body(), Airspace.class);
   }
 
   private HttpResponse<byte[]> requestDocument(List<URI> endpoints, String path) {

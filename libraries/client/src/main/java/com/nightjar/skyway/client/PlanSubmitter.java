@@ -147,7 +147,9 @@ final class PlanSubmitter implements AutoCloseable {
               session.getToken(),
               answer.conflict(),
               answer.replacedBy(),
-              answer.current(), answer.originalId()); }
+              answer.current(),
+              answer.originalId());
+        }
         RequestSender.sleepWithJitter(POLL_DELAY);
       }
       return acknowledgement;

@@ -171,7 +171,8 @@ class SkywayClientTest {
                 exchange,
                 200,
                 new PlanAnswer(
-                    ID, ID,
+                    ID,
+                    ID,
                     PlanStatus.QUARANTINED,
                     null,
                     position,

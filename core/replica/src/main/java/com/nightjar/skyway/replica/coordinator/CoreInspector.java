@@ -59,7 +59,9 @@ final class CoreInspector implements ResponseHandler<Acknowledgement> {
                         answer.id(),
                         answer.session(),
                         answer.position(),
-                        answer.verdict(), answer.originalId(), null,
+                        answer.verdict(),
+                        answer.originalId(),
+                        null,
                         members.stream().flatMap(Optional::stream).toList())),
             // The plan is saved, so a failed read must not be reported as a refusal.
             _ ->

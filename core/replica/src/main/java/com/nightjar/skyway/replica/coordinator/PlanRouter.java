@@ -1,11 +1,11 @@
 package com.nightjar.skyway.replica.coordinator;
 
-import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.ArchivedRange;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FilingDeadline;
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
@@ -124,7 +124,7 @@ final class PlanRouter {
       List<DecidedPlan> targets,
       FilingDeadline deadline,
       ResponseHandler<Acknowledgement> handler) {
-    
+
     long after = submission.session();
     long until = submission.until();
     List<EncodedPlan> targetPlans = new ArrayList<>(targets.size());
@@ -148,9 +148,20 @@ final class PlanRouter {
         submission,
         targets,
         () -> {
- EncodedPlan plan = OriginalIds.annotatePlan(submission.encodedPlan(), targets);
- return new PartitionRequest.Submit(plan, selectZones(plan, submission.zones(), targetPlans), minPosition, maxPosition, deadline.unixMicros(), Math.min(submission.waitMillis(), MAX_WAIT_MILLIS), submission.authorizedVersion()); },
- submit -> callHomePartition(submit, () -> handleExpiry(submission, targets, deadline, handler),
+          EncodedPlan plan = OriginalIds.annotatePlan(submission.encodedPlan(), targets);
+          return new PartitionRequest.Submit(
+              plan,
+              selectZones(plan, submission.zones(), targetPlans),
+              minPosition,
+              maxPosition,
+              deadline.unixMicros(),
+              Math.min(submission.waitMillis(), MAX_WAIT_MILLIS),
+              submission.authorizedVersion());
+        },
+        submit ->
+            callHomePartition(
+                submit,
+                () -> handleExpiry(submission, targets, deadline, handler),
                 ResponseHandlers.createHandler(
                     answer -> confirmAtSession(answer, submission.session(), handler),
                     handler::onError)),
@@ -179,7 +190,9 @@ final class PlanRouter {
                         answer.id(),
                         answer.session(),
                         answer.position(),
-                        answer.verdict(), answer.originalId(), read.value().replacedBy(),
+                        answer.verdict(),
+                        answer.originalId(),
+                        read.value().replacedBy(),
                         answer.otherOperatorFlights())),
             handler::onError));
   }

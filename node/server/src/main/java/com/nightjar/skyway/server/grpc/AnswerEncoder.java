@@ -34,7 +34,8 @@ final class AnswerEncoder {
   static SkywayProto.Verdict encodeSubmission(SubmitAnswer answer) {
     SkywayProto.Verdict.Builder builder =
         encodeVerdict(
-                answer.id(), answer.originalId(),
+                answer.id(),
+                answer.originalId(),
                 answer.status(),
                 answer.position(),
                 answer.conflict(),
@@ -107,7 +108,12 @@ final class AnswerEncoder {
         SkywayProto.CheckResponse.newBuilder()
             .setVerdict(
                 encodeVerdict(
-                    answer.id(), answer.originalId(), answer.status(), null, answer.conflict(), answer.replacedBy()))
+                    answer.id(),
+                    answer.originalId(),
+                    answer.status(),
+                    null,
+                    answer.conflict(),
+                    answer.replacedBy()))
             .setSaved(answer.saved())
             .setAppliedSet(encodeAppliedSet(answer.appliedSet()));
     setIfPresent(answer.current(), id -> builder.getVerdictBuilder().setCurrent(id.toString()));
@@ -119,7 +125,8 @@ final class AnswerEncoder {
         SkywayProto.GetPlanResponse.newBuilder()
             .setVerdict(
                 encodeVerdict(
-                        answer.id(), answer.originalId(),
+                        answer.id(),
+                        answer.originalId(),
                         answer.status(),
                         answer.position(),
                         answer.conflict(),
@@ -224,7 +231,8 @@ final class AnswerEncoder {
         SkywayProto.ListedPlan.newBuilder()
             .setVerdict(
                 encodeVerdict(
-                    listed.id(), listed.originalId(),
+                    listed.id(),
+                    listed.originalId(),
                     listed.status(),
                     listed.position(),
                     listed.conflict(),
@@ -239,7 +247,8 @@ final class AnswerEncoder {
   }
 
   private static SkywayProto.Verdict.Builder encodeVerdict(
-      PlanId id, @Nullable PlanId originalId,
+      PlanId id,
+      @Nullable PlanId originalId,
       PlanStatus status,
       @Nullable String position,
       @Nullable ConflictAnswer conflict,
@@ -255,7 +264,10 @@ final class AnswerEncoder {
         SkywayProto.Verdict.newBuilder().setId(id.toString()).setStatus(encodedStatus);
     setIfPresent(status.getActiveField(replacedBy), builder::setActive);
     setIfPresent(replacedBy, value -> builder.setReplacedBy(value.toString()));
-    setIfPresent(position, builder::setPosition); setIfPresent(originalId, value -> builder.setOriginalId(value.equals(id) ? builder.getId() : value.toString()));
+    setIfPresent(position, builder::setPosition);
+    setIfPresent(
+        originalId,
+        value -> builder.setOriginalId(value.equals(id) ? builder.getId() : value.toString()));
     setIfPresent(conflict, value -> builder.setConflict(encodeConflict(value)));
     return builder;
   }

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.model.Amendment;
 import com.google.protobuf.Timestamp;
+import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Constraint;
@@ -32,7 +32,9 @@ public final class PlanEncoder {
     if (plan.noiseDb() != Noise.UNSTATED) {
       builder.setNoiseDb(plan.noiseDb());
     }
-    plan.reservations().forEach(reservation -> builder.addReservations(encodeReservation(reservation)));encodeOptions(plan.options(), builder);
+    plan.reservations()
+        .forEach(reservation -> builder.addReservations(encodeReservation(reservation)));
+    encodeOptions(plan.options(), builder);
     plan.constraints().forEach(constraint -> builder.addConstraints(encodeConstraint(constraint)));
     return builder.addAllReplaces(formatIds(plan.replaces())).build();
   }
@@ -72,32 +74,52 @@ public final class PlanEncoder {
       builder.setRuleVersion(options.ruleVersion().getNumber());
     }
     if (options.exit() instanceof FreezeExit exit) {
- builder.setExit(encodePosition(exit.getOrigin()));
- if (exit.current() instanceof FreezeExit.Position current) { builder.getExitBuilder().setCurrent(encodePosition(current)); } }
- if (options.amendment() instanceof Amendment amendment) { builder.setAmendment(encodeAmendment(amendment)); }
-PlanId flight = options.contingencyFor();
+      builder.setExit(encodePosition(exit.getOrigin()));
+      if (exit.current() instanceof FreezeExit.Position current) {
+        builder.getExitBuilder().setCurrent(encodePosition(current));
+      }
+    }
+    if (options.amendment() instanceof Amendment amendment) {
+      builder.setAmendment(encodeAmendment(amendment));
+    }
+    PlanId flight = options.contingencyFor();
     if (flight != null) {
       builder.setContingencyFor(flight.toString());
     }
   }
 
   private static SkywayProto.Reservation.Builder encodeReservation(Reservation reservation) {
- return SkywayProto.Reservation.newBuilder().addAllCells(formatCells(reservation.cells())).addAllLayers(listLayers(reservation.layerMask())).setWindow(encodeWindow(reservation.window()));
- }
+    return SkywayProto.Reservation.newBuilder()
+        .addAllCells(formatCells(reservation.cells()))
+        .addAllLayers(listLayers(reservation.layerMask()))
+        .setWindow(encodeWindow(reservation.window()));
+  }
 
- private static SkywayProto.Exit.Builder encodePosition(FreezeExit.Position position) {
- return SkywayProto.Exit.newBuilder().setCell(Cells.formatCell(position.cell())).setLayer(position.layer()).setTime(encodeTime(Instant.EPOCH.plusNanos(position.timeNanos())));
- }
+  private static SkywayProto.Exit.Builder encodePosition(FreezeExit.Position position) {
+    return SkywayProto.Exit.newBuilder()
+        .setCell(Cells.formatCell(position.cell()))
+        .setLayer(position.layer())
+        .setTime(encodeTime(Instant.EPOCH.plusNanos(position.timeNanos())));
+  }
 
- private static SkywayProto.Amendment.Builder encodeAmendment(Amendment amendment) {
- SkywayProto.Amendment.Builder builder = SkywayProto.Amendment.newBuilder().setAsOf(encodeTime(Instant.EPOCH.plusNanos(amendment.asOfNanos()))).setStartsInAir(amendment.startsInAir());
- if (amendment.shiftSeconds() instanceof Long shiftSeconds) { builder.setShiftSeconds(shiftSeconds); }
- if (amendment.releaseAfterNanos() instanceof Long releaseNanos) { builder.setReleaseAfter(encodeTime(Instant.EPOCH.plusNanos(releaseNanos))); }
- amendment.passedRoute().forEach(reservation -> builder.addPassedRoute(encodeReservation(reservation)));
- return builder;
- }
+  private static SkywayProto.Amendment.Builder encodeAmendment(Amendment amendment) {
+    SkywayProto.Amendment.Builder builder =
+        SkywayProto.Amendment.newBuilder()
+            .setAsOf(encodeTime(Instant.EPOCH.plusNanos(amendment.asOfNanos())))
+            .setStartsInAir(amendment.startsInAir());
+    if (amendment.shiftSeconds() instanceof Long shiftSeconds) {
+      builder.setShiftSeconds(shiftSeconds);
+    }
+    if (amendment.releaseAfterNanos() instanceof Long releaseNanos) {
+      builder.setReleaseAfter(encodeTime(Instant.EPOCH.plusNanos(releaseNanos)));
+    }
+    amendment
+        .passedRoute()
+        .forEach(reservation -> builder.addPassedRoute(encodeReservation(reservation)));
+    return builder;
+  }
 
- private static SkywayProto.Constraint.Builder encodeTerms(Constraint.Terms terms) {
+  private static SkywayProto.Constraint.Builder encodeTerms(Constraint.Terms terms) {
     SkywayProto.Window window = encodeWindow(terms.window());
     SkywayProto.Constraint.Builder builder =
         SkywayProto.Constraint.newBuilder()

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.model.Amendment;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AirspaceGrid;
 import com.nightjar.skyway.api.AreaRequest;
@@ -9,6 +8,7 @@ import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.api.RoutingRequest;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
@@ -63,7 +63,8 @@ final class RequestDecoder {
         plan.getReference(),
         plan.hasUnits() ? plan.getUnits() : 1,
         plan.hasNoiseDb() ? plan.getNoiseDb() : Noise.UNSTATED,
-        plan.getEmergency(), decodeReservations(plan.getReservationsList()),
+        plan.getEmergency(),
+        decodeReservations(plan.getReservationsList()),
         plan.getConstraintsList().stream().map(this::decodeConstraint).toList(),
         PlanReader.parseTargets(plan.getReplacesList()),
         decodeOptions(plan));
@@ -72,19 +73,30 @@ final class RequestDecoder {
   private List<Reservation> decodeReservations(List<SkywayProto.Reservation> messages) {
     List<Reservation> reservations = new ArrayList<>(messages.size());
     for (SkywayProto.Reservation reservation : messages) {
-      reservations.add(new Reservation(decodeCells("reservations.cells", reservation.getCellsList()),
-              decodeLayers("reservations.layers", reservation.getLayersList()), decodeWindow("reservations", reservation.getWindow())));
+      reservations.add(
+          new Reservation(
+              decodeCells("reservations.cells", reservation.getCellsList()),
+              decodeLayers("reservations.layers", reservation.getLayersList()),
+              decodeWindow("reservations", reservation.getWindow())));
     }
     return reservations;
- }
+  }
 
- private Amendment decodeAmendment(SkywayProto.Amendment amendment) {
- PlanValidator.requireRange("amendment.shift_seconds", amendment.getShiftSeconds(), -PlanValidator.MAX_FUTURE_SECONDS, PlanValidator.MAX_FUTURE_SECONDS);
- return new Amendment(decodeTime(amendment.getAsOf()), amendment.hasShiftSeconds() ? amendment.getShiftSeconds() : null,
-  amendment.hasReleaseAfter() ? decodeTime(amendment.getReleaseAfter()) : null, amendment.getStartsInAir(), decodeReservations(amendment.getPassedRouteList()));
- }
+  private Amendment decodeAmendment(SkywayProto.Amendment amendment) {
+    PlanValidator.requireRange(
+        "amendment.shift_seconds",
+        amendment.getShiftSeconds(),
+        -PlanValidator.MAX_FUTURE_SECONDS,
+        PlanValidator.MAX_FUTURE_SECONDS);
+    return new Amendment(
+        decodeTime(amendment.getAsOf()),
+        amendment.hasShiftSeconds() ? amendment.getShiftSeconds() : null,
+        amendment.hasReleaseAfter() ? decodeTime(amendment.getReleaseAfter()) : null,
+        amendment.getStartsInAir(),
+        decodeReservations(amendment.getPassedRouteList()));
+  }
 
- private Plan.Options decodeOptions(SkywayProto.Plan plan) {
+  private Plan.Options decodeOptions(SkywayProto.Plan plan) {
     return new Plan.Options(
         RuleVersion.CURRENT,
         plan.hasExit() ? decodeExit(plan.getExit()) : null,
@@ -92,7 +104,8 @@ final class RequestDecoder {
         plan.getUnlessStarted(),
         /* change= */ null,
         PlanReader.parseIds(plan.getUnlessStartedExceptList()),
-        plan.getRetryCount(), plan.hasAmendment() ? decodeAmendment(plan.getAmendment()) : null,
+        plan.getRetryCount(),
+        plan.hasAmendment() ? decodeAmendment(plan.getAmendment()) : null,
         decodeAnnotations(plan));
   }
 
@@ -125,7 +138,8 @@ final class RequestDecoder {
     return new FreezeExit(
         decodeCells("exit.cell", List.of(exit.getCell())).getCell(0),
         exit.getLayer(),
-        decodeTime(exit.getTime()), exit.hasCurrent() ? decodeExit(exit.getCurrent()).getOrigin() : null);
+        decodeTime(exit.getTime()),
+        exit.hasCurrent() ? decodeExit(exit.getCurrent()).getOrigin() : null);
   }
 
   private static Constraint.Terms decodeTerms(SkywayProto.Constraint constraint) {

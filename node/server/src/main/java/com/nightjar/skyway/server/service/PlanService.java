@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.api.AppliedSet;
 import com.nightjar.skyway.api.CheckAnswer;
 import com.nightjar.skyway.api.ConflictAnswer;
@@ -12,6 +11,7 @@ import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FreezeExit;
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -204,7 +204,9 @@ public final class PlanService {
                         answer.position(),
                         answer.session(),
                         answer.conflict(),
-                        replacedBy, currentId, answer.originalId()))
+                        replacedBy,
+                        currentId,
+                        answer.originalId()))
             .exceptionally(failure -> {
               throw new RequestException(
                   ErrorCode.OUTCOME_UNKNOWN,
@@ -258,7 +260,9 @@ public final class PlanService {
                       context.requireCurrent(
                           result.isStale() && status == PlanStatus.ADMITTED && replacedBy == null);
                       return new CheckAnswer(
-                          saved.id(), saved.originalId(), false,
+                          saved.id(),
+                          saved.originalId(),
+                          false,
                           status,
                           status.getActiveField(replacedBy),
                           ConflictAnswer.of(verdict, airspace.get()),
@@ -281,7 +285,9 @@ public final class PlanService {
                 ? flushAfter(checkResolvedPlan(context.withSession(chain.getThrough()), plan))
                 : replacement.thenApply(replacedBy ->
                     new CheckAnswer(
-                        answer.id(), answer.originalId(), false,
+                        answer.id(),
+                        answer.originalId(),
+                        false,
                         answer.status(),
                         answer.active(),
                         answer.conflict(),
@@ -314,10 +320,15 @@ public final class PlanService {
           Function<PlanId, @Nullable DecidedPlan> findById =
               id -> Objects.requireNonNull(states.get(id)).decided();
           if (PlanIdentity.findSavedPlan(plan, current, findById) instanceof DecidedPlan saved) {
- return new ResolvedId(saved.getId(), OriginalIds.getOriginalId(saved.plan()), Objects.requireNonNull(states.get(saved.getId())).replacedBy()); }
- PlanId newId = PlanIdentity.selectNewId(plan, current, findById);
- return new ResolvedId(newId, OriginalIds.getOriginalId(new EncodedPlan(newId, plan.content())), null);
-});
+            return new ResolvedId(
+                saved.getId(),
+                OriginalIds.getOriginalId(saved.plan()),
+                Objects.requireNonNull(states.get(saved.getId())).replacedBy());
+          }
+          PlanId newId = PlanIdentity.selectNewId(plan, current, findById);
+          return new ResolvedId(
+              newId, OriginalIds.getOriginalId(new EncodedPlan(newId, plan.content())), null);
+        });
   }
 
   StatusAnswer.Latency getVerdictLatency() {
@@ -420,7 +431,8 @@ public final class PlanService {
 
   Query.DryRun createDryRun(Plan plan, EncodedPlan encoded, List<DecidedPlan> targets) {
     List<EncodedPlan> targetPlans = targets.stream().map(DecidedPlan::plan).toList();
-    return new Query.DryRun(OriginalIds.annotatePlan(encoded, targets),
+    return new Query.DryRun(
+        OriginalIds.annotatePlan(encoded, targets),
         Arrays.stream(Zones.listPlanZones(encoded.id(), plan, targetPlans, airspace.get()))
             .boxed()
             .toList());
@@ -473,5 +485,8 @@ public final class PlanService {
         Positions.formatPosition(acknowledgement.position()),
         session,
         ConflictAnswer.of(verdict, airspace.get()),
-        replacedBy, null, acknowledgement.originalId()); }
+        replacedBy,
+        null,
+        acknowledgement.originalId());
+  }
 }

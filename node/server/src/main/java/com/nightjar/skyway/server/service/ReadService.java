@@ -245,7 +245,10 @@ public final class ReadService {
       }
       String session = Positions.formatPosition(Math.max(context.session(), result.through()));
       PlanAnswer pending =
-          new PlanAnswer(id, null, PlanStatus.PENDING,
+          new PlanAnswer(
+              id,
+              null,
+              PlanStatus.PENDING,
               null,
               null,
               null,
@@ -285,7 +288,10 @@ public final class ReadService {
               .thenCombine(
                   Reviews.findReview(replica, context, decided, result.through()),
                   (chain, review) ->
-                      new PlanAnswer(id, plan.originalId(), plan.status(),
+                      new PlanAnswer(
+                          id,
+                          plan.originalId(),
+                          plan.status(),
                           plan.active(),
                           plan.position(),
                           plan.filedAt(),

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -113,7 +113,9 @@ final class RemovedPlans {
                           saved.getId(),
                           Math.max(context.session(), saved.position()),
                           saved.position(),
-                          verdict, OriginalIds.getOriginalId(saved.plan()), replacedBy,
+                          verdict,
+                          OriginalIds.getOriginalId(saved.plan()),
+                          replacedBy,
                           List.of()),
                   context.executor());
         });

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.engine.EngineStatistics;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Configuration;
@@ -9,6 +8,7 @@ import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Evidence;
 import com.nightjar.skyway.model.OccupancyEntry;
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -360,7 +360,8 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
         plan.id(),
         decided.position(),
         decided.position(),
-        submission.waitMillis() == 0 ? null : decided.verdict(), OriginalIds.getOriginalId(decided.plan()),
+        submission.waitMillis() == 0 ? null : decided.verdict(),
+        OriginalIds.getOriginalId(decided.plan()),
         replacementByTarget.get(plan.id()),
         Stream.ofNullable(decided.verdict().conflict())
             .flatMap(conflict -> conflict.core().stream())

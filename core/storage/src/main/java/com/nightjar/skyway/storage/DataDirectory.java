@@ -250,12 +250,27 @@ public final class DataDirectory implements Closeable {
   }
 
   private void initializeDirectory() throws IOException {
-    if (Files.exists(getStateDirectory())) {
+    if (containsFile(getStateDirectory())) {
       Path target = moveDataAside();
       LoggerFactory.getLogger(DataDirectory.class)
           .warn("{} has data but no {}; moved the data to {}", root, IDENTITY_FILE_NAME, target);
     }
     writeIdentity();
+  }
+
+  /** The mount point of a new disk has only directories, of which lost+found is unreadable. */
+  private static boolean containsFile(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return Files.exists(path);
+    }
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(path)) {
+      for (Path entry : entries) {
+        if (!entry.endsWith("lost+found") && containsFile(entry)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void writeIdentity() throws IOException {

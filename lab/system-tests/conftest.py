@@ -1,0 +1,48 @@
+"""Expected failures, the order of the tests, and the repetition of a test that had no result."""
+
+import inspect
+import os
+import subprocess
+import warnings
+
+import pytest
+
+from cluster_harness import CURRENT_LAUNCHER, SetupError
+
+MAX_ATTEMPT_COUNT = 3
+
+
+def pytest_sessionstart(session: pytest.Session) -> None:
+    """Builds the checkout before the workers start."""
+    if not hasattr(session.config, "workerinput"):
+        subprocess.run([CURRENT_LAUNCHER, "--version"], env=os.environ | {"SKYWAY_SKIP_TRAINING": "1"}, check=True)
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items.sort(key=lambda item: item.get_closest_marker("slow") is None)
+    for item in items:
+        if bug := item.get_closest_marker("known_bug"):
+            reason = f"journal/bug-{bug.args[0]}.md"
+            item.add_marker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=must_show_bug(item)))
+
+
+def must_show_bug(item: pytest.Item) -> bool:
+    bug = item.get_closest_marker("known_bug")
+    return bug is not None and not bug.kwargs.get("is_race")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
+    """Repeats a test that has missed its trigger, and leaves the last attempt to pytest. A failed assertion is final."""
+    arguments = {name: pyfuncitem.funcargs[name] for name in inspect.signature(pyfuncitem.obj).parameters}
+    for attempt_number in range(1, MAX_ATTEMPT_COUNT):
+        try:
+            pyfuncitem.obj(**arguments)
+        except SetupError as error:
+            cause = str(error)
+        else:
+            if not must_show_bug(pyfuncitem):
+                return True
+            cause = "the known bug did not show"
+        warnings.warn(f"attempt {attempt_number} had no result: {cause}", stacklevel=1)
+    return None

@@ -1,0 +1,74 @@
+"""Slow disks and I/O errors."""
+
+import collections
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster_harness import NO_ANSWER, Cluster, create_flight, require, wait_until
+from cluster_harness.disk_faults import DiskFaults
+from cluster_harness.scenarios import DAY_SECONDS, advance_clocks, create_indexed_flight, create_small_cluster
+
+
+@pytest.mark.known_bug("slow-disk-stops-node")
+def test_bare_majority_decides_while_each_log_write_takes_6_seconds():
+    with create_small_cluster(auto_start=False) as cluster, ThreadPoolExecutor(100) as executor:
+        slow_node, client_node, failed_node = cluster.names
+        faults = DiskFaults(cluster.directory)
+        cluster.launch_nodes(client_node, failed_node)
+        cluster.launch_nodes(slow_node, environment=faults.environment)
+        cluster.wait_until_healthy()
+        cluster.kill_nodes(failed_node)
+        time.sleep(3)
+        faults.delay_writes(".log", 6000)
+        time.sleep(3)
+        futures = []
+        for index in range(100):
+            flight = create_indexed_flight(f"flight-{index}", index)
+            futures.append(
+                executor.submit(cluster.send_request, "/v1/plans", flight, node=client_node, timeout_seconds=12)
+            )
+            time.sleep(0.2)
+        count_by_status = collections.Counter(future.result().status for future in futures)
+        assert count_by_status[200] >= 50, count_by_status
+
+
+def test_node_with_an_unreadable_file_recovers_from_its_peers():
+    with create_small_cluster(init_options=["--partitions=1"]) as cluster:
+        node = cluster.names[0]
+        cluster.submit_plan(create_indexed_flight("first", 0))
+        cluster.terminate_nodes(node)
+        faults = DiskFaults(cluster.directory)
+        faults.fail_reads(cluster.get_data_directory(node) / "state/store/plans.blocks")
+
+        def has_exited():
+            return cluster.processes[node].poll() is not None
+
+        def try_start():
+            cluster.launch_nodes(node, environment=faults.environment)
+            wait_until(
+                lambda: has_exited() or cluster.send_request("/v1/health").status != NO_ANSWER,
+                90,
+                f"{node} answers or exits",
+            )
+            return not has_exited()
+
+        assert any(try_start() for _ in range(4)), "the node exited at four starts"
+        assert cluster.poll_until_healthy(node, timeout_seconds=90), cluster.read_health()
+
+
+def test_repeated_archive_completes_after_a_failed_stub_write():
+    with Cluster(region_count=1, clock_offset_seconds=-3 * DAY_SECONDS) as cluster:
+        cluster.submit_plan(create_flight("flight", cluster.get_time() + 600))
+        faults = DiskFaults(cluster.directory)
+        cluster.environment = faults.environment
+        advance_clocks(cluster, 3 * DAY_SECONDS)
+        faults.fail_next_write("*/stubs/*.sst*")
+        arguments = ["archive", "--older-than-days=1", f"--directory={cluster.directory / 'archive'}"]
+        output = cluster.run_command(*arguments, "--wait-minutes=0", check=False).output
+        require("Archived 1 plans" in output, output)
+        wait_until(lambda: not faults.has_fault(), 60, "the node has written a table file in stubs")
+        result = cluster.run_command(*arguments, "--wait-minutes=1", check=False)
+        assert result.exit_code == 0, result
+        cluster.wait_until_healthy()

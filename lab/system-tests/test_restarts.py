@@ -1,0 +1,149 @@
+"""Crashes and graceful stops beside a failed node. The three nodes are A, B and C."""
+
+import json
+import shutil
+import signal
+import time
+from functools import partial
+
+import pytest
+
+from cluster_harness import Cluster, allocate_port, create_clock_environment, poll_until
+from cluster_harness.scenarios import create_indexed_flight, create_small_cluster
+
+NODE_A, NODE_B, NODE_C = "region0-0", "region1-0", "region2-0"
+# Longer than the timeout after which peers record a silent node as absent.
+ABSENCE_SECONDS = 35
+
+waits_for_attestation = pytest.mark.known_bug("majority-waits-for-attestation")
+
+
+def assert_majority_decides(cluster, majority, node, plan, timeout_seconds):
+    if cluster.poll_until_healthy(*majority, timeout_seconds=timeout_seconds):
+        cluster.submit_plan(plan, None, node=node)
+    response = cluster.send_request("/v1/plans", plan, node=node, timeout_seconds=12)
+    assert response.status == 200, cluster.read_health(*majority)
+
+
+# Each fault returns the nodes that run and are connected afterwards.
+
+
+def heal_absent_node_after_crash_of_peer(cluster):
+    cluster.isolate_node(NODE_A)
+    time.sleep(ABSENCE_SECONDS)
+    cluster.kill_nodes(NODE_B)
+    cluster.heal_links()
+    return NODE_A, NODE_C
+
+
+def restart_suspended_node_after_crash_of_peer(cluster):
+    cluster.kill_nodes(NODE_A)
+    time.sleep(5)
+    cluster.kill_nodes(NODE_B)
+    cluster.launch_nodes(NODE_A)
+    return NODE_A, NODE_C
+
+
+def crash_beside_isolated_node(cluster, isolation_seconds=ABSENCE_SECONDS, reboots=False, clock_step_seconds=0):
+    cluster.isolate_node(NODE_A)
+    time.sleep(isolation_seconds)
+    cluster.kill_nodes(NODE_B)
+    if reboots:
+        cluster.erase_restart_records()
+    cluster.launch_nodes(NODE_B, environment=create_clock_environment(clock_step_seconds))
+    return NODE_B, NODE_C
+
+
+def restart_majority_after_full_stop(cluster):
+    cluster.kill_nodes()
+    cluster.launch_nodes(NODE_B, NODE_C)
+    return NODE_B, NODE_C
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("cause_fault", "timeout_seconds"),
+    [
+        pytest.param(partial(crash_beside_isolated_node, reboots=True), 40, id="reboot", marks=waits_for_attestation),
+        pytest.param(heal_absent_node_after_crash_of_peer, 40, id="suspended"),
+        pytest.param(
+            partial(crash_beside_isolated_node, clock_step_seconds=3), 45, id="clock-step", marks=waits_for_attestation
+        ),
+        pytest.param(crash_beside_isolated_node, 40, id="late-crash"),
+        pytest.param(
+            partial(crash_beside_isolated_node, isolation_seconds=3), 40, id="crash", marks=waits_for_attestation
+        ),
+        pytest.param(restart_majority_after_full_stop, 40, id="full-stop", marks=waits_for_attestation),
+        pytest.param(restart_suspended_node_after_crash_of_peer, 40, id="refused", marks=waits_for_attestation),
+    ],
+)
+def test_connected_majority_decides_without_operator(cause_fault, timeout_seconds):
+    with create_small_cluster(has_proxies=True) as cluster:
+        cluster.submit_plan(create_indexed_flight("before", 0), node=NODE_C)
+        assert_majority_decides(
+            cluster, cause_fault(cluster), NODE_C, create_indexed_flight("after", 1), timeout_seconds
+        )
+
+
+def test_full_restart_resumes_with_one_broken_link():
+    with Cluster() as cluster:
+        cluster.submit_plan(create_indexed_flight("before", 0))
+        cluster.kill_nodes()
+        unused_port = allocate_port()
+        cluster.set_peer_port(NODE_A, NODE_C, unused_port)
+        cluster.set_peer_port(NODE_C, NODE_A, unused_port)
+        cluster.launch_nodes()
+        assert poll_until(lambda: any(map(cluster.are_healthy, cluster.names)), 60, 1), cluster.read_health()
+
+
+def stall_node(cluster, name):
+    cluster.signal_nodes(signal.SIGSTOP, name)
+    time.sleep(1)
+    cluster.signal_nodes(signal.SIGCONT, name)
+
+
+def test_node_rejoins_after_sigterm_just_after_a_stall():
+    """C is paused. B stalls for 1 s, and gets SIGTERM 20 ms later. This is a race, so it runs three times."""
+    with create_small_cluster(round_trip_ms=120) as cluster:
+        for index in range(3):
+            cluster.wait_until_healthy()
+            cluster.submit_plan(create_indexed_flight(f"before-{index}", 2 * index))
+            time.sleep(2)
+            cluster.signal_nodes(signal.SIGSTOP, NODE_C)
+            time.sleep(2)
+            stall_node(cluster, NODE_B)
+            time.sleep(0.02)
+            cluster.terminate_nodes(NODE_B)
+            cluster.launch_nodes(NODE_B)
+            plan = create_indexed_flight(f"after-{index}", 2 * index + 1)
+            assert_majority_decides(cluster, [NODE_A, NODE_B], NODE_A, plan, 45)
+            cluster.signal_nodes(signal.SIGCONT, NODE_C)
+
+
+def test_node_rejoins_after_sigterm_while_its_stream_has_a_surrogate():
+    with create_small_cluster() as cluster:
+        for index, name in enumerate(cluster.names):
+            cluster.submit_plan(create_indexed_flight(f"before-{index}", index), node=name)
+        time.sleep(3)
+        stall_node(cluster, NODE_B)
+        time.sleep(0.15)
+        cluster.signal_nodes(signal.SIGSTOP, NODE_C)
+        cluster.terminate_nodes(NODE_B)
+        cluster.launch_nodes(NODE_B)
+        assert_majority_decides(cluster, [NODE_A, NODE_B], NODE_A, create_indexed_flight("after", 3), 45)
+
+
+def test_one_of_two_processes_with_the_same_name_exits():
+    """The second process runs as the last node, with its own data and ports, which its peers do not know."""
+    with create_small_cluster() as cluster:
+        first_process = cluster.processes[NODE_C]
+        topology_path = shutil.copytree(cluster.cluster_directory, cluster.directory / "second") / "topology.json"
+        topology = json.loads(topology_path.read_text())
+        topology["nodes"][2] |= {field: allocate_port() for field in ("peer_port", "api_port", "grpc_port")}
+        topology_path.write_text(json.dumps(topology))
+        cluster.use_successor("second")
+        cluster.launch_nodes(NODE_C)
+        processes = [first_process, cluster.processes[NODE_C]]
+        exited_processes = poll_until(lambda: [process for process in processes if process.poll() is not None], 45)
+        assert exited_processes
+        assert "another process runs as node" in exited_processes[0].read_output()

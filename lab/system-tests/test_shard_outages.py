@@ -1,0 +1,97 @@
+"""Shard 1 loses its majority, and shard 0 must keep working."""
+
+import time
+
+import pytest
+
+from cluster_harness import (
+    Cluster,
+    create_flight,
+    create_plan,
+    create_window,
+    get_slot_start,
+    poll_until,
+    require,
+    wait_until,
+)
+from cluster_harness.scenarios import start_shard_outage
+
+
+def test_resumed_watch_reports_a_withdrawal_after_a_closure_across_shards():
+    with Cluster(shard_count=2, is_secure=True) as cluster:
+        cells, start = [shard_cells[0] for shard_cells in cluster.group_cells_by_shard()], get_slot_start(1800)
+        flight = cluster.submit_plan(create_flight("order-1", start, 300, cells=cells[:1]))
+        freeze = {"type": "freeze", "cells": cells, **create_window(start + 3600, 3600)}
+        cluster.submit_plan(create_plan("city", "parade", constraints=[freeze]))
+        time.sleep(1)
+        start_shard_outage(cluster)
+        cluster.submit_plan(create_plan("authority", "withdrawal", replaces=[flight["id"]]))
+        time.sleep(8)
+        options = [f"--after={flight['position']}", "--count=1", f"--endpoint={cluster.get_endpoint()}"]
+        result = cluster.run_command("watch", *options, operator="acme", check=False, timeout_seconds=20)
+        assert flight["id"] in result.stdout, result
+
+
+def read_withdrawals(cluster, after):
+    """Returns the flights that the feed reports as withdrawn before its eighth progress event, and its last id."""
+    flight_ids, progress_count = [], 0
+    for event in cluster.stream_events(f"/v1/feed?after={after}"):
+        after = event.id or after
+        flight_ids += event.data.get("replaced", [])
+        progress_count += event.type == "progress"
+        if progress_count == 8:
+            break
+    require(progress_count == 8, f"the feed ended after {progress_count} progress events")
+    return flight_ids, after
+
+
+@pytest.mark.known_bug("feed-repeats-events")
+def test_resumed_feed_does_not_repeat_any_of_201_early_withdrawals():
+    with Cluster(shard_count=2, is_secure=True) as cluster:
+        cells, start = cluster.group_cells_by_shard()[0][:1], get_slot_start(1800)
+        flight_ids = [
+            cluster.submit_plan(create_flight("a", start + 120 * index, cells=cells))["id"] for index in range(201)
+        ]
+        position = cluster.read_plan(flight_ids[-1])["position"]
+        start_shard_outage(cluster)
+        for index in range(0, len(flight_ids), 20):
+            cluster.submit_plan(create_plan("authority", "withdrawal", replaces=flight_ids[index : index + 20]))
+        withdrawn_ids, last_id = read_withdrawals(cluster, position)
+        require(sorted(withdrawn_ids) == sorted(flight_ids), f"the feed reported {len(withdrawn_ids)} withdrawals")
+        repeated_ids, _ = read_withdrawals(cluster, last_id)
+        assert repeated_ids == []
+
+
+@pytest.mark.known_bug("shard-outage-stops-healthy-shards")
+def test_operator_can_be_suspended():
+    with Cluster(shard_count=2, is_secure=True) as cluster:
+        cells = cluster.group_cells_by_shard()[0][:1]
+        start_shard_outage(cluster)
+        cluster.run_command(
+            "operator", "suspend", "acme", "--timeout-s=10", f"--endpoint={cluster.get_endpoint()}", check=False
+        )
+        response = cluster.send_request("/v1/plans", create_flight("a", get_slot_start(1800), cells=cells))
+        require(response.status in (200, 403), f"the plan got {response}")
+        assert response.status == 403
+
+
+def assert_shard_0_decides_after_failure_in_handover():
+    with Cluster(region_count=1, shard_count=2) as cluster:
+        cells, other_cells = cluster.group_cells_by_shard()
+        network = {"name": "city", "corridors": [{"name": "new", "cells": other_cells[:1]}]}
+        cluster.start_command(
+            "layout", "change", f"--add-corridors={cluster.write_json({'corridor_networks': [network]})}"
+        )
+        path = "/v1/configuration?consistency=local"
+        wait_until(lambda: cluster.send_request(path).body.get("version"), 120, "the handover is decided", 0.01)
+        cluster.kill_nodes("region0-1")
+        flight = create_flight("order", get_slot_start(1800), cells=cells[:1])
+        time.sleep(2)
+        assert poll_until(lambda: cluster.send_request("/v1/plans", flight).status == 200, 18, 2), cluster.read_health()
+
+
+@pytest.mark.known_bug("shard-outage-stops-healthy-shards")
+def test_healthy_shard_decides_when_the_other_fails_in_the_second_after_a_handover():
+    # On a loaded machine, the failure can miss that second.
+    for _ in range(3):
+        assert_shard_0_decides_after_failure_in_handover()

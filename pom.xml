@@ -327,7 +327,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm/common.options -Dskyway.home=${maven.multiModuleProjectDirectory}</argLine>
+            <argLine>@${maven.multiModuleProjectDirectory}/bin/jvm/common.options -Xmx6g -Dskyway.home=${maven.multiModuleProjectDirectory}</argLine>
             <environmentVariables>
               <SKYWAY_WARM_UP_SECONDS>0</SKYWAY_WARM_UP_SECONDS>
               <!-- A session is keyed by address, so an earlier run's would reach a new cluster on its port. -->
@@ -452,6 +452,27 @@
                 </goals>
               </execution>
             </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Runs tests without writing classes, so that bin/test can run several Maven processes. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <maven.main.skip>true</maven.main.skip>
+        <maven.resources.skip>true</maven.resources.skip>
+        <maven.test.skip>true</maven.test.skip>
+        <protobuf.skip>true</protobuf.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skip>false</skip>
+              <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            </configuration>
           </plugin>
         </plugins>
       </build>

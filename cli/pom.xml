@@ -15,7 +15,7 @@
 
   <properties>
     <!-- This module is on the build's longest path, so its test classes run in parallel. -->
-    <forkCount>0.1C</forkCount>
+    <forkCount>0.2C</forkCount>
   </properties>
   <description>The skyway command.</description>
 

@@ -47,7 +47,9 @@ async function sendRequest(path, body) {
     await sleep(1000 * Number(response.headers.get("Retry-After") ?? 1));
   }
   if (mayBeSaved && path === "/v1/plans") {
-    throw new Error(`the plan may be saved (${lastFailure}); send it again: ${JSON.stringify(body)}`);
+    throw new Error(
+      `the plan may be saved (${lastFailure}); send it again: ${JSON.stringify(body)}`,
+    );
   }
   throw new Error(`${path} failed: ${lastFailure}`);
 }
@@ -74,7 +76,11 @@ if (flight.active) {
   for (const entry of entries) {
     console.log(`${entry.slot_start} layer ${entry.layer}: ${entry.units} of ${entry.capacity}`);
   }
-  const cancellation = await sendRequest("/v1/plans", { operator, reference, replaces: [flight.id] });
+  const cancellation = await sendRequest("/v1/plans", {
+    operator,
+    reference,
+    replaces: [flight.id],
+  });
   console.log(`cancellation ${cancellation.id}: ${cancellation.status}`);
 } else if (flight.conflict) {
   console.log(`conflict: ${JSON.stringify(flight.conflict)}`);

@@ -14,6 +14,11 @@
   <artifactId>skyway-lab</artifactId>
   <description>The commands that only a checkout has: bench, verify and simulate.</description>
 
+  <properties>
+    <!-- This module's tests take minutes, so its test classes run in parallel. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.nightjar.skyway</groupId>

@@ -14,6 +14,11 @@
   <artifactId>skyway-server</artifactId>
   <description>The node process: threads, peer transport, HTTP, gRPC, security and console.</description>
 
+  <properties>
+    <!-- This module's tests take minutes, so its test classes run in parallel. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.nightjar.skyway</groupId>

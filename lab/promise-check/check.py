@@ -261,6 +261,9 @@ class Checker:
                 denial = event["answer"].get("denial")
                 is_right = denial in expected and event["answer"]["cleared"] == (denial is None)
                 self.expect("a clearance matches its applied set", is_right, expected, event)
+                if event["answer"]["cleared"] and (replacement_id := self.history.replacement_ids.get(event["id"])):
+                    is_spared = event["id"] not in self.history.plans[replacement_id].spared_ids
+                    self.expect("no cleared flight is withdrawn with unless_started", is_spared, replacement_id, event)
 
     def compute_denial(self, plan_id, includes, time):
         plan = self.history.plans[plan_id]
@@ -271,7 +274,9 @@ class Checker:
         resources = [resource for resource in plan.layers if resource[1] >= self.get_slot(time)]
         closed = self.history.find_closed_triples(resources, includes, [plan_id])
         is_closed = any(layer in plan.layers[cell, slot] for cell, slot, layer in closed)
-        return "closed" if is_closed and not plan.is_emergency else None
+        if is_closed and not plan.is_emergency:
+            return "closed"
+        return "too_early" if self.get_wall_seconds(time) <= plan.clearance_seconds else None
 
     def check_area_reads(self):
         for event in self.list_answered("occupancy"):

@@ -19,6 +19,7 @@ from airspace import (
 )
 
 REDACTED = "redacted"
+CLEARANCE_LEAD_SECONDS = 30
 ENERGY_BY_DB = [int(Decimal(10) ** (Decimal(level) / 10)) for level in range(121)]
 
 
@@ -33,6 +34,11 @@ class Plan:
         is_silent = self.passes_caps or (rule_version == 1 and "noise_db" not in content)
         self.energy = 0 if is_silent else ENERGY_BY_DB[content.get("noise_db", DEFAULT_NOISE_DB)]
         self.target_ids = content.get("replaces", [])
+        self.clearance_seconds = -CLEARANCE_LEAD_SECONDS + min(
+            (datetime.fromisoformat(item["start"]).timestamp() for item in content.get("reservations", [])), default=0
+        )
+        self.spared_ids = set(self.target_ids if content.get("unless_started") else ())
+        self.spared_ids -= set(content.get("unless_started_except", ()))
         self.flight_end_seconds = max(
             (datetime.fromisoformat(item["end"]).timestamp() for item in content.get("reservations", [])), default=0
         )

@@ -189,7 +189,7 @@ paths:
   /v1/plans/{id}/clearance:
     get:
       operationId: getClearance
-      summary: Confirms with a majority that a flight is active and under no closure.
+      summary: Confirms with a majority that a flight may take off now.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Session"
@@ -801,6 +801,7 @@ components:
         position: {type: string}
         session: {type: string}
         conflict: {$ref: "#/components/schemas/Conflict"}
+        closed: {$ref: "#/components/schemas/ClosedAreas", description: The closures that an active emergency crosses.}
     CheckAnswer:
       type: object
       required: [id, saved, status, applied_set]
@@ -909,8 +910,10 @@ components:
         time_margin_s: {type: number}
     FlightAnswer:
       type: object
-      required: [plan, warnings]
+      required: [plan, warnings, delay_seconds, take_off]
       properties:
+        delay_seconds: {type: integer, description: The delay that was booked.}
+        take_off: {type: string, format: date-time, description: The request's start plus the delay.}
         verdict: {$ref: "#/components/schemas/SubmitAnswer"}
         plan: {$ref: "#/components/schemas/Plan"}
         warnings: {type: array, items: {type: string}}
@@ -934,7 +937,8 @@ components:
       properties:
         id: {type: string}
         cleared: {type: boolean}
-        denial: {type: string, enum: [not_admitted, replaced, no_reservations, ended, closed]}
+        denial: {type: string, enum: [not_admitted, replaced, no_reservations, ended, unmerged_part, closed, too_early]}
+        valid_from: {type: string, format: date-time, description: "30 s before the first reservation. The flight is cleared only after it."}
         replaced_by: {type: string}
         current: {$ref: "#/components/schemas/Current"}
         closed: {$ref: "#/components/schemas/ClosedAreas"}

@@ -17,12 +17,12 @@ import picocli.CommandLine.Parameters;
 /** Confirms flights just before take-off. */
 @Command(
     name = "clearance",
-    description = "Confirms that flights are active and under no closure. Exits with 3 otherwise.")
+    description = "Confirms that flights may take off now, from 30 s before their start. Exits with 3 otherwise.")
 public final class ClearanceCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "ID",
-      description = "The ids of the flights, or of all parts of a split one.")
+      description = "The ids of the flights.")
   private List<String> ids = new ArrayList<>();
 
   @Mixin private ConnectionOptions connection;
@@ -42,14 +42,17 @@ public final class ClearanceCommand implements Callable<Integer> {
   }
 
   private static List<String> describeClearance(ClearanceAnswer answer) {
-    if (answer.denial() == null) {
-      return List.of("cleared  " + answer.id());
+    ClearanceAnswer.Denial denial = answer.denial();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        denial == null
+            ? "cleared  " + answer.id()
+            : "DENIED   %s  %s".formatted(answer.id(), denial.name().toLowerCase(Locale.ROOT)));
+    if (denial == ClearanceAnswer.Denial.TOO_EARLY) {
+      lines.add("  ask again after " + answer.validFrom());
+    } else if (denial == ClearanceAnswer.Denial.UNMERGED_PART) {
+      lines.add("  the administrator must first run 'skyway merge-parts'");
     }
-    List<String> lines =
-        new ArrayList<>(
-            List.of(
-                "DENIED   %s  %s"
-                    .formatted(answer.id(), answer.denial().name().toLowerCase(Locale.ROOT))));
     if (answer.current() != null) {
       lines.add("  the current plan is " + answer.current());
     }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.ClosedArea;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.CheckAnswer;
@@ -179,8 +180,7 @@ public final class SubmitCommand implements Callable<Integer> {
         return createReport(checked, answer, answer.id(), answer.status(), answer.conflict());
       }
       if (maxDelaySeconds != null) {
-        return createDelayReport(
-            plan, client.submitFlight(plan, Duration.ofSeconds(maxDelaySeconds)));
+        return createDelayReport(client.submitFlight(plan, Duration.ofSeconds(maxDelaySeconds)));
       }
       Preemption.Result result =
           isPreempting
@@ -216,16 +216,13 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private Report createDelayReport(Plan requested, FlightAnswer flight) {
+  private Report createDelayReport( FlightAnswer flight) {
     SubmitAnswer answer = Objects.requireNonNull(flight.verdict());
-    long delaySeconds =
-        Objects.requireNonNull(flight.plan().findFlightWindow()).getStartSeconds()
-            - Objects.requireNonNull(requested.findFlightWindow()).getStartSeconds();
     Report report =
         createReport(flight.plan(), answer, answer.id(), answer.status(), answer.conflict());
-    report.json().put("delay_seconds", delaySeconds);
-    if (delaySeconds > 0) {
-      report.lines().add(1, "  DELAYED by %d s".formatted(delaySeconds));
+    report.json().put("delay_seconds", flight.delaySeconds());
+    if (flight.delaySeconds() > 0) {
+      report.lines().add(1, "  DELAYED by %d s".formatted(flight.delaySeconds()));
     }
     flight.warnings().forEach(output::printWarning);
     return report;
@@ -243,6 +240,9 @@ public final class SubmitCommand implements Callable<Integer> {
       plan.replaces().forEach(target -> lines.add("  replaces " + target));
     }
 
+    if (answer instanceof SubmitAnswer verdict && verdict.closed() instanceof List<ClosedArea> closed) {
+      closed.forEach(closure -> lines.add("  CROSSES " + PlanText.describeClosure(closure)));
+    }
     return new Report(json, lines, Output.getExitCode(status));
   }
 

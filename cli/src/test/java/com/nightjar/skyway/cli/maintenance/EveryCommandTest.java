@@ -230,7 +230,7 @@ class EveryCommandTest {
     importFlight("first", "+30m");
     String id = parseId(runOnCluster(0, "submit $/first.json --json", "admitted"));
     runOnCluster(0, "status --reference=first", "admitted", id);
-    runOnCluster(0, "clearance " + id, "cleared");
+    runOnCluster(3, "clearance " + id, "too_early", "ask again after");
     runOnCluster(0, "check-certificate --no-discovery " + id, "valid  " + id);
     runOnCluster(0, "flights", "first");
     runOnCluster(0, "occupancy --plans --start=+20m --end=+50m " + CENTER, "first");

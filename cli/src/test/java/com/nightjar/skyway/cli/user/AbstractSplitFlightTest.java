@@ -183,10 +183,6 @@ abstract class AbstractSplitFlightTest {
         List.of());
   }
 
-  ClearanceAnswer.@Nullable Denial findDenial(Plan part) {
-    return authority.confirmClearance(authority.computePlanId(part)).denial();
-  }
-
   void freezeLastSlot(Plan part) {
     Reservation triple = createObstacle(part, false).reservations().getFirst();
     Constraint freeze =

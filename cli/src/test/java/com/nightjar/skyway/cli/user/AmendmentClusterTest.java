@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.ClearanceAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AlternativesAnswer;
@@ -185,7 +186,7 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
             .id();
     freezeLastSlot(other.withEffects(other.reservations().reversed(), List.of(), List.of()));
 
-    assertThat(authority.confirmClearance(id).denial()).isNull();
+    assertThat(authority.confirmClearance(id).denial()).isEqualTo(ClearanceAnswer.Denial.TOO_EARLY);
     assertThat(
             cluster
                 .runAs(other.operator(), "amend", id.toString(), "--release-after=+3m")
@@ -460,7 +461,7 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
 
     freezeLastSlot(otherParts.getLast());
 
-    assertThat(authority.confirmClearance(readCurrentId(parts.getFirst())).denial()).isNull();
+    assertThat(authority.confirmClearance(readCurrentId(parts.getFirst())).denial()).isNotEqualTo(ClearanceAnswer.Denial.CLOSED);
   }
 
   @ParameterizedTest

@@ -265,7 +265,7 @@ class DailyWorkClusterTest {
   void clearsOnlyTheCurrentFlightOutsideClosures() throws Exception {
     Plan flight = createFlight("fleet", "first", 22, 1, false);
     PlanId first = submitPlan(flight).id();
-    assertThat(confirmFlight(first).cleared()).isTrue();
+    assertThat(confirmFlight(first).denial()).isEqualTo(ClearanceAnswer.Denial.TOO_EARLY);
     PlanId second =
         submitPlan(flight.withEffects(flight.reservations(), List.of(), List.of(first))).id();
     SubmitAnswer third =

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.api.ClearanceAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -85,7 +86,7 @@ class FlightCommandsTest {
     assertThat(runCommand(1, "acme", "amend", first, "--shift-s=360").errors())
         .contains("the current plan is " + shifted);
     assertThat(runCommand(3, "acme", "clearance", first).output()).contains("replaced", shifted);
-    runCommand(0, "acme", "clearance", shifted);
+    assertThat(runCommand(3, "acme", "clearance", shifted).output()).contains("too_early");
 
     Instant end = Instant.ofEpochSecond(before.getStartSeconds() + 360);
     String released =
@@ -263,7 +264,7 @@ class FlightCommandsTest {
               .submitPlan(client.prepareAmendments(id).shiftFlight("a", Duration.ofMinutes(5)))
               .id();
 
-      assertThat(client.confirmClearance(shifted).cleared()).isTrue();
+      assertThat(client.confirmClearance(shifted).denial()).isEqualTo(ClearanceAnswer.Denial.TOO_EARLY);
       assertThatThrownBy(() -> client.submitPlan(flight))
           .isInstanceOfSatisfying(
               InactivePlanException.class,

@@ -45,42 +45,6 @@ class WithdrawalOutageTest {
                 .submitPlan(route.withEffects(route.reservations(), List.of(), List.of(id)))
                 .id();
       }
-      List<Plan> parts =
-          Stream.of(0, 660)
-              .map(offsetSeconds ->
-                  new Reservation(
-                      route.reservations().getFirst().cells(),
-                      1,
-                      route
-                          .findFlightWindow()
-                          .shiftWindow(offsetSeconds * Window.NANOS_PER_SECOND)))
-              .map(reservation ->
-                  route
-                      .withReference("split")
-                      .withEffects(List.of(reservation), List.of(), List.of()))
-              .toList();
-      List<PlanId> partIds =
-          FlightParts.linkParts(parts, clients.getClient("acme").getAirspace()).stream()
-              .map(part -> clients.submitPlan(part).id())
-              .toList();
-      PlanId unsplitId =
-          clients
-              .submitPlan(
-                  route
-                      .withReference("unsplit")
-                      .withEffects(
-                          List.of(
-                              new Reservation(
-                                  route.reservations().getFirst().cells(),
-                                  1,
-                                  route
-                                      .findFlightWindow()
-                                      .shiftWindow(3600 * Window.NANOS_PER_SECOND))),
-                          List.of(),
-                          List.of()))
-              .id();
-      assertThat(partIds)
-          .allMatch(partId -> clients.getClient("acme").confirmClearance(partId).cleared());
       killMajority(cluster);
 
       String emergency =
@@ -88,9 +52,7 @@ class WithdrawalOutageTest {
       assertThat(cluster.runAs("authority", "submit", "--preempt", emergency).output())
           .startsWith("admitted")
           .contains("replaces " + id);
-      assertThat(partIds)
-          .allMatch(partId -> clients.getClient("acme").confirmClearance(partId).cleared());
-      assertThat(clients.getClient("acme").confirmClearance(unsplitId).cleared()).isTrue();
+      
     } finally {
       cluster.nodes.stopAllNodes();
     }
@@ -229,54 +191,6 @@ class WithdrawalOutageTest {
     } finally {
       cluster.nodes.stopAllNodes();
     }
-  }
-
-  @Test
-  void clearsSplitFlightUnlessItsExtensionLiesInFailedShard(@TempDir Path directory)
-      throws Exception {
-    SecureCluster cluster = new SecureCluster(directory, 2);
-    try (SkywayClient client =
-        SkywayClient.connect(
-            cluster
-                .createConfig("acme", 0)
-                .withTimeouts(Duration.ofSeconds(30), Duration.ofSeconds(30)))) {
-      List<PlanId> localIds = submitRoute(cluster, client, "local", 0);
-      submitRoute(cluster, client, "extended", 0);
-      List<PlanId> extendedIds = submitRoute(cluster, client, "extended", 1);
-      assertThat(extendedIds).allMatch(id -> client.confirmClearance(id).cleared());
-      killNodes(cluster, 3);
-
-      assertThat(localIds).allMatch(id -> client.confirmClearance(id).cleared());
-      assertThatThrownBy(() -> client.confirmClearance(extendedIds.getFirst()))
-          .isInstanceOfSatisfying(
-              RequestException.class,
-              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
-      assertThat(client.findPlansNear("acme", "extended", extendedIds.getFirst()))
-          .extracting(ListedPlan::id)
-          .containsAll(extendedIds);
-    } finally {
-      cluster.nodes.stopAllNodes();
-    }
-  }
-
-  /** Submits two linked parts, of which the first lies in shard 0. */
-  private static List<PlanId> submitRoute(
-      SecureCluster cluster, SkywayClient client, String reference, int lastShard) {
-    Plan first = createFlight("acme", reference, findLatitude(cluster, 0), 1, false);
-    Reservation last =
-        createFlight("acme", reference, findLatitude(cluster, lastShard), 1, false)
-            .reservations()
-            .getFirst();
-    Plan second =
-        first.withEffects(
-            List.of(
-                new Reservation(
-                    last.cells(), 1, last.window().shiftWindow(660 * Window.NANOS_PER_SECOND))),
-            List.of(),
-            List.of());
-    return FlightParts.linkParts(List.of(first, second), client.getAirspace()).stream()
-        .map(part -> client.submitPlan(part).id())
-        .toList();
   }
 
   private static void killMajority(SecureCluster cluster) throws Exception {

@@ -32,15 +32,15 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
         findNewFlightWindow(plan, targets, airspace));
   }
 
-  /** Returns the deadline of a plan that may replace {@code target} only before it starts. */
+  /** Returns the deadline of a plan that may replace {@code target} only before it can be cleared. */
   public FilingDeadline spareStartedFlight(EncodedPlan target, long startNanos) {
     return selectEarlier(
-        startNanos / NANOS_PER_MICRO,
+        FlightStarts.getClearanceNanos(startNanos) / NANOS_PER_MICRO,
         () -> {
           PlanCodec.Header header = PlanCodec.decodeHeader(target.content());
-          return "unless_started is true, and replaces has the flight \"%s\" of operator \"%s\", which started at %s"
+          return "unless_started is true, and replaces has the flight \"%s\" of operator \"%s\", which started at %s or may have been cleared in the %d s before"
               .formatted(
-                  header.reference(), header.operator(), PlanValidator.formatTime(startNanos));
+                  header.reference(), header.operator(), PlanValidator.formatTime(startNanos), FlightStarts.CLEARANCE_LEAD.toSeconds());
         });
   }
 

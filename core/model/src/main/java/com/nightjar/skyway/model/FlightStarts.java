@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -9,12 +10,16 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds when flights start. An amendment that was filed after its target had started continues a
+ * Finds when flights start. A flight counts as started from its {@link #getClearanceNanos clearance time},
+ * because it may then have been cleared and taken off. An amendment that was filed after its target had started continues a
  * flight in the air, whenever its own reservations begin. So the search follows the targets of the
  * same operator, which the caller reads: it calls {@link #addTarget} for each {@link
  * #findNextTarget}.
  */
 public final class FlightStarts {
+  /** How long before its first reservation a flight can be cleared, and no longer withdrawn. */
+  public static final Duration CLEARANCE_LEAD = Duration.ofSeconds(30);
+
   /** A flight with more earlier plans counts as started, since it may be in the air. */
   private static final int MAX_TARGET_COUNT = 1024;
 
@@ -38,9 +43,14 @@ public final class FlightStarts {
   private final Map<PlanId, Search> searchById = new HashMap<>();
   private final Deque<Target> unreadTargets = new ArrayDeque<>();
 
-  /** The search for a flight ends at any start at or before {@code nowNanos}. */
+  /** The search for a flight ends once it has started by {@code nowNanos}. */
   public FlightStarts(long nowNanos) {
     this.nowNanos = nowNanos;
+  }
+
+  /** Returns the deadline of {@code unless_started} for a flight, after which it can be cleared. */
+  public static long getClearanceNanos(long startNanos) {
+    return startNanos - CLEARANCE_LEAD.toNanos();
   }
 
   public void addFlight(PlanId id, Plan plan, long filedMicros) {
@@ -65,7 +75,7 @@ public final class FlightStarts {
 
   /** Returns the plan to read next, or null once all starts are known. */
   public @Nullable PlanId findNextTarget() {
-    while (!unreadTargets.isEmpty() && unreadTargets.getFirst().search().startNanos <= nowNanos) {
+    while (!unreadTargets.isEmpty() && getClearanceNanos(unreadTargets.getFirst().search().startNanos) <= nowNanos) {
       unreadTargets.removeFirst();
     }
     return unreadTargets.isEmpty() ? null : unreadTargets.getFirst().id();
@@ -80,7 +90,7 @@ public final class FlightStarts {
       return;
     }
     // An amendment of a later part does not move the first part of its flight.
-    if (startNanos <= target.replacedNanos()
+    if (getClearanceNanos(startNanos) <= target.replacedNanos()
         || (search.countsStatedStarts && plan.options().annotations().flightStartNanos() != null)) {
       search.startNanos = Math.min(search.startNanos, startNanos);
     }
@@ -99,7 +109,7 @@ public final class FlightStarts {
   }
 
   public boolean hasStarted(PlanId id) {
-    return findStartNanos(id) instanceof Long startNanos && startNanos <= nowNanos;
+    return findStartNanos(id) instanceof Long startNanos && getClearanceNanos(startNanos) <= nowNanos;
   }
 
   private void enqueueTargets(Search search, Plan plan, long filedMicros) {

@@ -47,7 +47,7 @@ class AirborneFlightTest {
   }
 
   @Test
-  void withdrawalThatSparesStartedFlightsExpiresAtTheirStart() {
+  void withdrawalThatSparesStartedFlightsExpiresAtTheirClearanceTime() {
     EncodedPlan target = PlanCodec.encodePlan(FLIGHT, AIRSPACE);
     assertThat(
             FilingDeadline.NONE
@@ -55,16 +55,16 @@ class AirborneFlightTest {
                 .spareStartedFlight(target, getNanos(5))
                 .spareStartedFlight(target, getNanos(7))
                 .unixMicros())
-        .isEqualTo(getNanos(5) / 1000);
+        .isEqualTo(getNanos(5) / 1000 - 30_000_000);
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 20", "5, 5", "8, 5"})
-  void amendmentContinuesFlightOnlyIfFiledAfterItsStart(int filingSlot, int expectedStartSlot) {
+  @CsvSource({"-31, 20", "-30, 5", "0, 5", "180, 5"})
+  void amendmentContinuesFlightOnlyIfFiledAfterItsClearanceTime(long offsetSeconds, int expectedStartSlot) {
     PlanId amendmentId = new PlanId(0, 0, 2);
     FlightStarts starts = new FlightStarts(getNanos(10));
     starts.addFlight(
-        amendmentId, addTarget(createRoute(1, 0, 20, 30)), getNanos(filingSlot) / 1000);
+        amendmentId, addTarget(createRoute(1, 0, 20, 30)), getNanos(5) / 1000 + offsetSeconds * 1_000_000);
 
     assertThat(starts.findNextTarget()).isEqualTo(ID);
     starts.addTarget(createRoute(1, 0, 5, 15), 0);

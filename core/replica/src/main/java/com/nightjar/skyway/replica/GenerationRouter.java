@@ -110,6 +110,11 @@ public final class GenerationRouter implements ReplicaService {
   }
 
   @Override
+  public boolean coversAllAttempts(long position, long expiryMicros) {
+    return getCurrent().coversAllAttempts(position, expiryMicros);
+  }
+
+  @Override
   public TimeAgreement getTimeAgreement() {
     return getCurrent().getTimeAgreement();
   }

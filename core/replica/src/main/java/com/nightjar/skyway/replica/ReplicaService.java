@@ -52,6 +52,11 @@ public interface ReplicaService {
     return Positions.ORIGIN;
   }
 
+  /** Returns whether no plan with the deadline {@code expiryMicros} can lie above {@code position}. */
+  default boolean coversAllAttempts(long position, long expiryMicros) {
+    return Positions.getMicros(position) > expiryMicros;
+  }
+
   default TimeAgreement getTimeAgreement() {
     return TimeAgreement.UNKNOWN;
   }

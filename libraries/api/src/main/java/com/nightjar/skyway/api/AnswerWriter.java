@@ -57,6 +57,9 @@ public final class AnswerWriter {
 
   @SuppressWarnings("EnumOrdinal") // The table is built from the same enum.
   public static ByteBuffer formatSubmitAnswer(SubmitAnswer answer) {
+    if (answer.closed() != null) {
+      return ByteBuffer.wrap(AnswerJson.formatAnswer(answer));
+    }
     ConflictAnswer conflict = answer.conflict();
     AnswerWriter writer = new AnswerWriter(VERDICT_BYTES + (conflict == null ? 0 : CONFLICT_BYTES));
     writer.writeRaw(ID).writeId(answer.id()).writeRaw(FIELD_BY_STATUS[answer.status().ordinal()]);

@@ -1,15 +1,17 @@
 package com.nightjar.skyway.api;
 
+import java.time.Instant;
 import com.nightjar.skyway.model.PlanId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a flight may take off, as of every plan that was acknowledged before the request.
+ * Whether a flight may take off now, as of every plan that was acknowledged before the request.
  *
  * @param denial null exactly if {@code cleared}
  * @param current the active flight at the end of the plan's chain of amendments, if it was replaced
- * @param closed the closures over the rest of the flight
+ * @param validFrom the time after which the flight can be cleared, or null without reservations
+ * @param closed the closures over the rest of the flight. An emergency is cleared despite them
  */
 public record ClearanceAnswer(
     PlanId id,
@@ -17,6 +19,7 @@ public record ClearanceAnswer(
     @Nullable Denial denial,
     @Nullable PlanId replacedBy,
     @Nullable PlanId current,
+    @Nullable Instant validFrom,
     List<ClosedArea> closed,
     AppliedSet appliedSet) {
   /** Why a plan clears no take-off. */
@@ -25,6 +28,15 @@ public record ClearanceAnswer(
     REPLACED,
     NO_RESERVATIONS,
     ENDED,
-    CLOSED
+    /** The plan is one part of a split flight, which {@code skyway merge-parts} must merge. */
+    UNMERGED_PART,
+    CLOSED,
+    /** Only {@code validFrom} has not passed. */
+    TOO_EARLY
+  }
+
+  public ClearanceAnswer withoutClosures() {
+    return new ClearanceAnswer(
+        id, cleared, denial, replacedBy, current, validFrom, List.of(), appliedSet);
   }
 }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import java.util.List;
 import com.nightjar.skyway.model.PlanId;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param current the active amendment of this plan, or of the inactive target that excluded it;
  *     {@link PlanId#REDACTED} if an outage keeps the node from determining it, or the token may not
  *     read it
+ * @param closed the closures that an active emergency crosses; null for other plans, and if they could not be read in time
  */
 public record SubmitAnswer(
     PlanId id,
@@ -21,7 +23,15 @@ public record SubmitAnswer(
     @Nullable ConflictAnswer conflict,
     @Nullable PlanId replacedBy,
     @Nullable PlanId current,
-    @Nullable PlanId originalId) {
+    @Nullable PlanId originalId,
+    @Nullable List<ClosedArea> closed) {
+  /** Creates an answer without {@code closed}. */
+  public SubmitAnswer(
+      PlanId id, PlanStatus status, @Nullable Boolean active, @Nullable String position, String session,
+      @Nullable ConflictAnswer conflict, @Nullable PlanId replacedBy, @Nullable PlanId current, @Nullable PlanId originalId) {
+    this(id, status, active, position, session, conflict, replacedBy, current, originalId, null);
+  }
+
   /** Creates the answer for a first version that has no replacement. */
   public SubmitAnswer(
       PlanId id,
@@ -39,5 +49,9 @@ public record SubmitAnswer(
         null,
         null,
         position == null ? null : id);
+  }
+
+  public SubmitAnswer withClosures(List<ClosedArea> closures) {
+    return new SubmitAnswer(id, status, active, position, session, conflict, replacedBy, current, originalId, closures);
   }
 }

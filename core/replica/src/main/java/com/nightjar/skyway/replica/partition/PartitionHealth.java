@@ -1,5 +1,6 @@
 package com.nightjar.skyway.replica.partition;
 
+import com.nightjar.skyway.replica.status.ClockLag;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeStatus;
@@ -20,9 +21,6 @@ final class PartitionHealth {
 
   private static final long MAX_START_DELAY_MICROS = 100_000;
 
-  /** Exceeds the lead of any stamp, and the time in which all voters take the same lag. */
-  private static final long LAG_SETTLING_MICROS = 10_000_000;
-
   private final LongSupplier monotonicClock;
   private final long[] watermarks;
   private final UnappliedBacklog backlog = new UnappliedBacklog();
@@ -30,7 +28,7 @@ final class PartitionHealth {
   private long readyMicros = Long.MIN_VALUE;
   private long queueDelayMicros;
   private long outageStartMicros;
-  private long lagSettledMicros;
+  private ClockLag clockLag;
   private long firstVoteMicros = Long.MAX_VALUE;
   private long lastCurrentMicros;
   private long copiedPosition = Long.MAX_VALUE;
@@ -42,6 +40,7 @@ final class PartitionHealth {
   PartitionHealth(int regionCount, LongSupplier monotonicClock, SequencerReport report) {
     this.monotonicClock = monotonicClock;
     this.report = report;
+ clockLag = new ClockLag(report.replication().clockLagMicros(), 0);
     watermarks = new long[regionCount];
   }
 
@@ -68,17 +67,9 @@ final class PartitionHealth {
     return getClockMicros() + report.replication().clockLagMicros() > expiryMicros;
   }
 
-  /**
-   * Returns whether every attempt of a plan with this deadline is at or below {@code position}.
-   * Another node may stamp with a smaller lag, so this node's counts only beyond the settling time.
-   * A position ahead of this node's clock shows such a node.
-   */
+  /** See {@link ClockLag#coversAllAttempts}. */
   boolean coversAllAttempts(long position, long expiryMicros) {
-    long positionMicros = Positions.getMicros(position);
-    long laggedExpiryMicros = expiryMicros - report.replication().clockLagMicros();
-    return positionMicros > expiryMicros
-        || Math.min(positionMicros, getClockMicros())
-            > Math.max(lagSettledMicros, laggedExpiryMicros + LAG_SETTLING_MICROS);
+    return clockLag.coversAllAttempts(position, expiryMicros, getClockMicros());
   }
 
   SequencerReport getReport() {
@@ -89,12 +80,8 @@ final class PartitionHealth {
     if (!hasOutage()) {
       outageStartMicros = getMonotonicMicros();
     }
-    boolean hasLagChanged =
-        newReport.replication().clockLagMicros() != report.replication().clockLagMicros();
     report = newReport;
-    if (hasLagChanged) {
-      lagSettledMicros = getClockMicros() + LAG_SETTLING_MICROS;
-    }
+    clockLag = clockLag.withLag(report.replication().clockLagMicros(), getClockMicros());
     if (hasMajority() && isCurrent()) {
       lastCurrentMicros = getMonotonicMicros();
     }

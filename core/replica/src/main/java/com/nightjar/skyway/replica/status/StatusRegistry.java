@@ -53,6 +53,7 @@ public final class StatusRegistry {
   private final AtomicReferenceArray<WorkerStatistics> statistics;
   private final AtomicLongArray freedPositions;
   private volatile SequencerReport report;
+  private volatile ClockLag clockLag = ClockLag.NONE;
   private final AtomicReference<GenerationRange> generationRange;
   private volatile long majorityCheckedMicros;
   private volatile long outageEndMicros;
@@ -132,7 +133,16 @@ public final class StatusRegistry {
     if (hasMajority()) {
       majorityCheckedMicros = nowMicros;
     }
+    ClockLag previousLag = clockLag;
+    clockLag =
+        previousLag.withLag(
+            newReport.replication().clockLagMicros(), nowMicros + newReport.clockOffsetMicros());
     report = newReport;
+  }
+
+  /** See {@link ClockLag#coversAllAttempts}. */
+  public boolean coversAllAttempts(long position, long expiryMicros) {
+    return clockLag.coversAllAttempts(position, expiryMicros, getClockMicros());
   }
 
   public SequencerReport getReport() {

@@ -127,9 +127,8 @@ public record CommandBenchmark(
         "plans: " + size,
         size,
         () -> createCall("inquiry", writeCellsOption(size), times));
-    PlanId id =
-        fixture.savePlan(fixture.createFlight(fixture.getCells(size), fixture.takeWindow(1))).id();
-    timer.measureCall("clearance", "triples: " + size, 1, () -> createCall("clearance", id));
+    PlanId id = fixture.saveStartedFlight(size);
+    timer.measureCall("clearance", "cells: " + size, 1, () -> createCall("clearance", id));
   }
 
   private void measureAreaChanges(int cellCount) throws IOException, InterruptedException {

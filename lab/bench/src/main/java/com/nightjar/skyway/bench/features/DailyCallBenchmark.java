@@ -57,9 +57,8 @@ public record DailyCallBenchmark(FeatureFixture fixture, CallTimer<ServiceInterf
         () -> service -> service.listActiveFlights(fixture.getOperator(), area.window()));
     timer.measureCall(
         "inquiry", "plans: " + size, size, () -> service -> service.listAreaHistory(area));
-    PlanId id = fixture.savePlan(fixture.createFlight(area.cells(), fixture.takeWindow(1))).id();
-    timer.measureCall(
-        "clearance", "triples: " + size, true, () -> service -> service.confirmClearance(id));
+    PlanId id = fixture.saveStartedFlight(size);
+ timer.measureCall("clearance", "cells: " + size, true, () -> service -> service.confirmClearance(id));
   }
 
   private void measureQuarantine() throws IOException, InterruptedException {

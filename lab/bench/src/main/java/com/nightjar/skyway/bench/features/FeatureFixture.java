@@ -34,11 +34,14 @@ public final class FeatureFixture {
   /** The hexagon with this radius has just over 10,000 cells. */
   private static final int AREA_RADIUS_CELLS = 58;
 
+  private static final long STARTED_FLIGHT_SECONDS = 300;
+
   private final SkywayClient client;
   private final Airspace airspace;
   private final String operator;
 
   private final long[] cells;
+  private List<PlanId> startedFlightIds = List.of();
   private long nextSlot;
   private int planCount;
 
@@ -93,6 +96,15 @@ public final class FeatureFixture {
     nextSlot += slotCount;
     return Window.ofSeconds(
         airspace.getSlotStartSeconds(nextSlot - slotCount), airspace.getSlotStartSeconds(nextSlot));
+  }
+
+  /** Saves a flight that can be cleared now, in place of the previous one. */
+  PlanId saveStartedFlight(int cellCount) throws IOException {
+    long nowSeconds = Instant.now().getEpochSecond();
+    Window window = Window.ofSeconds(nowSeconds, nowSeconds + STARTED_FLIGHT_SECONDS);
+    Plan flight = createPlan(List.of(new Reservation(getCells(cellCount), 1, window)), List.of(), startedFlightIds);
+    startedFlightIds = List.of(savePlan(flight).id());
+    return startedFlightIds.getFirst();
   }
 
   Plan createFlight(CellSet flightCells, Window window) {

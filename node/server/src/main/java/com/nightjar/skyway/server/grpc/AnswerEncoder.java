@@ -42,6 +42,7 @@ final class AnswerEncoder {
                 answer.replacedBy())
             .setSession(answer.session());
     setIfPresent(answer.current(), id -> builder.setCurrent(id.toString()));
+    setIfPresent(answer.closed(), closed -> closed.forEach(area -> builder.addClosed(encodeClosedArea(area))));
     return builder.build();
   }
 
@@ -49,7 +50,9 @@ final class AnswerEncoder {
     SkywayProto.FlightResponse.Builder builder =
         SkywayProto.FlightResponse.newBuilder()
             .setPlan(PlanEncoder.encodePlan(answer.plan()))
-            .addAllWarnings(answer.warnings());
+            .addAllWarnings(answer.warnings())
+            .setDelaySeconds(answer.delaySeconds());
+    setIfPresent(answer.takeOff(), time -> builder.setTakeOff(PlanEncoder.encodeTime(time)));
     setIfPresent(answer.verdict(), verdict -> builder.setVerdict(encodeSubmission(verdict)));
     return builder.build();
   }
@@ -70,6 +73,7 @@ final class AnswerEncoder {
             .setAppliedSet(encodeAppliedSet(answer.appliedSet()));
     setIfPresent(
         answer.denial(), denial -> builder.setDenial(denial.name().toLowerCase(Locale.ROOT)));
+    setIfPresent(answer.validFrom(), time -> builder.setValidFrom(PlanEncoder.encodeTime(time)));
     setIfPresent(answer.replacedBy(), id -> builder.setReplacedBy(id.toString()));
     setIfPresent(answer.current(), id -> builder.setCurrent(id.toString()));
     answer.closed().forEach(area -> builder.addClosed(encodeClosedArea(area)));

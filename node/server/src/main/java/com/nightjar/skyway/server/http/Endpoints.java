@@ -416,14 +416,7 @@ final class Endpoints {
     }
     ObjectNode fields =
         AnswerJson.MAPPER.valueToTree(
-            new ClearanceAnswer(
-                answer.id(),
-                answer.cleared(),
-                answer.denial(),
-                answer.replacedBy(),
-                answer.current(),
-                List.of(),
-                answer.appliedSet()));
+answer.withoutClosures());
     fields.remove("closed");
     return streamArray(
         context,

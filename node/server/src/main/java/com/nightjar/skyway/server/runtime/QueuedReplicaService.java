@@ -84,6 +84,11 @@ final class QueuedReplicaService implements ReplicaService {
   }
 
   @Override
+  public boolean coversAllAttempts(long position, long expiryMicros) {
+    return workers.getRegistry().coversAllAttempts(position, expiryMicros);
+  }
+
+  @Override
   public TimeAgreement getTimeAgreement() {
     SequencerReport report = workers.getRegistry().getReport();
     if (!report.replication().isVoting()) {

@@ -227,7 +227,8 @@ final class DelayedFiling {
     if (savedIndexes.contains(index) || index > candidates.getLastIndex()) {
       warnings.add("an earlier request filed this plan; another flight needs another reference");
     }
-    return new FlightAnswer(verdict, plan, warnings);
+    long delaySeconds = candidates.getDelaySeconds(index);
+    return new FlightAnswer(verdict, plan, warnings, delaySeconds, Objects.requireNonNull(requested.takeOff()).plusSeconds(delaySeconds));
   }
 
   /**

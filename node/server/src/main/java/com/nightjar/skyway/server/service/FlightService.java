@@ -43,7 +43,7 @@ public final class FlightService {
   private final ReadScheduler scheduler;
   private final PlanService plans;
   private final Executor workers;
-  private final ClosureFinder closures;
+  private final ClearanceReader clearances;
   private final AlternativeFinder alternatives;
 
   FlightService(
@@ -57,7 +57,7 @@ public final class FlightService {
     this.scheduler = scheduler;
     this.plans = plans;
     this.workers = workers;
-    closures = new ClosureFinder(airspace, replica);
+    clearances = new ClearanceReader(airspace, replica);
     alternatives = new AlternativeFinder(airspace, replica, plans);
   }
 
@@ -112,7 +112,7 @@ public final class FlightService {
                     context,
                     flight.plan(),
                     waitMillis,
-                    verdict -> new FlightAnswer(verdict, flight.plan(), flight.warnings())),
+                    flight::withVerdict),
             context.executor());
   }
 
@@ -147,115 +147,7 @@ public final class FlightService {
     return alternatives.findAlternatives(context, flight, maxDelaySeconds);
   }
 
-  /** Answers at a position that a majority of every shard along the flight has confirmed. */
   public CompletableFuture<ClearanceAnswer> confirmFlight(RequestContext context, PlanId id) {
-    context.caller().authorizeReading();
-    ReadBound latest = context.withConsistency(Consistency.LATEST).getBound();
-    CompletableFuture<ClearanceAnswer> clearance =
-        replica
-            .readDecidedPlans(context, List.of(id), latest)
-            .thenCompose(found -> {
-              DecidedPlan decided = found.get(id);
-              if (decided == null) {
-                throw new RequestException(ErrorCode.NOT_FOUND, "no decided plan has id " + id);
-              }
-              context.caller().authorizeReading(decided);
-              return confirmPlan(context, decided)
-                  .thenCompose(answer -> confirmOtherParts(context, decided, answer));
-            });
-    return RemovedPlans.reportRemoval(replica, context, id, clearance);
-  }
-
-  /** Yields {@code answer}, unless it is a clearance that another part of {@code flight} denies. */
-  private CompletableFuture<ClearanceAnswer> confirmOtherParts(
-      RequestContext context, DecidedPlan flight, ClearanceAnswer answer) {
-    if (!answer.cleared()) {
-      return CompletableFuture.completedFuture(answer);
-    }
-    SplitFlightFinder finder =
-        new SplitFlightFinder(
-            replica, context, airspace.get(), PlanCodec.decodeOperator(flight.plan().content()));
-    return new SplitClearance(replica, finder, part -> confirmPlan(context, part), answer)
-        .confirmParts(flight);
-  }
-
-  private CompletableFuture<ClearanceAnswer> confirmPlan(
-      RequestContext context, DecidedPlan decided) {
-    Plan flight = decided.plan().decodePlan();
-    PlanId id = decided.getId();
-    ReadBound latest = context.withConsistency(Consistency.LATEST).getBound();
-    Window window = flight.findFlightWindow();
-    long nowNanos = replica.getTimeNanos();
-    if (decided.verdict().status() != Status.ADMITTED
-        || window == null
-        || window.endNanos() <= nowNanos) {
-      ClearanceAnswer.Denial denial =
-          window == null ? ClearanceAnswer.Denial.NO_RESERVATIONS : ClearanceAnswer.Denial.ENDED;
-      return createClearance(context, decided, latest, denial, List.of());
-    }
-    AreaRequest rest =
-        new AreaRequest(
-            PlanParts.listCells(flight),
-            new Window(Math.max(window.startNanos(), nowNanos), window.endNanos()));
-    return closures
-        .findClosures(
-            context,
-            rest,
-            latest,
-            closure ->
-                !flight.isEmergency() && Closures.coversFlight(closure, flight, airspace.get()))
-        .thenCompose(result -> {
-          List<ClosedArea> closed =
-              result.value().stream().filter(area -> !area.plan().equals(id)).toList();
-          return createClearance(
-              context,
-              decided,
-              ReadBound.ofExact(result.through()),
-              closed.isEmpty() ? null : ClearanceAnswer.Denial.CLOSED,
-              closed);
-        });
-  }
-
-  /** {@code denialIfActive} applies unless the plan is not active at {@code bound}. */
-  private CompletableFuture<ClearanceAnswer> createClearance(
-      RequestContext context,
-      DecidedPlan decided,
-      ReadBound bound,
-      ClearanceAnswer.@Nullable Denial denialIfActive,
-      List<ClosedArea> closed) {
-    PlanId id = decided.getId();
-    return replica
-        .runQuery(context, new Query.PlanById(id), bound)
-        .thenCompose(result -> {
-          PlanId replacedBy = result.value().replacedBy();
-          ClearanceAnswer.Denial denialIfAdmitted =
-              replacedBy == null ? denialIfActive : ClearanceAnswer.Denial.REPLACED;
-          ClearanceAnswer.Denial denial =
-              decided.verdict().status() == Status.ADMITTED
-                  ? denialIfAdmitted
-                  : ClearanceAnswer.Denial.NOT_ADMITTED;
-          CompletableFuture<@Nullable PlanId> replacement =
-              new Disclosure(airspace, replica).redactReplacement(context, replacedBy);
-          // The closures hold at one position, so the chain must neither lower nor raise it.
-          return AmendmentChain.followChain(
-                  replica,
-                  context.consistency() == Consistency.LOCAL
-                      ? context.withConsistency(Consistency.DEFAULT)
-                      : context,
-                  replacedBy == null ? null : id,
-                  result.through())
-              .thenCompose(chain ->
-                  chain.getThrough() > result.through()
-                      ? confirmPlan(context.withSession(chain.getThrough()), decided)
-                      : replacement.thenApply(visibleReplacement ->
-                          new ClearanceAnswer(
-                              id,
-                              denial == null,
-                              denial,
-                              visibleReplacement,
-                              chain.current(),
-                              closed,
-                              chain.appliedSet())));
-        });
+    return clearances.confirmFlight(context, id);
   }
 }

@@ -57,6 +57,8 @@ public final class PlanService {
   /** A longer wait is shortened to this one, so that no request is held without bound. */
   private static final long MAX_WAIT_MILLIS = 600_000;
 
+  private static final long CLOSURE_READ_TIMEOUT_MILLIS = 1000;
+
   private static final long[] LATENCY_BUCKETS_MILLIS = {
     5, 25, 50, 70, 80, 90, 100, 120, 150, 250, 500, 1000, 5000
   };
@@ -121,7 +123,7 @@ public final class PlanService {
         answer,
         refusal ->
             RemovedPlans.repeatVerdict(replica, context, plan, airspace.get(), refusal)
-                .thenCompose(result -> completeAnswer(context, result, formatter)));
+                .thenCompose(result -> completeAnswer(context, plan, result, formatter)));
   }
 
   private static boolean needsAnnotations(Plan plan) {
@@ -180,14 +182,17 @@ public final class PlanService {
         check == null
             ? sendAuthorizedSubmission(context, submission)
             : check.thenCompose(_ -> sendAuthorizedSubmission(context, submission));
-    return acknowledgement.thenCompose(result -> completeAnswer(context, result, formatter));
+    return acknowledgement.thenCompose(result -> completeAnswer(context, plan, result, formatter));
   }
 
-  private <R> CompletableFuture<R> completeAnswer(
-      RequestContext context, Acknowledgement result, Function<SubmitAnswer, R> formatter) {
+  private <R> CompletableFuture<R> completeAnswer(RequestContext context, Plan plan, Acknowledgement result, Function<SubmitAnswer, R> formatter) {
     SubmitAnswer answer = createAnswer(context.caller(), result);
     if (answer.status() != PlanStatus.PENDING) {
       verdictLatency.record(System.nanoTime() - context.arrivalNanos(), TimeUnit.NANOSECONDS);
+    }
+    if (plan.isEmergency() && Boolean.TRUE.equals(answer.active()) && !plan.reservations().isEmpty()) {
+      return addCrossedClosures(context, plan, answer, result.position())
+          .thenApplyAsync(formatter, context.executor());
     }
     PlanId start = AmendmentChain.findStart(answer.id(), answer.replacedBy(), answer.conflict());
     // The plan is saved, so a failed read must not be reported as a refusal.
@@ -214,6 +219,18 @@ public final class PlanService {
                       .formatted(answer.id(), Failures.getRequestException(failure).getMessage()));
             })
             .thenApply(formatter);
+  }
+
+  /** An emergency gets its verdict even if this read fails or is slow. Its clearance repeats it. */
+  private CompletableFuture<SubmitAnswer> addCrossedClosures(
+      RequestContext context, Plan emergency, SubmitAnswer answer, long position) {
+    return CompletableFuture.allOf()
+        .thenCompose(_ ->
+            flushAfter(
+                new ClearanceReader(airspace, replica)
+                    .findCrossedClosures(context, answer.id(), emergency, ReadBound.ofSession(position))))
+        .handle((closed, _) -> closed == null ? answer : answer.withClosures(closed.value()))
+        .completeOnTimeout(answer, CLOSURE_READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the verdict that {@code plan} would get now, and saves nothing. */

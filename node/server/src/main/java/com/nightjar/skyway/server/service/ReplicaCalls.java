@@ -111,6 +111,14 @@ final class ReplicaCalls {
     return replica.getStatus().replication().clockLagMicros() > 0;
   }
 
+  boolean coversAllAttempts(long position, long expiryMicros) {
+    return replica.coversAllAttempts(position, expiryMicros);
+  }
+
+  long getClockPosition() {
+    return replica.getClockPosition();
+  }
+
   long getTimeNanos() {
     return TimeUnit.MICROSECONDS.toNanos(replica.getServiceMicros());
   }

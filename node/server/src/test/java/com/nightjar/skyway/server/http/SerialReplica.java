@@ -75,6 +75,7 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   private volatile List<OccupancyEntry> occupancy;
   private volatile long lastSession;
   private volatile long serviceSeconds = TestServer.WINDOW.getStartSeconds() - 600;
+  private volatile long positionLagMicros;
   private volatile boolean isStale;
   private volatile TimeAgreement timeAgreement = TimeAgreement.UNKNOWN;
   private volatile boolean hasStableMajority = true;
@@ -263,6 +264,16 @@ public final class SerialReplica implements ReplicaService, AutoCloseable {
   @Override
   public long getClockPosition() {
     return getConfigurationThrough() + (isStale ? 1 : 0);
+  }
+
+  /** Positions here are counters, and no attempt outlives its deadline by more than the lag. */
+  @Override
+  public boolean coversAllAttempts(long position, long expiryMicros) {
+    return getServiceMicros() - positionLagMicros > expiryMicros;
+  }
+
+  void setPositionLagSeconds(long seconds) {
+    positionLagMicros = TimeUnit.SECONDS.toMicros(seconds);
   }
 
   @Override

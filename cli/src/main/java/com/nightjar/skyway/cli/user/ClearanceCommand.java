@@ -17,12 +17,10 @@ import picocli.CommandLine.Parameters;
 /** Confirms flights just before take-off. */
 @Command(
     name = "clearance",
-    description = "Confirms that flights may take off now, from 30 s before their start. Exits with 3 otherwise.")
+    description =
+        "Confirms that flights may take off now, from 30 s before their start. Exits with 3 otherwise.")
 public final class ClearanceCommand implements Callable<Integer> {
-  @Parameters(
-      arity = "1..*",
-      paramLabel = "ID",
-      description = "The ids of the flights.")
+  @Parameters(arity = "1..*", paramLabel = "ID", description = "The ids of the flights.")
   private List<String> ids = new ArrayList<>();
 
   @Mixin private ConnectionOptions connection;

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.ClosedArea;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.CheckAnswer;
+import com.nightjar.skyway.api.ClosedArea;
 import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.api.ErrorAnswer;
 import com.nightjar.skyway.api.FlightAnswer;
@@ -216,7 +216,7 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private Report createDelayReport( FlightAnswer flight) {
+  private Report createDelayReport(FlightAnswer flight) {
     SubmitAnswer answer = Objects.requireNonNull(flight.verdict());
     Report report =
         createReport(flight.plan(), answer, answer.id(), answer.status(), answer.conflict());
@@ -240,7 +240,8 @@ public final class SubmitCommand implements Callable<Integer> {
       plan.replaces().forEach(target -> lines.add("  replaces " + target));
     }
 
-    if (answer instanceof SubmitAnswer verdict && verdict.closed() instanceof List<ClosedArea> closed) {
+    if (answer instanceof SubmitAnswer verdict
+        && verdict.closed() instanceof List<ClosedArea> closed) {
       closed.forEach(closure -> lines.add("  CROSSES " + PlanText.describeClosure(closure)));
     }
     return new Report(json, lines, Output.getExitCode(status));

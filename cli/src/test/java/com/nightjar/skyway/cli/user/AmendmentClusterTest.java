@@ -1,9 +1,9 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.ClearanceAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nightjar.skyway.api.AlternativesAnswer;
+import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Amendments;
@@ -461,7 +461,8 @@ class AmendmentClusterTest extends AbstractSplitFlightTest {
 
     freezeLastSlot(otherParts.getLast());
 
-    assertThat(authority.confirmClearance(readCurrentId(parts.getFirst())).denial()).isNotEqualTo(ClearanceAnswer.Denial.CLOSED);
+    assertThat(authority.confirmClearance(readCurrentId(parts.getFirst())).denial())
+        .isNotEqualTo(ClearanceAnswer.Denial.CLOSED);
   }
 
   @ParameterizedTest

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.api.ClearanceAnswer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AnswerJson;
+import com.nightjar.skyway.api.ClearanceAnswer;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.FlightCoordinates;
@@ -264,7 +264,8 @@ class FlightCommandsTest {
               .submitPlan(client.prepareAmendments(id).shiftFlight("a", Duration.ofMinutes(5)))
               .id();
 
-      assertThat(client.confirmClearance(shifted).denial()).isEqualTo(ClearanceAnswer.Denial.TOO_EARLY);
+      assertThat(client.confirmClearance(shifted).denial())
+          .isEqualTo(ClearanceAnswer.Denial.TOO_EARLY);
       assertThatThrownBy(() -> client.submitPlan(flight))
           .isInstanceOfSatisfying(
               InactivePlanException.class,

@@ -92,9 +92,7 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
 
     assertThat(authority.readPlan(longId).active()).isFalse();
     assertThat(authority.readPlan(newerId).active()).isTrue();
-    assertThat(clients.listActiveIds(parts.getFirst()))
-        .hasSize(2)
-        ;
+    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(2);
   }
 
   @Test
@@ -155,8 +153,7 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
 
     assertThat(runSubmit(parts).exitCode()).isZero();
 
-    assertThat(authority.readPlan(authority.computePlanId(parts.getLast())).active())
-        .isTrue();
+    assertThat(authority.readPlan(authority.computePlanId(parts.getLast())).active()).isTrue();
   }
 
   @Test
@@ -241,9 +238,7 @@ class SplitFlightClusterTest extends AbstractSplitFlightTest {
           .isZero();
     }
 
-    assertThat(clients.listActiveIds(parts.getFirst()))
-        .hasSize(3)
-        ;
+    assertThat(clients.listActiveIds(parts.getFirst())).hasSize(3);
   }
 
   @Test

@@ -4,18 +4,14 @@ import static com.nightjar.skyway.cli.user.SecureCluster.createFlight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.cli.CommandResult;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.model.Cells;
-import com.nightjar.skyway.model.ErrorCode;
-import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Topology;
-import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,7 +48,7 @@ class WithdrawalOutageTest {
       assertThat(cluster.runAs("authority", "submit", "--preempt", emergency).output())
           .startsWith("admitted")
           .contains("replaces " + id);
-      
+
     } finally {
       cluster.nodes.stopAllNodes();
     }

@@ -32,7 +32,9 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
         findNewFlightWindow(plan, targets, airspace));
   }
 
-  /** Returns the deadline of a plan that may replace {@code target} only before it can be cleared. */
+  /**
+   * Returns the deadline of a plan that may replace {@code target} only before it can be cleared.
+   */
   public FilingDeadline spareStartedFlight(EncodedPlan target, long startNanos) {
     return selectEarlier(
         FlightStarts.getClearanceNanos(startNanos) / NANOS_PER_MICRO,
@@ -40,7 +42,10 @@ public record FilingDeadline(long unixMicros, Supplier<String> reason) {
           PlanCodec.Header header = PlanCodec.decodeHeader(target.content());
           return "unless_started is true, and replaces has the flight \"%s\" of operator \"%s\", which started at %s or may have been cleared in the %d s before"
               .formatted(
-                  header.reference(), header.operator(), PlanValidator.formatTime(startNanos), FlightStarts.CLEARANCE_LEAD.toSeconds());
+                  header.reference(),
+                  header.operator(),
+                  PlanValidator.formatTime(startNanos),
+                  FlightStarts.CLEARANCE_LEAD.toSeconds());
         });
   }
 

@@ -10,11 +10,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds when flights start. A flight counts as started from its {@link #getClearanceNanos clearance time},
- * because it may then have been cleared and taken off. An amendment that was filed after its target had started continues a
- * flight in the air, whenever its own reservations begin. So the search follows the targets of the
- * same operator, which the caller reads: it calls {@link #addTarget} for each {@link
- * #findNextTarget}.
+ * Finds when flights start. A flight counts as started from its {@link #getClearanceNanos clearance
+ * time}, because it may then have been cleared and taken off. An amendment that was filed after its
+ * target had started continues a flight in the air, whenever its own reservations begin. So the
+ * search follows the targets of the same operator, which the caller reads: it calls {@link
+ * #addTarget} for each {@link #findNextTarget}.
  */
 public final class FlightStarts {
   /** How long before its first reservation a flight can be cleared, and no longer withdrawn. */
@@ -75,7 +75,8 @@ public final class FlightStarts {
 
   /** Returns the plan to read next, or null once all starts are known. */
   public @Nullable PlanId findNextTarget() {
-    while (!unreadTargets.isEmpty() && getClearanceNanos(unreadTargets.getFirst().search().startNanos) <= nowNanos) {
+    while (!unreadTargets.isEmpty()
+        && getClearanceNanos(unreadTargets.getFirst().search().startNanos) <= nowNanos) {
       unreadTargets.removeFirst();
     }
     return unreadTargets.isEmpty() ? null : unreadTargets.getFirst().id();
@@ -109,7 +110,8 @@ public final class FlightStarts {
   }
 
   public boolean hasStarted(PlanId id) {
-    return findStartNanos(id) instanceof Long startNanos && getClearanceNanos(startNanos) <= nowNanos;
+    return findStartNanos(id) instanceof Long startNanos
+        && getClearanceNanos(startNanos) <= nowNanos;
   }
 
   private void enqueueTargets(Search search, Plan plan, long filedMicros) {

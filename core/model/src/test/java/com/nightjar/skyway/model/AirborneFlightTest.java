@@ -60,11 +60,14 @@ class AirborneFlightTest {
 
   @ParameterizedTest
   @CsvSource({"-31, 20", "-30, 5", "0, 5", "180, 5"})
-  void amendmentContinuesFlightOnlyIfFiledAfterItsClearanceTime(long offsetSeconds, int expectedStartSlot) {
+  void amendmentContinuesFlightOnlyIfFiledAfterItsClearanceTime(
+      long offsetSeconds, int expectedStartSlot) {
     PlanId amendmentId = new PlanId(0, 0, 2);
     FlightStarts starts = new FlightStarts(getNanos(10));
     starts.addFlight(
-        amendmentId, addTarget(createRoute(1, 0, 20, 30)), getNanos(5) / 1000 + offsetSeconds * 1_000_000);
+        amendmentId,
+        addTarget(createRoute(1, 0, 20, 30)),
+        getNanos(5) / 1000 + offsetSeconds * 1_000_000);
 
     assertThat(starts.findNextTarget()).isEqualTo(ID);
     starts.addTarget(createRoute(1, 0, 5, 15), 0);

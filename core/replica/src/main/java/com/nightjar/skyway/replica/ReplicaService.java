@@ -52,7 +52,9 @@ public interface ReplicaService {
     return Positions.ORIGIN;
   }
 
-  /** Returns whether no plan with the deadline {@code expiryMicros} can lie above {@code position}. */
+  /**
+   * Returns whether no plan with the deadline {@code expiryMicros} can lie above {@code position}.
+   */
   default boolean coversAllAttempts(long position, long expiryMicros) {
     return Positions.getMicros(position) > expiryMicros;
   }

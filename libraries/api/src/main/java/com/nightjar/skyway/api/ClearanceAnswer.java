@@ -1,7 +1,7 @@
 package com.nightjar.skyway.api;
 
-import java.time.Instant;
 import com.nightjar.skyway.model.PlanId;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

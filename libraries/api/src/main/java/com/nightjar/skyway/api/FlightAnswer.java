@@ -1,8 +1,8 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Window;
 import java.time.Instant;
-import com.nightjar.skyway.model.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +15,21 @@ import org.jspecify.annotations.Nullable;
  *     reservations of a flight by coordinates begin earlier, by its margin and the rest of a slot
  */
 public record FlightAnswer(
-    @Nullable SubmitAnswer verdict, Plan plan, List<String> warnings, long delaySeconds, @Nullable Instant takeOff) {
+    @Nullable SubmitAnswer verdict,
+    Plan plan,
+    List<String> warnings,
+    long delaySeconds,
+    @Nullable Instant takeOff) {
   /** Creates the answer for an undelayed flight that takes off with its first reservation. */
   public FlightAnswer(@Nullable SubmitAnswer verdict, Plan plan, List<String> warnings) {
-    this(verdict, plan, warnings, 0,
-        plan.findFlightWindow() instanceof Window window ? Instant.EPOCH.plusNanos(window.startNanos()) : null);
+    this(
+        verdict,
+        plan,
+        warnings,
+        0,
+        plan.findFlightWindow() instanceof Window window
+            ? Instant.EPOCH.plusNanos(window.startNanos())
+            : null);
   }
 
   public FlightAnswer withVerdict(SubmitAnswer newVerdict) {

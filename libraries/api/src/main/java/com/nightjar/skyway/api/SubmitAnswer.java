@@ -1,7 +1,7 @@
 package com.nightjar.skyway.api;
 
-import java.util.List;
 import com.nightjar.skyway.model.PlanId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param current the active amendment of this plan, or of the inactive target that excluded it;
  *     {@link PlanId#REDACTED} if an outage keeps the node from determining it, or the token may not
  *     read it
- * @param closed the closures that an active emergency crosses; null for other plans, and if they could not be read in time
+ * @param closed the closures that an active emergency crosses; null for other plans, and if they
+ *     could not be read in time
  */
 public record SubmitAnswer(
     PlanId id,
@@ -27,8 +28,15 @@ public record SubmitAnswer(
     @Nullable List<ClosedArea> closed) {
   /** Creates an answer without {@code closed}. */
   public SubmitAnswer(
-      PlanId id, PlanStatus status, @Nullable Boolean active, @Nullable String position, String session,
-      @Nullable ConflictAnswer conflict, @Nullable PlanId replacedBy, @Nullable PlanId current, @Nullable PlanId originalId) {
+      PlanId id,
+      PlanStatus status,
+      @Nullable Boolean active,
+      @Nullable String position,
+      String session,
+      @Nullable ConflictAnswer conflict,
+      @Nullable PlanId replacedBy,
+      @Nullable PlanId current,
+      @Nullable PlanId originalId) {
     this(id, status, active, position, session, conflict, replacedBy, current, originalId, null);
   }
 
@@ -52,6 +60,7 @@ public record SubmitAnswer(
   }
 
   public SubmitAnswer withClosures(List<ClosedArea> closures) {
-    return new SubmitAnswer(id, status, active, position, session, conflict, replacedBy, current, originalId, closures);
+    return new SubmitAnswer(
+        id, status, active, position, session, conflict, replacedBy, current, originalId, closures);
   }
 }

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.replica.partition;
 
-import com.nightjar.skyway.replica.status.ClockLag;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.replica.NodeStatus;
+import com.nightjar.skyway.replica.status.ClockLag;
 import com.nightjar.skyway.replica.status.SequencerReport;
 import com.nightjar.skyway.replica.status.StatusRegistry;
 import java.util.function.LongSupplier;
@@ -40,7 +40,7 @@ final class PartitionHealth {
   PartitionHealth(int regionCount, LongSupplier monotonicClock, SequencerReport report) {
     this.monotonicClock = monotonicClock;
     this.report = report;
- clockLag = new ClockLag(report.replication().clockLagMicros(), 0);
+    clockLag = new ClockLag(report.replication().clockLagMicros(), 0);
     watermarks = new long[regionCount];
   }
 

@@ -1,6 +1,7 @@
 package com.nightjar.skyway.replica.status;
 
 import com.nightjar.skyway.model.Positions;
+
 /**
  * How far this node's position clock is behind the service time.
  *
@@ -12,7 +13,9 @@ public record ClockLag(long lagMicros, long settledMicros) {
   /** Exceeds the lead of any stamp, and the time in which all voters take the same lag. */
   private static final long SETTLING_MICROS = 10_000_000;
 
-  /** Returns the state after a report of {@code newLagMicros} at position time {@code clockMicros}. */
+  /**
+   * Returns the state after a report of {@code newLagMicros} at position time {@code clockMicros}.
+   */
   public ClockLag withLag(long newLagMicros, long clockMicros) {
     return newLagMicros == lagMicros
         ? this

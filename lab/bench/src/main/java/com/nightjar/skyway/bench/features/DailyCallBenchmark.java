@@ -58,7 +58,8 @@ public record DailyCallBenchmark(FeatureFixture fixture, CallTimer<ServiceInterf
     timer.measureCall(
         "inquiry", "plans: " + size, size, () -> service -> service.listAreaHistory(area));
     PlanId id = fixture.saveStartedFlight(size);
- timer.measureCall("clearance", "cells: " + size, true, () -> service -> service.confirmClearance(id));
+    timer.measureCall(
+        "clearance", "cells: " + size, true, () -> service -> service.confirmClearance(id));
   }
 
   private void measureQuarantine() throws IOException, InterruptedException {

@@ -102,7 +102,9 @@ public final class FeatureFixture {
   PlanId saveStartedFlight(int cellCount) throws IOException {
     long nowSeconds = Instant.now().getEpochSecond();
     Window window = Window.ofSeconds(nowSeconds, nowSeconds + STARTED_FLIGHT_SECONDS);
-    Plan flight = createPlan(List.of(new Reservation(getCells(cellCount), 1, window)), List.of(), startedFlightIds);
+    Plan flight =
+        createPlan(
+            List.of(new Reservation(getCells(cellCount), 1, window)), List.of(), startedFlightIds);
     startedFlightIds = List.of(savePlan(flight).id());
     return startedFlightIds.getFirst();
   }

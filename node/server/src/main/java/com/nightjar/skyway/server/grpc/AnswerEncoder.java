@@ -42,7 +42,9 @@ final class AnswerEncoder {
                 answer.replacedBy())
             .setSession(answer.session());
     setIfPresent(answer.current(), id -> builder.setCurrent(id.toString()));
-    setIfPresent(answer.closed(), closed -> closed.forEach(area -> builder.addClosed(encodeClosedArea(area))));
+    setIfPresent(
+        answer.closed(),
+        closed -> closed.forEach(area -> builder.addClosed(encodeClosedArea(area))));
     return builder.build();
   }
 

@@ -414,9 +414,7 @@ final class Endpoints {
     if (countCells(answer.closed()) <= MAX_INLINE_ENTRY_COUNT) {
       return createSuccess(answer);
     }
-    ObjectNode fields =
-        AnswerJson.MAPPER.valueToTree(
-answer.withoutClosures());
+    ObjectNode fields = AnswerJson.MAPPER.valueToTree(answer.withoutClosures());
     fields.remove("closed");
     return streamArray(
         context,

@@ -1,32 +1,32 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.Closures;
-import com.nightjar.skyway.model.Positions;
-import java.util.Objects;
-import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.PlanId;
-import java.util.function.Supplier;
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.PlanParts;
-import com.nightjar.skyway.replica.ReadResult;
-import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.api.AreaRequest;
-import com.nightjar.skyway.api.ClosedArea;
-import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.DecidedPlan;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.time.Instant;
-import com.nightjar.skyway.model.FlightStarts;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.api.Consistency;
-import com.nightjar.skyway.replica.ReadBound;
-import com.nightjar.skyway.replica.Query;
 import com.nightjar.skyway.api.ClearanceAnswer;
-import java.util.concurrent.TimeUnit;
 import com.nightjar.skyway.api.ClearanceAnswer.Denial;
+import com.nightjar.skyway.api.ClosedArea;
+import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Closures;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.ErrorCode;
+import com.nightjar.skyway.model.FlightStarts;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Query;
+import com.nightjar.skyway.replica.ReadBound;
+import com.nightjar.skyway.replica.ReadResult;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers whether a flight may take off now.

@@ -228,7 +228,12 @@ final class DelayedFiling {
       warnings.add("an earlier request filed this plan; another flight needs another reference");
     }
     long delaySeconds = candidates.getDelaySeconds(index);
-    return new FlightAnswer(verdict, plan, warnings, delaySeconds, Objects.requireNonNull(requested.takeOff()).plusSeconds(delaySeconds));
+    return new FlightAnswer(
+        verdict,
+        plan,
+        warnings,
+        delaySeconds,
+        Objects.requireNonNull(requested.takeOff()).plusSeconds(delaySeconds));
   }
 
   /**

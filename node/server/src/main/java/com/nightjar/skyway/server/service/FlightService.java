@@ -2,32 +2,20 @@ package com.nightjar.skyway.server.service;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.api.AlternativesAnswer;
-import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.ClearanceAnswer;
-import com.nightjar.skyway.api.ClosedArea;
-import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.api.FlightAnswer;
 import com.nightjar.skyway.importer.CoordinateConverter;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Closures;
-import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanParts;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.replica.Query;
-import com.nightjar.skyway.replica.ReadBound;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's calls around one flight: coordinates, alternatives and the check before take-off.
@@ -107,12 +95,7 @@ public final class FlightService {
       RequestContext context, FlightRequest request, long waitMillis) {
     return convertFlight(context, request)
         .thenComposeAsync(
-            flight ->
-                plans.submitPlan(
-                    context,
-                    flight.plan(),
-                    waitMillis,
-                    flight::withVerdict),
+            flight -> plans.submitPlan(context, flight.plan(), waitMillis, flight::withVerdict),
             context.executor());
   }
 

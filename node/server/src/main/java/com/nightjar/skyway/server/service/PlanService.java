@@ -185,12 +185,18 @@ public final class PlanService {
     return acknowledgement.thenCompose(result -> completeAnswer(context, plan, result, formatter));
   }
 
-  private <R> CompletableFuture<R> completeAnswer(RequestContext context, Plan plan, Acknowledgement result, Function<SubmitAnswer, R> formatter) {
+  private <R> CompletableFuture<R> completeAnswer(
+      RequestContext context,
+      Plan plan,
+      Acknowledgement result,
+      Function<SubmitAnswer, R> formatter) {
     SubmitAnswer answer = createAnswer(context.caller(), result);
     if (answer.status() != PlanStatus.PENDING) {
       verdictLatency.record(System.nanoTime() - context.arrivalNanos(), TimeUnit.NANOSECONDS);
     }
-    if (plan.isEmergency() && Boolean.TRUE.equals(answer.active()) && !plan.reservations().isEmpty()) {
+    if (plan.isEmergency()
+        && Boolean.TRUE.equals(answer.active())
+        && !plan.reservations().isEmpty()) {
       return addCrossedClosures(context, plan, answer, result.position())
           .thenApplyAsync(formatter, context.executor());
     }
@@ -228,7 +234,8 @@ public final class PlanService {
         .thenCompose(_ ->
             flushAfter(
                 new ClearanceReader(airspace, replica)
-                    .findCrossedClosures(context, answer.id(), emergency, ReadBound.ofSession(position))))
+                    .findCrossedClosures(
+                        context, answer.id(), emergency, ReadBound.ofSession(position))))
         .handle((closed, _) -> closed == null ? answer : answer.withClosures(closed.value()))
         .completeOnTimeout(answer, CLOSURE_READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }

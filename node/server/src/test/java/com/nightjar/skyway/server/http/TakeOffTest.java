@@ -1,34 +1,35 @@
 package com.nightjar.skyway.server.http;
 
-import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.Reservation;
-import org.junit.jupiter.api.Test;
-import com.nightjar.skyway.api.AnswerJson;
-import com.nightjar.skyway.model.PlanCodec;
 import static org.assertj.core.api.Assertions.assertThat;
-import com.nightjar.skyway.api.SubmitAnswer;
+
+import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.ClearanceAnswer;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.nightjar.skyway.api.FlightAnswer;
-import org.junit.jupiter.api.Timeout;
-import java.util.stream.IntStream;
-import com.nightjar.skyway.model.PlanAnnotations;
-import com.nightjar.skyway.api.ClosedArea;
-import com.nightjar.skyway.model.Constraint;
-import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import com.nightjar.skyway.model.Window;
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.time.Instant;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.BeforeEach;
-import org.jspecify.annotations.Nullable;
-import com.nightjar.skyway.model.Cells;
-import java.net.http.HttpClient;
-import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.api.ClearanceAnswer.Denial;
+import com.nightjar.skyway.api.ClosedArea;
+import com.nightjar.skyway.api.FlightAnswer;
+import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanAnnotations;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import java.net.http.HttpClient;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the answers say about a flight's take-off, at chosen service times. */
 @Timeout(60)
@@ -52,7 +53,8 @@ class TakeOffTest {
 
   @ParameterizedTest
   @CsvSource({"-600, TOO_EARLY", "-30, TOO_EARLY", "-29,", "59,", "60, ENDED"})
-  void clearsOnlyAfterValidFrom(long offsetSeconds, @Nullable Denial expectedDenial) throws Exception {
+  void clearsOnlyAfterValidFrom(long offsetSeconds, @Nullable Denial expectedDenial)
+      throws Exception {
     PlanId id = client.submitPlan(FLIGHT).id();
     server.getReplica().setServiceSeconds(START_SECONDS + offsetSeconds);
 
@@ -75,8 +77,11 @@ class TakeOffTest {
   @Test
   void deniesStoredPartOfSplitFlight() throws Exception {
     PlanId id = PlanCodec.encodePlan(FLIGHT, TestServer.AIRSPACE).id();
-    server.getReplica().savePlan(
-        FLIGHT.withAnnotations(PlanAnnotations.NONE.withFlightParts(List.of(id, new PlanId(1, 2, 3)))));
+    server
+        .getReplica()
+        .savePlan(
+            FLIGHT.withAnnotations(
+                PlanAnnotations.NONE.withFlightParts(List.of(id, new PlanId(1, 2, 3)))));
     server.getReplica().setServiceSeconds(START_SECONDS);
 
     assertThat(readClearance(id).denial()).isEqualTo(Denial.UNMERGED_PART);
@@ -87,7 +92,9 @@ class TakeOffTest {
   void closureOverAnyLegDeniesClearanceDespiteEqualReferences(int legIndex) throws Exception {
     List<Reservation> legs = IntStream.range(0, 3).mapToObj(TakeOffTest::createLeg).toList();
     for (int index = 0; index < 256; index++) {
-      server.getReplica().savePlan(FLIGHT.withEffects(List.of(createLeg(3 + index)), List.of(), List.of()));
+      server
+          .getReplica()
+          .savePlan(FLIGHT.withEffects(List.of(createLeg(3 + index)), List.of(), List.of()));
     }
     PlanId id = client.submitPlan(FLIGHT.withEffects(legs, List.of(), List.of())).id();
     PlanId freezeId = submitFreeze(legs.get(legIndex));
@@ -104,7 +111,8 @@ class TakeOffTest {
   void tellsEmergencyWhichClosuresItCrosses() throws Exception {
     PlanId freezeId = submitFreeze(FLIGHT.reservations().getFirst());
     submitFreeze(createLeg(0));
-    Plan emergency = new Plan("medic", "a", 1, 60, true, FLIGHT.reservations(), List.of(), List.of());
+    Plan emergency =
+        new Plan("medic", "a", 1, 60, true, FLIGHT.reservations(), List.of(), List.of());
     server.getReplica().setServiceSeconds(START_SECONDS);
 
     SubmitAnswer verdict = client.submitPlan(emergency);
@@ -113,7 +121,8 @@ class TakeOffTest {
     assertThat(clearance.cleared()).isTrue();
     assertThat(clearance.closed()).extracting(ClosedArea::plan).containsExactly(freezeId);
     assertThat(verdict.closed()).isEqualTo(clearance.closed());
-    assertThat(submitFlight(Map.of("plan", emergency)).verdict().closed()).isEqualTo(clearance.closed());
+    assertThat(submitFlight(Map.of("plan", emergency)).verdict().closed())
+        .isEqualTo(clearance.closed());
   }
 
   @Test

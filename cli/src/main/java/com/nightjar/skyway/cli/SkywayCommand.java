@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli;
 
+import com.nightjar.skyway.cli.maintenance.MergePartsCommand;
 import com.nightjar.skyway.cli.dev.DevCommand;
 import com.nightjar.skyway.cli.layout.LayoutCommand;
 import com.nightjar.skyway.cli.maintenance.ArchiveCommand;
@@ -85,7 +86,7 @@ public final class SkywayCommand {
           BackupCommand.class,
           RestoreCommand.class,
           ReshardCommand.class,
-          ReconfigureCommand.class,
+          ReconfigureCommand.class, MergePartsCommand.class,
           TokenCommand.class,
           HelpCommand.class,
           DevCommand.class,

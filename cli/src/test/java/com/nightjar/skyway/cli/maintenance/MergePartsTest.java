@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.maintenance;
 
+import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.client.SkywayClient;
 import com.nightjar.skyway.api.PlanAnswer;
 import com.nightjar.skyway.model.PlanAnnotations;

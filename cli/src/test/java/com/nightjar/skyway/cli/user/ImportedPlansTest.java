@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Submits split flights and standing zones to a secure cluster. Each test has its own latitude. */
+/** Submits large flights and standing zones to a secure cluster. Each test has its own latitude. */
 class ImportedPlansTest {
   private static SecureCluster cluster;
 
@@ -30,39 +30,13 @@ class ImportedPlansTest {
   }
 
   @Test
-  void findsAndCancelsAllPartsByTheReference() throws IOException {
-    String plans = importRoute("whole", 31);
-    long partCount = plans.lines().count();
-    assertThat(partCount).isGreaterThan(1);
-    assertThat(cluster.runAs("acme", "submit", cluster.writeFile(plans)).exitCode()).isZero();
-    assertThat(readParts("whole"))
-        .hasSize((int) partCount)
-        .allMatch(part -> part.path("plan").path("units").asInt() == 3);
+  void admitsExcludesAndCancelsALargeFlightAsOnePlan() throws IOException {
+    String plan = importRoute("whole", 31);
+    assertThat(plan.lines()).hasSize(1);
+    assertThat(cluster.runAs("acme", "submit", cluster.writeFile(plan)).exitCode()).isZero();
+    assertThat(cluster.runAs("rival", "submit", cluster.writeFile(plan.replace("acme", "rival"))).exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
     assertThat(cluster.runAs("acme", "cancel", "--reference", "whole").exitCode()).isZero();
-    assertThat(readParts("whole")).allMatch(part -> part.has("replaced_by"));
-  }
-
-  @Test
-  void leavesNoPartActiveIfOneIsExcluded() throws IOException {
-    String plans = importRoute("blocked", 32);
-    List<String> parts = plans.lines().toList();
-    assertThat(
-            cluster
-                .runAs(
-                    "rival", "submit", cluster.writeFile(parts.getLast().replace("acme", "rival")))
-                .exitCode())
-        .isZero();
-    // An interrupted submission leaves its first part active.
-    assertThat(cluster.runAs("acme", "submit", cluster.writeFile(parts.getFirst())).exitCode())
-        .isZero();
-
-    for (int attempt = 0; attempt < 2; attempt++) {
-      CommandResult result = cluster.runAs("acme", "submit", cluster.writeFile(plans));
-      assertThat(result.exitCode()).as(result.toString()).isEqualTo(Output.EXIT_NOT_ADMITTED);
-      assertThat(readParts("blocked"))
-          .hasSize(2)
-          .allMatch(part -> part.has("replaced_by") || part.has("conflict"));
-    }
+    assertThat(readPlans("whole")).singleElement().matches(flight -> flight.has("replaced_by"));
   }
 
   @Test
@@ -72,7 +46,7 @@ class ImportedPlansTest {
             createFlight("acme", "shared", 33, 3, false),
             createFlight("acme", "shared", 33, 2, false));
     cluster.runAs("acme", "submit", file);
-    assertThat(readParts("shared"))
+    assertThat(readPlans("shared"))
         .noneMatch(part -> part.has("replaced_by"))
         .extracting(part -> part.path("status").asText())
         .containsExactly("admitted", "excluded");
@@ -114,7 +88,7 @@ class ImportedPlansTest {
     return cluster.runAs("acme", "submit", cluster.writeFile(plans)).output();
   }
 
-  private static List<JsonNode> readParts(String reference) throws IOException {
+  private static List<JsonNode> readPlans(String reference) throws IOException {
     return cluster.runAs("acme", "status", "--json", "--reference", reference).parseLines();
   }
 

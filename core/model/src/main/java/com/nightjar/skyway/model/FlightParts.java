@@ -1,5 +1,6 @@
 package com.nightjar.skyway.model;
 
+import com.nightjar.skyway.model.PlanSize;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -29,7 +30,7 @@ public final class FlightParts {
                     * reservation.cells().size()
                     * Long.bitCount(reservation.layerMask()))
             .sum();
-    return tripleCount + airspace.getConfig().layerCount() > PlanValidator.MAX_TRIPLE_COUNT;
+    return tripleCount <= PlanSize.MAX_SMALL_PLAN_SIZE && tripleCount + airspace.getConfig().layerCount() > PlanSize.MAX_SMALL_PLAN_SIZE;
   }
 
   /**

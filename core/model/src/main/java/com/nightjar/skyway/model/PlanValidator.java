@@ -8,10 +8,10 @@ public final class PlanValidator {
   public static final int MAX_REQUEST_BYTES = 1 << 20;
   public static final int MAX_LABEL_LENGTH = 128;
   public static final int MAX_REASON_LENGTH = 512;
-  public static final int MAX_UNITS = 1000;
-  public static final int MAX_TRIPLE_COUNT = 10_000;
+  public static final int MAX_UNITS = 1000; public static final int MAX_TRIPLE_COUNT = PlanSize.MAX_TRIPLE_COUNT;
+  
   public static final int MAX_CONSTRAINT_COUNT = 64;
-  public static final int MAX_CONSTRAINT_CELL_COUNT = 10_000;
+  
   public static final int MAX_REPLACES_COUNT = 256;
   public static final int MAX_QUERY_CELL_COUNT = 10_000;
   public static final int MAX_QUERY_ENTRY_COUNT = 1_000_000;
@@ -69,15 +69,9 @@ public final class PlanValidator {
     if (plan.options().amendment() instanceof Amendment amendment) {
       validateReservations(amendment.passedRoute(), airspace);
     }
-    validateTripleCount(Amendment.listRoute(plan), airspace);
-    long cellCount = 0;
-    for (Constraint constraint : plan.constraints()) {
-      validateConstraint(constraint, airspace);
-      if (constraint instanceof Constraint.CellConstraint cellConstraint) {
-        cellCount += cellConstraint.cells().size();
-      }
-    }
-    requireLimit("cells in constraints", cellCount, MAX_CONSTRAINT_CELL_COUNT);
+    
+    for (Constraint constraint : plan.constraints()) { validateConstraint(constraint, airspace); }
+PlanSize.requireLimits(Amendment.listRoute(plan), plan.constraints(), airspace);
     if (plan.options().exit() instanceof FreezeExit exit) {
       for (FreezeExit.Position position : exit.listPositions()) {
         validateCell("exit.cell", position.cell(), airspace.getCellResolution());
@@ -116,7 +110,7 @@ public final class PlanValidator {
 
   /** Checks the cells and window of a read, apart from the window's age. */
   public static void validateArea(CellSet cells, Window window, Airspace airspace) {
-    requireLimit("cells", cells.size(), MAX_QUERY_CELL_COUNT);
+    requireLimit("index entries", PlanSize.countTiles(cells), PlanSize.MAX_INDEX_ENTRY_COUNT);
     validateCells("cells", cells, airspace);
     validateWindowOrder(window);
   }
@@ -281,31 +275,9 @@ public final class PlanValidator {
     requireRange("constraints.at_least", constraint.atLeast(), 1, names.size());
   }
 
-  private static void validateTripleCount(List<Reservation> reservations, Airspace airspace) {
-    if (exceedsTripleLimit(reservations, airspace)) {
-      throw RequestException.createLimitExceeded(
-          "reservations cover more than the limit of %d (cell, layer, slot) triples",
-          MAX_TRIPLE_COUNT);
-    }
-  }
+  public static boolean exceedsTripleLimit(List<Reservation> reservations, Airspace airspace) { return PlanSize.findExcess(reservations, List.of(), airspace) != null; }
 
-  /** Counts overlapping reservations once. The plain sum settles all but the largest plans. */
-  public static boolean exceedsTripleLimit(List<Reservation> reservations, Airspace airspace) {
-    double sum = 0;
-    for (Reservation reservation : reservations) {
-      Window window = reservation.window();
-      sum +=
-          (double) (airspace.getEndSlot(window) - airspace.getStartSlot(window))
-              * reservation.cells().size()
-              * Long.bitCount(reservation.layerMask());
-    }
-    int[] tripleCount = {0};
-    return sum > MAX_TRIPLE_COUNT
-        && !ReservedTriples.visitTriples(
-            reservations, airspace, _ -> ++tripleCount[0] <= MAX_TRIPLE_COUNT);
-  }
-
-  static Instant formatTime(long unixNanos) {
+ static Instant formatTime(long unixNanos) {
     return Instant.EPOCH.plusNanos(unixNanos);
   }
 }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import com.nightjar.skyway.model.PlanSize;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,12 +48,12 @@ final class LimitScheduleTest {
             .mapToLong(zoneCell -> Cells.H3.cellToCenterChild(zoneCell, 9))
             .toArray();
     List<PlanId> targets = new ArrayList<>();
-    for (int end = PlanValidator.MAX_TRIPLE_COUNT;
+    for (int end = PlanSize.MAX_SMALL_PLAN_SIZE;
         end <= cells.length;
-        end += PlanValidator.MAX_TRIPLE_COUNT) {
+        end += PlanSize.MAX_SMALL_PLAN_SIZE) {
       Plan flight =
           single.createFlight(
-              1, Arrays.copyOfRange(cells, end - PlanValidator.MAX_TRIPLE_COUNT, end));
+              1, Arrays.copyOfRange(cells, end - PlanSize.MAX_SMALL_PLAN_SIZE, end));
       targets.add(single.awaitResult(single.sendPlan(singleNode, flight)).id());
     }
 

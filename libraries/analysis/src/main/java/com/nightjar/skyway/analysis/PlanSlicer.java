@@ -1,5 +1,6 @@
 package com.nightjar.skyway.analysis;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
@@ -54,6 +55,16 @@ public final class PlanSlicer {
   public void visitCellSlices(List<Plan> plans, Consumer<List<Plan>> visitor) {
     visitSlices(
         plans, PlanParts.listCells(plans.getLast()), getAlignedWindow(plans.getLast()), visitor);
+  }
+
+  /** Does the same, but only in the cells that another of {@code plans} has too. */
+  public void visitSharedCellSlices(List<Plan> plans, Consumer<List<Plan>> visitor) {
+    CellSet ownCells = PlanParts.listCells(plans.getLast());
+    long[] sharedCells =
+        plans.subList(0, plans.size() - 1).stream()
+            .flatMapToLong(other -> PlanParts.listCells(other).intersectCells(ownCells).stream())
+            .toArray();
+    visitSlices(plans, CellSet.of(sharedCells), getAlignedWindow(plans.getLast()), visitor);
   }
 
   /** Does the same for the corridor rule, unless it judges nothing of the last plan. */
@@ -143,7 +154,7 @@ public final class PlanSlicer {
 
   private long estimateCellSlots(Plan plan) {
     return Math.min(
-        PlanValidator.MAX_TRIPLE_COUNT,
+        PlanSize.MAX_TRIPLE_COUNT,
         plan.reservations().stream()
             .mapToLong(reservation -> reservation.cells().size() * countSlots(reservation.window()))
             .sum());

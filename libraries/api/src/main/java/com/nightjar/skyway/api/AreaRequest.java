@@ -11,17 +11,18 @@ public record AreaRequest(CellSet cells, Window window) {
   private static final List<String> FIELDS = List.of("cells", "start", "end");
 
   public static AreaRequest parseArea(byte[] json) {
-    return JsonInput.parseDocument(json, input -> readArea(input, TimeFormat.RFC_3339));
+    return JsonInput.parseDocument(json, input -> readArea(input, TimeFormat.RFC_3339, CellExpander.INFERRED_RESOLUTION));
   }
 
-  public static AreaRequest readArea(JsonInput input, TimeFormat timeFormat) throws IOException {
+  /** Expands H3 parents to {@code resolution}. */
+ public static AreaRequest readArea(JsonInput input, TimeFormat timeFormat, int resolution) throws IOException {
     CellSet cells = CellSet.of();
     long startNanos = 0;
     long endNanos = 0;
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
-        case "cells" -> cells = input.readCells();
+        case "cells" -> cells = input.getExpander().expandArea(input.readCells(), resolution);
         case "start" -> startNanos = timeFormat.readNanos(input);
         case "end" -> endNanos = timeFormat.readNanos(input);
         default -> throw fields.createUnhandled();

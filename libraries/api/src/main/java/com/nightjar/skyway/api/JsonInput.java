@@ -35,7 +35,8 @@ public final class JsonInput {
 
   private final JsonParser parser;
   private final boolean skipsUnknownFields;
-  private long[] cellBuffer = new long[16];
+  private final CellExpander expander = new CellExpander();
+ private long[] cellBuffer = new long[16];
 
   /** Reads from the current token of {@code parser}. */
   public JsonInput(JsonParser parser) {
@@ -217,6 +218,11 @@ public final class JsonInput {
       cellBuffer[cellCount++] = readCell();
     }
     return CellSet.copyOf(cellBuffer, cellCount);
+  }
+
+  /** Returns the expander that all sets of the document share. */
+  CellExpander getExpander() {
+    return expander;
   }
 
   /** Returns the failure for a current value that is not what {@code expectation} describes. */

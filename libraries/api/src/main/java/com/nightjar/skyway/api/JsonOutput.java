@@ -1,5 +1,6 @@
 package com.nightjar.skyway.api;
 
+import com.nightjar.skyway.model.CompactCells;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
@@ -49,18 +50,23 @@ public final class JsonOutput {
     }
   }
 
-  /** Writes the field {@code cells}. */
+  /** Writes the field {@code cells} of a plan or an area, with H3 parents if the set is large. */
   public static void writeCellsField(JsonGenerator generator, CellSet cells) throws IOException {
     generator.writeFieldName("cells");
-    writeCells(generator, cells);
+    writeCellArray(generator, CompactCells.compactCells(cells));
   }
 
+  /** Writes every cell, as the configuration lists them. */
   static void writeCells(JsonGenerator generator, CellSet cells) throws IOException {
+    writeCellArray(generator, cells.stream().toArray());
+  }
+
+  private static void writeCellArray(JsonGenerator generator, long[] cells) throws IOException {
     generator.writeStartArray();
-    for (int index = 0; index < cells.size(); index++) {
-      generator.writeString(Cells.formatCell(cells.getCell(index)));
+    for (long cell : cells) {
+      generator.writeString(Cells.formatCell(cell));
     }
-    generator.writeEndArray();
+generator.writeEndArray();
   }
 
   /** Writes a number, without a fraction if it is whole. */

@@ -61,7 +61,7 @@ final class AreaCover {
           throw RequestException.createInvalid(
               "--end is %s, expected a time after the volume's start %s", end, start);
         }
-        reservations.addVolume(
+        reservations.addLegStart(start); reservations.addVolume(
             cells,
             layerMask,
             Windows.convertToSeconds(start) - margins.seconds(),
@@ -97,6 +97,12 @@ final class AreaCover {
         continue;
       }
       CellSet cells = cellCover.coverShape(volume.shape());
+      try {
+        PlanSplitter.requireOnePlan(cells);
+      } catch (RequestException error) {
+        context.rejectZone(area.name(), error);
+        continue;
+      }
       long frozenLayers =
           layerMask == context.airspace().getAllLayersMask()
               ? Constraint.Freeze.ALL_LAYERS

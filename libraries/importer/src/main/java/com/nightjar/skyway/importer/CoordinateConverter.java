@@ -1,5 +1,8 @@
 package com.nightjar.skyway.importer;
 
+import java.util.Objects;
+import java.time.Instant;
+import com.nightjar.skyway.model.PlanSize;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.PlanValidator;
@@ -14,12 +17,16 @@ import java.util.regex.Pattern;
  */
 public final class CoordinateConverter {
   private static final int MAX_DOCUMENT_LENGTH = 64 << 10;
-  private static final int MAX_CELL_COUNT = 5000;
+  
   private static final Pattern OPTION_NAME =
       Pattern.compile("--(start|end|altitude-m|speed-mps|ground-elevation-m)\\b");
 
-  /** The reservations, and what was assumed to compute them. */
-  public record Result(List<Reservation> reservations, List<String> warnings) {}
+  /**
+   * The reservations, and what was assumed to compute them.
+   *
+   * @param takeOff the start of the first leg, without margins
+   */
+  public record Result(List<Reservation> reservations, Instant takeOff, List<String> warnings) {}
 
   private CoordinateConverter() {}
 
@@ -27,7 +34,7 @@ public final class CoordinateConverter {
    * Raises {@link RequestException} for invalid input. Messages spell options as JSON fields, such
    * as {@code speed_mps}.
    *
-   * @param document GeoJSON, ASTM F3548 volumes or a QGroundControl plan; polygons are reserved
+   * @param document GeoJSON, ASTM F3548 volumes or a QGroundControl plan; each feature is a leg, and polygons are reserved
    */
   public static Result convertToReservations(
       JsonNode document, Airspace airspace, ImportOptions options) {
@@ -47,26 +54,23 @@ public final class CoordinateConverter {
                 AreaRole.RESERVATION,
                 options.margins(),
                 options.ignoredAttributes()),
-            MAX_CELL_COUNT);
+            PlanSize.MAX_RESERVED_CELL_COUNT);
     try {
       List<Feature> features = FeatureReader.readJsonFeatures(new JsonField("", document), context);
-      if (features.size() != 1
+      if (features.isEmpty()
           || !context.zoneErrors().isEmpty()
-          || (features.getFirst() instanceof Feature.Area area
-              && area.role() == AreaRole.CLOSURE)) {
+          || features.stream().anyMatch(Feature::isClosure)) {
         throw RequestException.createInvalid(
-            "the coordinates must describe exactly one flight and no zone");
+            "the coordinates must describe the legs of one flight and no zone");
       }
-      ReservationSet reservations =
-          coverFlight(
-              features.getFirst(),
-              context,
-              context.createCellCover(),
-              new LayerConverter(context),
-              PlanValidator.MAX_TRIPLE_COUNT);
-      return new Result(
-          reservations.splitReservations().getFirst(),
-          context.warnings().stream().map(CoordinateConverter::renameOptions).toList());
+      if (features.size() > 1 && options.start() != null && options.end() == null) {
+        throw RequestException.createInvalid(
+            "--start would make all %d legs start at once; give each its own start_time instead, or also pass --end to reserve all of them until then",
+            features.size());
+      }
+      ReservationSet flight = coverFlight(features, context, context.createCellCover(), new LayerConverter(context));
+ return new Result(flight.listReservations(), flight.getTakeOff(),
+context.warnings().stream().map(CoordinateConverter::renameOptions).toList());
     } catch (RequestException error) {
       throw new RequestException(
           error.getCode(), renameOptions(String.valueOf(error.getMessage())));
@@ -74,22 +78,20 @@ public final class CoordinateConverter {
   }
 
   static ReservationSet coverFlight(
-      Feature flight,
-      ImportContext context,
-      CellCover cellCover,
-      LayerConverter layers,
-      int maxTripleCount) {
-    ReservationSet reservations = new ReservationSet(context.getSlotSeconds(), maxTripleCount);
-    switch (flight) {
+      List<Feature> legs, ImportContext context, CellCover cellCover, LayerConverter layers) {
+    ReservationSet reservations = new ReservationSet(context.airspace());
+    for (Feature leg : legs) {
+    switch (leg) {
       case Feature.Route route ->
-          new RouteCover(context, cellCover, layers).coverRoute(route, reservations);
+          { new RouteCover(context, cellCover, layers).coverRoute(route, reservations); reservations.addLegStart(Objects.requireNonNull(route.start())); }
       case Feature.Area area ->
           new AreaCover(context, cellCover, layers).coverFlight(area, reservations);
+    }
     }
     return reservations;
   }
 
-  private static String renameOptions(String message) {
+private static String renameOptions(String message) {
     return OPTION_NAME
         .matcher(message.replace(FreeFormAttributes.OPTION_HINT, ""))
         .replaceAll(match -> match.group(1).replace('-', '_'));

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Importer {
   private static final int MAX_PLAN_COUNT = 10_000;
-  private static final int MAX_FLIGHT_TRIPLE_COUNT = 100 * PlanValidator.MAX_TRIPLE_COUNT;
+  
 
   private final ImportContext context;
   private final CellCover cellCover;
@@ -169,36 +169,11 @@ public final class Importer {
       var constraints = new AreaCover(context, cellCover, layers).coverClosure(area, now);
       return name -> PlanSplitter.createConstraintPlans(operator, name, constraints);
     }
-    List<List<Reservation>> parts =
-        CoordinateConverter.coverFlight(
-                feature, context, cellCover, layers, MAX_FLIGHT_TRIPLE_COUNT)
-            .splitReservations();
-    return name -> createFlightPlans(operator, name, parts);
+    List<Reservation> reservations =
+        CoordinateConverter.coverFlight(List.of(feature), context, cellCover, layers).listReservations(); return name -> List.of(new Plan(operator, PlanSplitter.appendSuffix(name, ""), 1, Noise.UNSTATED, false, reservations, List.of(), List.of()));
   }
 
-  private List<Plan> createFlightPlans(
-      String operator, String name, List<List<Reservation>> parts) {
-    if (parts.size() > 1) {
-      context.addWarning(
-          "\"%s\" exceeds the %d triples of one plan and is split into %d plans with one reference; fly only if all are admitted"
-              .formatted(name, PlanValidator.MAX_TRIPLE_COUNT, parts.size()));
-    }
-    return FlightParts.addFlightStart(
-        parts.stream()
-            .map(part ->
-                new Plan(
-                    operator,
-                    PlanSplitter.appendSuffix(name, ""),
-                    1,
-                    Noise.UNSTATED,
-                    false,
-                    part,
-                    List.of(),
-                    List.of()))
-            .toList());
-  }
-
-  /** A window out of range is only a warning, because the plan may be submitted at another time. */
+/** A window out of range is only a warning, because the plan may be submitted at another time. */
   private void validatePlan(Plan plan) {
     PlanValidator.validatePlan(plan, context.airspace());
     Window window = Objects.requireNonNull(plan.findEnclosingWindow());

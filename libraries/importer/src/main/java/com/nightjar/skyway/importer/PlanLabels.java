@@ -33,9 +33,6 @@ final class PlanLabels {
   private final Map<String, Integer> countByName = new HashMap<>();
   private final Set<Key> usedKeys = new HashSet<>();
 
-  /** Whether {@code submit} would take a further plan with {@link #reference} for a next part. */
-  private boolean isLastPlanFull;
-
   /** {@code reference} is the label of all plans, or null for the names in the file. */
   PlanLabels(ImportContext context, @Nullable String reference) {
     this.context = context;
@@ -49,28 +46,23 @@ final class PlanLabels {
       return createPlans.apply(numberName(name, countByName.merge(name, 1, Integer::sum)));
     }
     List<Plan> plans = createPlans.apply(reference);
-    // An exit identifies the parts of a split closure by their references alone.
-    boolean isSplit = plans.size() > 1;
     List<Key> keys =
         plans.stream()
             .map(plan ->
                 new Key(
                     plan.reference(),
                     plan.reservations(),
-                    isSplit ? List.of() : plan.constraints()))
+                    plan.constraints()))
             .toList();
-    if (isLastPlanFull || keys.stream().anyMatch(usedKeys::contains)) {
+    if ( keys.stream().anyMatch(usedKeys::contains)) {
       String name = numberName(reference, 1 + countByName.merge(reference, 1, Integer::sum));
       context.addWarning(
           "\"%.128s\" gets the reference \"%.128s\", which separates it from an earlier plan"
               .formatted(feature.name(), name));
-      isLastPlanFull = false;
+      
       return createPlans.apply(name);
     }
     usedKeys.addAll(keys);
-    if (!plans.isEmpty()) {
-      isLastPlanFull = FlightParts.isFull(plans.getLast(), context.airspace());
-    }
     return plans;
   }
 

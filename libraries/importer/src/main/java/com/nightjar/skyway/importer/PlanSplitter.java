@@ -1,5 +1,7 @@
 package com.nightjar.skyway.importer;
 
+import com.nightjar.skyway.model.CompactCells;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Noise;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /** Splits content that is too large for one plan or one read. */
 public final class PlanSplitter {
   private static final int MAX_PART_COUNT = 1000;
+
+  /** At 18 bytes of JSON for each, this leaves room in a request for the other fields. */
+  private static final int MAX_LISTED_CELL_COUNT = 50_000;
   private static final Pattern PART_REFERENCE =
       Pattern.compile("(?s)(.*) \\(\\d{1,4}/(\\d{1,4})\\)");
 
@@ -33,24 +38,33 @@ public final class PlanSplitter {
         .toList();
   }
 
-  /** Returns plans that together hold {@code constraints}, each within the limits of a plan. */
+  /** Raises {@link RequestException} unless one plan can constrain {@code cells}. */
+  static void requireOnePlan(CellSet cells) {
+    PlanValidator.requireLimit("index entries", PlanSize.countTiles(cells), PlanSize.MAX_INDEX_ENTRY_COUNT);
+    PlanValidator.requireLimit("cells and H3 parents", CompactCells.compactCells(cells).length, MAX_LISTED_CELL_COUNT);
+  }
+
+  /** Distributes {@code constraints} over as few plans as hold them. None is divided. */
   public static List<Plan> createConstraintPlans(
       String operator, String reference, List<Constraint.CellConstraint> constraints) {
     List<List<Constraint>> parts = new ArrayList<>();
-    int cellCount = 0;
+    int tileCount = 0;
+    int listedCount = 0;
     for (Constraint.CellConstraint constraint : constraints) {
-      for (CellSet cells :
-          splitCells(constraint.cells(), PlanValidator.MAX_CONSTRAINT_CELL_COUNT)) {
-        if (parts.isEmpty()
-            || parts.getLast().size() == PlanValidator.MAX_CONSTRAINT_COUNT
-            || cellCount + cells.size() > PlanValidator.MAX_CONSTRAINT_CELL_COUNT) {
-          parts.add(new ArrayList<>());
-          cellCount = 0;
-        }
-        parts.getLast().add(constraint.withCells(cells));
-        cellCount += cells.size();
+      int newTileCount = PlanSize.countTiles(constraint.cells());
+      int newListedCount = CompactCells.compactCells(constraint.cells()).length;
+      if (parts.isEmpty()
+          || parts.getLast().size() == PlanValidator.MAX_CONSTRAINT_COUNT
+          || tileCount + newTileCount > PlanSize.MAX_INDEX_ENTRY_COUNT
+          || listedCount + newListedCount > MAX_LISTED_CELL_COUNT) {
+        parts.add(new ArrayList<>());
+        tileCount = 0;
+        listedCount = 0;
       }
-      if (parts.size() > MAX_PART_COUNT) {
+      parts.getLast().add(constraint);
+      tileCount += newTileCount;
+      listedCount += newListedCount;
+if (parts.size() > MAX_PART_COUNT) {
         throw RequestException.createLimitExceeded(
             "the closure needs more than the limit of %d plans; reduce its area or its periods",
             MAX_PART_COUNT);

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.importer;
 
+import java.time.Instant;
+import com.nightjar.skyway.model.ReservedIntervals;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
@@ -15,81 +19,60 @@ import java.util.stream.LongStream;
 
 /** The (cell, layer, slot) triples of one flight. */
 final class ReservationSet {
-  /** Bounds the work for volumes that overlap, which add no triples. */
-  private static final int MAX_UPDATES_PER_TRIPLE = 50;
-
   private record Extent(CellSet cells, long layerMask) {}
 
-  private final long slotSeconds;
-  private final long maxTripleCount;
-  private final NavigableMap<Long, Map<Long, Long>> layersBySlotAndCell = new TreeMap<>();
-  private long tripleCount;
+  private final Airspace airspace;
+  private final List<Reservation> volumes = new ArrayList<>();
 
-  private long updateCount;
+  private Instant takeOff = Instant.MAX;
 
-  ReservationSet(long slotSeconds, long maxTripleCount) {
-    this.slotSeconds = slotSeconds;
-    this.maxTripleCount = maxTripleCount;
-  }
+ReservationSet(Airspace airspace) { this.airspace = airspace; }
+
+void addLegStart(Instant start) { takeOff = start.isBefore(takeOff) ? start : takeOff; }
+
+Instant getTakeOff() { return takeOff; }
 
   /** Adds each slot that overlaps [startSeconds, endSeconds), given in Unix seconds. */
   void addVolume(CellSet cells, long layerMask, double startSeconds, double endSeconds) {
-    for (long slot = (long) Math.floor(startSeconds / slotSeconds);
-        slot * slotSeconds < endSeconds;
-        slot++) {
-      Map<Long, Long> layersByCell =
-          layersBySlotAndCell.computeIfAbsent(slot, _ -> new TreeMap<>());
-      for (int index = 0; index < cells.size(); index++) {
-        long previousMask = layersByCell.getOrDefault(cells.getCell(index), 0L);
-        layersByCell.put(cells.getCell(index), previousMask | layerMask);
-        tripleCount += Long.bitCount(layerMask & ~previousMask);
-      }
-      if (tripleCount > maxTripleCount) {
-        throw RequestException.createLimitExceeded(
-            "the flight covers more than the limit of %d (cell, layer, slot) triples; shorten it with --start and --end",
-            maxTripleCount);
-      }
-      updateCount += cells.size();
-      if (updateCount > MAX_UPDATES_PER_TRIPLE * maxTripleCount) {
-        throw RequestException.createLimitExceeded(
-            "the flight's legs and volumes sum to more than the limit of %d (cell, slot) pairs; use fewer points, or shorten it with --start and --end",
-            MAX_UPDATES_PER_TRIPLE * maxTripleCount);
-      }
+    if (endSeconds - startSeconds > airspace.getSlotStartSeconds(PlanSize.MAX_TRIPLE_COUNT)
+        || endSeconds > Window.OPEN_END_SECONDS) {
+      throw PlanSize.createTripleLimitError();
+    }
+    long startSlot = airspace.getStartSlot((long) Math.floor(startSeconds));
+    long endSlot = airspace.getEndSlot((long) Math.ceil(endSeconds));
+    if (startSlot < endSlot) {
+      volumes.add(new Reservation(cells, layerMask, createWindow(startSlot, endSlot)));
     }
   }
 
-  /** Returns the reservations, split in time order into lists that each fit one plan. */
-  List<List<Reservation>> splitReservations() {
-    List<List<Reservation>> parts = new ArrayList<>();
-    ReservationSet part = new ReservationSet(slotSeconds, maxTripleCount);
-    for (Map.Entry<Long, Map<Long, Long>> slot : layersBySlotAndCell.entrySet()) {
-      for (Map.Entry<Long, Long> cell : slot.getValue().entrySet()) {
-        if (part.tripleCount + Long.bitCount(cell.getValue()) > PlanValidator.MAX_TRIPLE_COUNT) {
-          parts.add(part.listReservations());
-          part = new ReservationSet(slotSeconds, maxTripleCount);
-        }
-        part.layersBySlotAndCell
-            .computeIfAbsent(slot.getKey(), _ -> new TreeMap<>())
-            .put(cell.getKey(), cell.getValue());
-        part.tripleCount += Long.bitCount(cell.getValue());
-      }
+  /** Returns the reservations of one plan, or raises {@link RequestException} past its limits. */
+  List<Reservation> listReservations() {
+    if (PlanSize.exceedsCellLimit(volumes)) {
+      throw PlanSize.createCellLimitError();
     }
-    parts.add(part.listReservations());
-    return parts;
+    List<Reservation> intervals = ReservedIntervals.mergeReservations(volumes, airspace);
+    PlanSize.requireLimits(intervals, List.of(), airspace);
+    // A plan's id depends on the form of its reservations, and a resent request must keep its id.
+    return PlanSize.countTriples(intervals, airspace) <= PlanSize.MAX_SMALL_PLAN_SIZE
+        ? groupBySlot(intervals)
+        : intervals;
   }
 
-  /** Joins consecutive slots that have the same cells and layers. */
-  private List<Reservation> listReservations() {
+  /** Lists the cells of each slot, and joins consecutive slots with the same cells and layers. */
+  private List<Reservation> groupBySlot(List<Reservation> intervals) {
+    Map<Long, Map<Long, Long>> layersBySlotAndCell = new HashMap<>();
+    ReservedIntervals.visitIntervals(intervals, airspace, (cell, layer, window) -> {
+      for (long slot = airspace.getStartSlot(window); slot < airspace.getEndSlot(window); slot++) {
+        layersBySlotAndCell.computeIfAbsent(slot, _ -> new HashMap<>()).merge(cell, 1L << layer, Long::sum);
+      }
+    });
     Map<Extent, List<Window>> windowsByExtent = new HashMap<>();
     layersBySlotAndCell.forEach((slot, layersByCell) -> {
-      Map<Long, LongStream.Builder> cellsByMask = new HashMap<>();
-      layersByCell.forEach(
-          (cell, mask) -> cellsByMask.computeIfAbsent(mask, _ -> LongStream.builder()).add(cell));
-      cellsByMask.forEach((mask, cells) ->
-          windowsByExtent
-              .computeIfAbsent(
-                  new Extent(CellSet.of(cells.build().toArray()), mask), _ -> new ArrayList<>())
-              .add(Window.ofSeconds(slot * slotSeconds, (slot + 1) * slotSeconds)));
+      for (Reservation group : ReservedIntervals.groupByLayers(layersByCell, createWindow(slot, slot + 1))) {
+        windowsByExtent
+            .computeIfAbsent(new Extent(group.cells(), group.layerMask()), _ -> new ArrayList<>())
+            .add(group.window());
+      }
     });
     return windowsByExtent.entrySet().stream()
         .flatMap(entry ->
@@ -98,5 +81,9 @@ final class ReservationSet {
                     new Reservation(entry.getKey().cells(), entry.getKey().layerMask(), window)))
         .sorted()
         .toList();
+  }
+
+  private Window createWindow(long startSlot, long endSlot) {
+    return new Window(airspace.getSlotStartNanos(startSlot), airspace.getSlotStartNanos(endSlot));
   }
 }

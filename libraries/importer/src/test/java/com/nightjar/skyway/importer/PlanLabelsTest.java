@@ -31,7 +31,7 @@ class PlanLabelsTest {
   }
 
   @Test
-  void separatesThePartsOfTwoSplitClosures() throws IOException {
+  void givesTheStatedReferenceToTwoLargeClosures() throws IOException {
     fixture.reference = "zones";
     String features =
         Stream.of(7, 9)
@@ -42,8 +42,7 @@ class PlanLabelsTest {
 
     assertThat(fixture.importText(features.replace('\'', '"')))
         .extracting(Plan::reference)
-        .hasSizeGreaterThan(2)
-        .doesNotHaveDuplicates();
+        .containsExactly("zones", "zones");
   }
 
   @Test

@@ -136,12 +136,12 @@ class ZoneImportTest {
   }
 
   @Test
-  void splitsALargeZoneAtTheCellLimit() throws IOException {
+  void givesOnePlanForALargeZone() throws IOException {
     List<Plan> plans =
         fixture.importText(createPolygon("[[7,46],[7.6,46],[7.6,46.4],[7,46.4],[7,46]]"));
     assertThat(plans)
         .extracting(Plan::reference)
-        .containsExactly("area (1/3)", "area (2/3)", "area (3/3)");
+        .containsExactly("area");
     assertThat(listClosedCells(plans)).hasSizeBetween(20_001, 21_500);
     assertThat(listConstraints(plans))
         .allMatch(constraint -> constraint instanceof Constraint.Freeze);

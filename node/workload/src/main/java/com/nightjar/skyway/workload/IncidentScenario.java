@@ -1,5 +1,6 @@
 package com.nightjar.skyway.workload;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
@@ -89,7 +90,7 @@ final class IncidentScenario implements Scenario {
     List<HexPoint> area = new ArrayList<>(HexPoint.ORIGIN.listDisk(58));
     area.sort(Comparator.comparingInt(HexPoint.ORIGIN::getDistance));
     CellSet cells =
-        layout.getGrid().getCells(area.subList(0, PlanValidator.MAX_CONSTRAINT_CELL_COUNT));
+        layout.getGrid().getCells(area.subList(0, PlanSize.MAX_SMALL_PLAN_SIZE));
     List<Constraint> constraints =
         List.of(
             new Constraint.Freeze(Window.ofSeconds(Plans.LEAD_SECONDS, 3 * WEEK_SECONDS), cells));

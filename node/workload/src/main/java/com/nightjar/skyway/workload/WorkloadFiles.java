@@ -1,5 +1,6 @@
 package com.nightjar.skyway.workload;
 
+import com.nightjar.skyway.api.CellExpander;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.nightjar.skyway.api.AirspaceJson;
@@ -113,7 +114,7 @@ public final class WorkloadFiles {
         case "plan" -> plan = planReader.readPlan(input);
         case "replaces_references" -> targets = input.readList(JsonInput::readString);
         case "operator" -> operator = input.readString();
-        case "occupancy" -> area = AreaRequest.readArea(input, TIME_FORMAT);
+        case "occupancy" -> area = AreaRequest.readArea(input, TIME_FORMAT, CellExpander.INFERRED_RESOLUTION);
         default -> throw fields.createUnhandled();
       }
     }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.features;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.model.Cells;
@@ -29,7 +30,7 @@ public record CommandBenchmark(
     CallTimer<CommandRunner> timer,
     Path directory,
     List<String> connectionOptions) {
-  private static final int LARGE_COUNT = PlanValidator.MAX_TRIPLE_COUNT;
+  private static final int LARGE_COUNT = PlanSize.MAX_SMALL_PLAN_SIZE;
 
   /** Runs {@code skyway}. */
   @FunctionalInterface

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.features;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.FlightCoordinates;
@@ -12,7 +13,7 @@ import java.util.List;
 
 /** The cases for the calls of docs/flights.md. */
 public record DailyCallBenchmark(FeatureFixture fixture, CallTimer<ServiceInterface> timer) {
-  private static final int LARGE_COUNT = PlanValidator.MAX_TRIPLE_COUNT;
+  private static final int LARGE_COUNT = PlanSize.MAX_SMALL_PLAN_SIZE;
 
   public void measureFeatures() throws IOException, InterruptedException {
     for (int pointCount : List.of(2, 1000)) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.bench.features;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 /** The cases for the calls of docs/api.md. */
 public record FeatureBenchmark(
     SkywayClient client, FeatureFixture fixture, CallTimer<ServiceInterface> timer) {
-  private static final int LARGE_COUNT = PlanValidator.MAX_TRIPLE_COUNT;
+  private static final int LARGE_COUNT = PlanSize.MAX_SMALL_PLAN_SIZE;
   private static final int PAGE_SIZE = 1000;
   private static final int READ_SLOT_COUNT = 10;
 

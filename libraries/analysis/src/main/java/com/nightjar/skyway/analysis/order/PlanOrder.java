@@ -53,7 +53,7 @@ public record PlanOrder(
                         .toList(),
                     airspace)
                 .buildOrder(edges);
-    slicer.visitCellSlices(
+    slicer.visitSharedCellSlices(
         contents, parts -> addEdges.accept(index -> new Footprint(parts.get(index), airspace)));
     slicer.visitCorridorSlices(
         contents,

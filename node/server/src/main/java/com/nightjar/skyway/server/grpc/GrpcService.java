@@ -139,7 +139,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         context ->
             listings.listActivePlans(
                 context,
-                RequestDecoder.decodeArea(request.getArea()),
+                decoder.decodeArea(request.getArea()),
                 CommonFields.parsePage(request),
                 decodeSelection(request)));
   }
@@ -164,7 +164,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         observer,
         context ->
             reads
-                .getOccupancy(context, RequestDecoder.decodeArea(request.getArea()))
+                .getOccupancy(context, decoder.decodeArea(request.getArea()))
                 .thenApply(answer -> createOccupancySource(context, answer)));
   }
 
@@ -274,7 +274,7 @@ final class GrpcService extends SkywayGrpc.SkywayImplBase {
         context ->
             listings.listAreaHistory(
                 context,
-                RequestDecoder.decodeArea(request.getArea()),
+                decoder.decodeArea(request.getArea()),
                 CommonFields.parsePage(request),
                 request.getHeldOnly()));
   }

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.model.CompactCells;
+import java.util.stream.LongStream;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
@@ -176,7 +178,7 @@ public final class PlanEncoder {
   }
 
   private static List<String> formatCells(CellSet cells) {
-    return cells.stream().mapToObj(Cells::formatCell).toList();
+    return LongStream.of(CompactCells.compactCells(cells)).mapToObj(Cells::formatCell).toList();
   }
 
   private static List<Integer> listLayers(long layerMask) {

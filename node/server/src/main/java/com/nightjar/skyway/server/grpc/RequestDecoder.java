@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.api.CellExpander;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AirspaceGrid;
 import com.nightjar.skyway.api.AreaRequest;
@@ -58,24 +59,25 @@ final class RequestDecoder {
                   grid.getSlotSeconds()));
     }
     PlanValidator.requireRange("noise_db", plan.getNoiseDb(), 0, Noise.MAX_DECIBELS);
-    return new Plan(
-        plan.getOperator(),
+    CellExpander expander = new CellExpander();
+ return new Plan(plan.getOperator(),
         plan.getReference(),
         plan.hasUnits() ? plan.getUnits() : 1,
         plan.hasNoiseDb() ? plan.getNoiseDb() : Noise.UNSTATED,
         plan.getEmergency(),
         decodeReservations(plan.getReservationsList()),
-        plan.getConstraintsList().stream().map(this::decodeConstraint).toList(),
+        plan.getConstraintsList().stream().map(this::decodeConstraint).map(constraint -> constraint instanceof Constraint.CellConstraint area ? area.withCells(expander.expandArea(area.cells(), airspace.getCellResolution())) : constraint).toList(),
         PlanReader.parseTargets(plan.getReplacesList()),
         decodeOptions(plan));
   }
 
   private List<Reservation> decodeReservations(List<SkywayProto.Reservation> messages) {
-    List<Reservation> reservations = new ArrayList<>(messages.size());
+    CellExpander expander = new CellExpander();
+ List<Reservation> reservations = new ArrayList<>(messages.size());
     for (SkywayProto.Reservation reservation : messages) {
       reservations.add(
           new Reservation(
-              decodeCells("reservations.cells", reservation.getCellsList()),
+              expander.expandReservation(decodeCells("reservations.cells", reservation.getCellsList()), airspace.getCellResolution()),
               decodeLayers("reservations.layers", reservation.getLayersList()),
               decodeWindow("reservations", reservation.getWindow())));
     }
@@ -117,9 +119,9 @@ final class RequestDecoder {
         .withPreemptionTargets(PlanReader.parseIds(plan.getPreemptionTargetsList()));
   }
 
-  static AreaRequest decodeArea(SkywayProto.Area area) {
+  AreaRequest decodeArea(SkywayProto.Area area) {
     return new AreaRequest(
-        decodeCells("area.cells", area.getCellsList()), decodeWindow("area", area.getWindow()));
+        new CellExpander().expandArea(decodeCells("area.cells", area.getCellsList()), airspace.getCellResolution()), decodeWindow("area", area.getWindow()));
   }
 
   static @Nullable Status decodeStatus(SkywayProto.Status status) {

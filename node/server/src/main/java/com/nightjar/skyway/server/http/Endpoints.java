@@ -368,8 +368,8 @@ final class Endpoints {
                 .addHeader("x-accel-buffering", "no"));
   }
 
-  private static AreaRequest parseArea(Request request) {
-    return request.body().parseJson(input -> AreaRequest.readArea(input, TimeFormat.RFC_3339));
+  private AreaRequest parseArea(Request request) {
+    return request.body().parseJson(input -> AreaRequest.readArea(input, TimeFormat.RFC_3339, config.layouts().getAirspace().getCellResolution()));
   }
 
   private CompletableFuture<Response> listActivePlans(Request request, RequestContext context) {

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.api.AppliedSet;
@@ -137,8 +138,7 @@ final class AlternativeSearch {
                     move.delaySeconds(), move.layerOffset(), annotator.apply(moveFlight(move))))
             .filter(candidate ->
                 (candidate.layerOffset() == 0 && presentReservations.isEmpty())
-                    || !PlanValidator.exceedsTripleLimit(
-                        candidate.plan().reservations(), airspace));
+                    || PlanSize.findExcess(candidate.plan().reservations(), List.of(), airspace) == null);
     return finder.findFirstAdmitted(
         context, flight, candidates, ReadBound.ofExact(position), this::recordVerdict);
   }

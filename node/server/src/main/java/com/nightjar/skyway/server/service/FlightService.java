@@ -85,7 +85,7 @@ public final class FlightService {
                               request.plan().constraints(),
                               request.plan().replaces());
                   PlanValidator.validatePlan(plan, airspace.get());
-                  return new FlightAnswer(null, plan, result.warnings());
+                  return new FlightAnswer(null, plan, result.warnings(), 0, result.takeOff());
                 },
                 workers),
         _ -> costNanos.get());

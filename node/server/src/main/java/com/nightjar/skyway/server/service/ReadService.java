@@ -121,7 +121,8 @@ public final class ReadService {
   /** Returns an answer whose entries are converted on access. */
   public CompletableFuture<OccupancyAnswer> getOccupancy(RequestContext context, AreaRequest area) {
     context.caller().authorizeReading();
-    PlanValidator.validateArea(area.cells(), area.window(), airspace.get());
+    PlanValidator.requireLimit("cells", area.cells().size(), PlanValidator.MAX_QUERY_CELL_COUNT);
+ PlanValidator.validateArea(area.cells(), area.window(), airspace.get());
     return replica
         .runQuery(context, new Query.Occupancy(area.cells(), area.window()))
         .thenCompose(result -> {

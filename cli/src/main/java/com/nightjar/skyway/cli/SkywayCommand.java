@@ -1,10 +1,10 @@
 package com.nightjar.skyway.cli;
 
-import com.nightjar.skyway.cli.maintenance.MergePartsCommand;
 import com.nightjar.skyway.cli.dev.DevCommand;
 import com.nightjar.skyway.cli.layout.LayoutCommand;
 import com.nightjar.skyway.cli.maintenance.ArchiveCommand;
 import com.nightjar.skyway.cli.maintenance.BackupCommand;
+import com.nightjar.skyway.cli.maintenance.MergePartsCommand;
 import com.nightjar.skyway.cli.maintenance.ReconfigureCommand;
 import com.nightjar.skyway.cli.maintenance.ReshardCommand;
 import com.nightjar.skyway.cli.maintenance.RestoreCommand;
@@ -86,7 +86,8 @@ public final class SkywayCommand {
           BackupCommand.class,
           RestoreCommand.class,
           ReshardCommand.class,
-          ReconfigureCommand.class, MergePartsCommand.class,
+          ReconfigureCommand.class,
+          MergePartsCommand.class,
           TokenCommand.class,
           HelpCommand.class,
           DevCommand.class,

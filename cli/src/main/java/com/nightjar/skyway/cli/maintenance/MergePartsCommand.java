@@ -1,34 +1,35 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Command;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import com.nightjar.skyway.server.security.TokenSigner;
-import com.nightjar.skyway.server.security.Scope;
-import com.nightjar.skyway.cli.user.TokenClock;
-import com.nightjar.skyway.cli.ConnectionOptions;
-import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.Consistency;
+import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.api.SubmitAnswer;
+import com.nightjar.skyway.cli.ConnectionOptions;
+import com.nightjar.skyway.cli.user.TokenClock;
 import com.nightjar.skyway.client.ClientConfig;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.PlanParts;
-import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Plan;
-import java.time.Instant;
-import java.time.Duration;
-import java.io.PrintWriter;
+import com.nightjar.skyway.model.PlanParts;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.security.Scope;
+import com.nightjar.skyway.server.security.TokenSigner;
 import java.io.IOException;
-import java.util.concurrent.Callable;
-import java.util.Objects;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Set;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
 /** The upgrade step that replaces each split flight or closure by one plan. */
 @Command(
     name = "merge-parts",
@@ -43,8 +44,12 @@ public final class MergePartsCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
 
-  @Option(names = "--confirm", split = ",", paramLabel = "ID",
-      description = "Also merges these listed groups, whose parts may be separate flights or closures.")
+  @Option(
+      names = "--confirm",
+      split = ",",
+      paramLabel = "ID",
+      description =
+          "Also merges these listed groups, whose parts may be separate flights or closures.")
   private List<String> confirmedIds = new ArrayList<>();
 
   @Option(names = "--dry-run", description = "Prints the groups, and changes nothing.")
@@ -64,7 +69,10 @@ public final class MergePartsCommand implements Callable<Integer> {
           getOutput().println("  NOT MERGED: " + error.getMessage());
         }
       }
-      getOutput().printf("%s %d of %d groups.%n", isDryRun ? "Would merge" : "Merged", mergedCount, groups.size());
+      getOutput()
+          .printf(
+              "%s %d of %d groups.%n",
+              isDryRun ? "Would merge" : "Merged", mergedCount, groups.size());
       return mergedCount == groups.size() ? 0 : 1;
     }
   }
@@ -78,32 +86,43 @@ public final class MergePartsCommand implements Callable<Integer> {
     Plan union = group.createUnion(readTimeNanos(reader), reader.getAirspace());
     String groupId = group.getFirstPart().id().toString();
     if (group.basis() == PartGroup.Basis.INFERRED && !confirmedIds.contains(groupId)) {
-      throw RequestException.createInvalid("if these plans are one flight or closure, pass --confirm=%s", groupId);
+      throw RequestException.createInvalid(
+          "if these plans are one flight or closure, pass --confirm=%s", groupId);
     }
     if (isDryRun) {
       return "would be merged";
     }
-    try (SkywayClient owner = openClient(union.operator(), Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY))) {
+    try (SkywayClient owner =
+        openClient(union.operator(), Set.of(Scope.PLANS, Scope.CONSTRAINTS, Scope.EMERGENCY))) {
       SubmitAnswer answer = owner.submitPlan(union);
       if (answer.status() != PlanStatus.ADMITTED) {
-        throw RequestException.createInvalid("the merged plan was not admitted; see 'skyway explain %s'", answer.id());
+        throw RequestException.createInvalid(
+            "the merged plan was not admitted; see 'skyway explain %s'", answer.id());
       }
       return "merged into " + answer.id();
     }
   }
 
   private void printGroup(PartGroup group) {
-    getOutput().printf("%s of operator %s:%n", new TextNode(group.reference()), new TextNode(group.getFirstPart().plan().operator()));
+    getOutput()
+        .printf(
+            "%s of operator %s:%n",
+            new TextNode(group.reference()), new TextNode(group.getFirstPart().plan().operator()));
     for (PartGroup.Part part : group.parts()) {
       Window window = Objects.requireNonNull(part.plan().findEnclosingWindow());
-      getOutput().printf("  %s  %d cells from %s%s%n", part.id(), PlanParts.listCells(part.plan()).size(),
-          Instant.ofEpochSecond(window.getStartSeconds()),
-          window.isOpenEnded() ? "" : " to " + Instant.ofEpochSecond(window.getEndSeconds()));
+      getOutput()
+          .printf(
+              "  %s  %d cells from %s%s%n",
+              part.id(),
+              PlanParts.listCells(part.plan()).size(),
+              Instant.ofEpochSecond(window.getStartSeconds()),
+              window.isOpenEnded() ? "" : " to " + Instant.ofEpochSecond(window.getEndSeconds()));
     }
   }
 
   private SkywayClient openClient(String operator, Set<Scope> scopes) throws IOException {
-    ClientConfig config = connection.createConfig().withSessionFile(null).withConsistency(Consistency.LATEST);
+    ClientConfig config =
+        connection.createConfig().withSessionFile(null).withConsistency(Consistency.LATEST);
     if (config.caCertificate() == null) {
       return SkywayClient.connect(config);
     }

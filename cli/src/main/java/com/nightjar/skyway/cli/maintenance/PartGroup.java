@@ -1,22 +1,23 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.RuleVersion;
-import com.nightjar.skyway.model.Noise;
-import com.nightjar.skyway.model.ReservedIntervals;
-import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
-import java.util.stream.LongStream;
-import java.util.function.Function;
-import java.util.Objects;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
+import com.nightjar.skyway.model.ReservedIntervals;
+import com.nightjar.skyway.model.RuleVersion;
+import com.nightjar.skyway.model.Window;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
 /**
  * The active plans into which a release before 0.4.0 split one flight or closure.
  *
@@ -25,7 +26,8 @@ import java.util.List;
  */
 record PartGroup(String reference, List<Part> parts, Basis basis) {
   /** A new constraint may start twice as long ago. */
-  private static final long MAX_CONSTRAINT_AGE_NANOS = PlanValidator.MAX_PAST_SECONDS / 2 * Window.NANOS_PER_SECOND;
+  private static final long MAX_CONSTRAINT_AGE_NANOS =
+      PlanValidator.MAX_PAST_SECONDS / 2 * Window.NANOS_PER_SECOND;
 
   record Part(PlanId id, Plan plan) {}
 
@@ -45,7 +47,10 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
 
   Window getWindow() {
     return Objects.requireNonNull(
-        getFirstPart().plan().withEffects(listEffects(Plan::reservations), listEffects(Plan::constraints), List.of()).findEnclosingWindow());
+        getFirstPart()
+            .plan()
+            .withEffects(listEffects(Plan::reservations), listEffects(Plan::constraints), List.of())
+            .findEnclosingWindow());
   }
 
   /** Returns false for a closure that is divided only by period, as it still is today. */
@@ -57,12 +62,16 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
 
   /** Returns the plan that replaces the parts, or raises {@link RequestException} if none can. */
   Plan createUnion(long nowNanos, Airspace airspace) {
-    List<Plan> headers = parts.stream().map(part -> createHeader(part.plan(), airspace)).distinct().toList();
+    List<Plan> headers =
+        parts.stream().map(part -> createHeader(part.plan(), airspace)).distinct().toList();
     if (headers.size() > 1) {
-      throw RequestException.createInvalid("the parts differ in units, noise_db, emergency or exit");
+      throw RequestException.createInvalid(
+          "the parts differ in units, noise_db, emergency or exit");
     }
     Plan union =
-        headers.getFirst().withEffects(
+        headers
+            .getFirst()
+            .withEffects(
                 ReservedIntervals.mergeReservations(listEffects(Plan::reservations), airspace),
                 mergeConstraints(nowNanos - MAX_CONSTRAINT_AGE_NANOS),
                 parts.stream().map(Part::id).toList());
@@ -73,7 +82,15 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
   private Plan createHeader(Plan part, Airspace airspace) {
     // A node keeps the amendment of a silent flight silent if it states 0 dB.
     int noiseDb = part.getCountedNoiseDb(airspace) == Noise.SILENT ? 0 : part.noiseDb();
-    return new Plan(part.operator(), reference, part.units(), noiseDb, part.isEmergency(), List.of(), List.of(), List.of(),
+    return new Plan(
+        part.operator(),
+        reference,
+        part.units(),
+        noiseDb,
+        part.isEmergency(),
+        List.of(),
+        List.of(),
+        List.of(),
         new Plan.Options(RuleVersion.CURRENT, part.options().exit(), null, false));
   }
 
@@ -84,7 +101,8 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
       if (window.endNanos() > minStartNanos) {
         Window rest = new Window(Math.max(window.startNanos(), minStartNanos), window.endNanos());
         LongStream.Builder cells =
-            cellsByConstraint.computeIfAbsent(removeCells(constraint).withWindow(rest), _ -> LongStream.builder());
+            cellsByConstraint.computeIfAbsent(
+                removeCells(constraint).withWindow(rest), _ -> LongStream.builder());
         if (constraint instanceof Constraint.CellConstraint area) {
           area.cells().stream().forEach(cells);
         }
@@ -99,7 +117,9 @@ record PartGroup(String reference, List<Part> parts, Basis basis) {
   }
 
   private static Constraint removeCells(Constraint constraint) {
-    return constraint instanceof Constraint.CellConstraint area ? area.withCells(CellSet.of()) : constraint;
+    return constraint instanceof Constraint.CellConstraint area
+        ? area.withCells(CellSet.of())
+        : constraint;
   }
 
   private <T> List<T> listEffects(Function<Plan, List<T>> getEffects) {

@@ -1,39 +1,40 @@
 package com.nightjar.skyway.cli.maintenance;
 
+import com.nightjar.skyway.api.ListedPlan;
+import com.nightjar.skyway.api.ListingAnswer;
+import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.cli.maintenance.PartGroup.Basis;
 import com.nightjar.skyway.cli.maintenance.PartGroup.Part;
-import com.nightjar.skyway.api.PlanStatus;
-import com.nightjar.skyway.api.PlanAnswer;
-import com.nightjar.skyway.api.ListingAnswer;
-import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.client.SkywayClient;
-import com.nightjar.skyway.model.References;
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanSize;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.References;
+import com.nightjar.skyway.model.Window;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.Objects;
-import java.util.LinkedHashSet;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.Optional;
-import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Finds the split flights and closures in a cluster's history. An instance runs one search. */
 final class PartGroupFinder {
   private static final int PAGE_PLAN_COUNT = 10_000;
@@ -41,7 +42,8 @@ final class PartGroupFinder {
   /** A flight continued in another plan once a cell's layers no longer fit this many triples. */
   private static final int PART_TRIPLE_COUNT = 10_000;
 
-  private static final Pattern NUMBERED_REFERENCE = Pattern.compile("(?s)(.+) \\((\\d{1,4})/(\\d{1,4})\\)");
+  private static final Pattern NUMBERED_REFERENCE =
+      Pattern.compile("(?s)(.+) \\((\\d{1,4})/(\\d{1,4})\\)");
 
   private record Label(String operator, String reference) {}
 
@@ -76,7 +78,9 @@ final class PartGroupFinder {
     }
     addRemainingParts();
     partsBySeries.forEach(this::addSeries);
-    return groups.stream().filter(group -> group.getWindow().endNanos() > nowNanos && group.isSplit()).toList();
+    return groups.stream()
+        .filter(group -> group.getWindow().endNanos() > nowNanos && group.isSplit())
+        .toList();
   }
 
   private void indexPlan(ListedPlan listed) {
@@ -86,11 +90,16 @@ final class PartGroupFinder {
     if (getLinks(plan).isEmpty() && numbered.matches()) {
       // A long name was cut to fit each part's own suffix, and the last suffix is the longest.
       String lastSuffix = " (%1$s/%1$s)".formatted(numbered.group(3));
-      String name = References.truncateText(numbered.group(1), PlanValidator.MAX_LABEL_LENGTH - lastSuffix.length());
+      String name =
+          References.truncateText(
+              numbered.group(1), PlanValidator.MAX_LABEL_LENGTH - lastSuffix.length());
       if (isActive) {
         partsBySeries
-            .computeIfAbsent(new Series(new Label(plan.operator(), name), Integer.parseInt(numbered.group(3))), _ -> new ArrayList<>())
-            .add(new NumberedPart(Integer.parseInt(numbered.group(2)), new Part(listed.id(), plan)));
+            .computeIfAbsent(
+                new Series(new Label(plan.operator(), name), Integer.parseInt(numbered.group(3))),
+                _ -> new ArrayList<>())
+            .add(
+                new NumberedPart(Integer.parseInt(numbered.group(2)), new Part(listed.id(), plan)));
       }
     } else if (!getLinks(plan).isEmpty() || isFull(plan)) {
       flightLabels.add(new Label(plan.operator(), plan.reference()));
@@ -107,16 +116,21 @@ final class PartGroupFinder {
       if (listed.status() == PlanStatus.ADMITTED && !getPlan(listed).reservations().isEmpty()) {
         Plan plan = getPlan(listed).withOptions(Plan.Options.DEFAULT);
         admittedByLink.put(listed.id(), listed);
-        admittedByLink.put(client.computePlanId(plan.withEffects(plan.reservations(), plan.constraints(), List.of())), listed);
+        admittedByLink.put(
+            client.computePlanId(
+                plan.withEffects(plan.reservations(), plan.constraints(), List.of())),
+            listed);
       }
     }
-    for (List<PlanId> links : saved.stream().map(listed -> getLinks(getPlan(listed))).distinct().toList()) {
+    for (List<PlanId> links :
+        saved.stream().map(listed -> getLinks(getPlan(listed))).distinct().toList()) {
       List<Part> parts =
           links.stream()
               .flatMap(id -> Stream.ofNullable(admittedByLink.get(id)))
               .flatMap(listed -> Stream.ofNullable(findActiveVersion(listed, links)))
               .toList();
-      if (parts.size() == links.size() && parts.stream().anyMatch(part -> !getLinks(part.plan()).isEmpty())) {
+      if (parts.size() == links.size()
+          && parts.stream().anyMatch(part -> !getLinks(part.plan()).isEmpty())) {
         addLinkedGroup(label, parts);
       }
     }
@@ -125,39 +139,57 @@ final class PartGroupFinder {
   /** An extension shares its first parts with the shorter flight, so both become one group. */
   private void addLinkedGroup(Label label, List<Part> parts) {
     List<PartGroup> overlapping =
-        groups.stream().filter(group -> group.basis() == Basis.LINKED && !Collections.disjoint(group.parts(), parts)).toList();
+        groups.stream()
+            .filter(group ->
+                group.basis() == Basis.LINKED && !Collections.disjoint(group.parts(), parts))
+            .toList();
     groups.removeAll(overlapping);
     Stream<Part> earlierParts = overlapping.stream().flatMap(group -> group.parts().stream());
-    groups.add(new PartGroup(label.reference(), Stream.concat(earlierParts, parts.stream()).distinct().toList(), Basis.LINKED));
+    groups.add(
+        new PartGroup(
+            label.reference(),
+            Stream.concat(earlierParts, parts.stream()).distinct().toList(),
+            Basis.LINKED));
   }
 
   private void addRemainingParts() {
     Set<PlanId> groupedIds = listGroupedIds();
     linkedParts.stream()
         .filter(part -> !groupedIds.contains(part.id()))
-        .collect(Collectors.groupingBy(part -> getLinks(part.plan()), LinkedHashMap::new, Collectors.toList()))
-        .forEach((_, parts) -> groups.add(new PartGroup(parts.getFirst().plan().reference(), parts, Basis.INCOMPLETE)));
+        .collect(
+            Collectors.groupingBy(
+                part -> getLinks(part.plan()), LinkedHashMap::new, Collectors.toList()))
+        .forEach((_, parts) ->
+            groups.add(
+                new PartGroup(parts.getFirst().plan().reference(), parts, Basis.INCOMPLETE)));
   }
 
   private void addUnlinkedFlights(Label label, List<ListedPlan> saved) {
     List<ListedPlan> candidates =
         saved.stream()
-            .filter(listed -> getLinks(getPlan(listed)).isEmpty() && getPlan(listed).replaces().isEmpty())
+            .filter(listed ->
+                getLinks(getPlan(listed)).isEmpty() && getPlan(listed).replaces().isEmpty())
             .sorted(Comparator.comparing(listed -> listed.status() != PlanStatus.ADMITTED))
             .toList();
-    List<ListedPlan> fullParts = candidates.stream().filter(listed -> isFull(getPlan(listed))).toList();
+    List<ListedPlan> fullParts =
+        candidates.stream().filter(listed -> isFull(getPlan(listed))).toList();
     for (ListedPlan first : fullParts) {
       if (fullParts.stream().anyMatch(other -> isContinuedBy(other, first))) {
         continue;
       }
       List<ListedPlan> chain = followChain(first, candidates);
-      List<Part> versions = chain.stream().flatMap(listed -> Stream.ofNullable(findActiveVersion(listed, List.of()))).toList();
+      List<Part> versions =
+          chain.stream()
+              .flatMap(listed -> Stream.ofNullable(findActiveVersion(listed, List.of())))
+              .toList();
       List<Part> parts = versions.stream().distinct().toList();
       boolean isComplete = versions.size() == chain.size() && !isFull(getPlan(chain.getLast()));
       if (chain.size() > 1
           && parts.size() > (isComplete ? 1 : 0)
           && Collections.disjoint(listGroupedIds(), parts.stream().map(Part::id).toList())) {
-        groups.add(new PartGroup(label.reference(), parts, isComplete ? Basis.INFERRED : Basis.INCOMPLETE));
+        groups.add(
+            new PartGroup(
+                label.reference(), parts, isComplete ? Basis.INFERRED : Basis.INCOMPLETE));
       }
     }
   }
@@ -168,7 +200,10 @@ final class PartGroupFinder {
       chain.add(next.get());
       next =
           next.filter(last -> isFull(getPlan(last)))
-              .flatMap(last -> candidates.stream().filter(other -> isContinuedBy(last, other) && !chain.contains(other)).findFirst());
+              .flatMap(last ->
+                  candidates.stream()
+                      .filter(other -> isContinuedBy(last, other) && !chain.contains(other))
+                      .findFirst());
     }
     return chain;
   }
@@ -189,19 +224,30 @@ final class PartGroupFinder {
     Collection<List<NumberedPart>> imports =
         isComplete(series, parts)
             ? List.of(parts)
-            : parts.stream().collect(Collectors.groupingBy(numbered -> Objects.requireNonNull(numbered.part().plan().findEnclosingWindow()), TreeMap::new, Collectors.toList())).values();
+            : parts.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        numbered ->
+                            Objects.requireNonNull(numbered.part().plan().findEnclosingWindow()),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .values();
     for (List<NumberedPart> members : imports) {
       groups.add(
           new PartGroup(
               series.label().reference(),
-              members.stream().sorted(Comparator.comparingInt(NumberedPart::number)).map(NumberedPart::part).toList(),
+              members.stream()
+                  .sorted(Comparator.comparingInt(NumberedPart::number))
+                  .map(NumberedPart::part)
+                  .toList(),
               isComplete(series, members) ? Basis.INFERRED : Basis.INCOMPLETE));
     }
   }
 
   private static boolean isComplete(Series series, List<NumberedPart> parts) {
     return Arrays.equals(
-        parts.stream().mapToInt(NumberedPart::number).sorted().toArray(), IntStream.rangeClosed(1, series.partCount()).toArray());
+        parts.stream().mapToInt(NumberedPart::number).sorted().toArray(),
+        IntStream.rangeClosed(1, series.partCount()).toArray());
   }
 
   /** Follows the owner's amendments. One that states other {@code links} is of another route. */
@@ -222,12 +268,16 @@ final class PartGroupFinder {
   }
 
   private Set<PlanId> listGroupedIds() {
-    return groups.stream().flatMap(group -> group.parts().stream()).map(Part::id).collect(Collectors.toSet());
+    return groups.stream()
+        .flatMap(group -> group.parts().stream())
+        .map(Part::id)
+        .collect(Collectors.toSet());
   }
 
   private boolean isFull(Plan plan) {
     long tripleCount = PlanSize.countTriples(plan.reservations(), airspace);
-    return tripleCount <= PART_TRIPLE_COUNT && tripleCount + airspace.getConfig().layerCount() > PART_TRIPLE_COUNT;
+    return tripleCount <= PART_TRIPLE_COUNT
+        && tripleCount + airspace.getConfig().layerCount() > PART_TRIPLE_COUNT;
   }
 
   private static List<PlanId> getLinks(Plan plan) {

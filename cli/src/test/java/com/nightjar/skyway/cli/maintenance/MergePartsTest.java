@@ -1,35 +1,30 @@
 package com.nightjar.skyway.cli.maintenance;
 
-import com.nightjar.skyway.server.maintenance.BackupFile;
-import com.nightjar.skyway.client.SkywayClient;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.api.PlanAnswer;
+import com.nightjar.skyway.client.SkywayClient;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.AirspaceConfig;
+import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanAnnotations;
 import com.nightjar.skyway.model.PlanCodec;
-import com.nightjar.skyway.model.Noise;
-import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.Reservation;
-import com.nightjar.skyway.model.AirspaceConfig;
-import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Cells;
-import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.Plan;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
+import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.server.maintenance.BackupFile;
 import java.time.Instant;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /** Merges the plans into which 0.2.0 and 0.3.0 split airborne flights and standing closures. */
 class MergePartsTest extends ArchiveFixture {
   private static final Airspace AIRSPACE = new Airspace(AirspaceConfig.DEFAULT);
@@ -51,20 +46,36 @@ class MergePartsTest extends ArchiveFixture {
     BackupFile.writeFile(directory.resolve("split"), history);
     try (TestCluster cluster = restoreCluster("source", "split", 1, 2)) {
       SkywayClient client = cluster.client;
-      assertThat(runMerge("--dry-run")).contains("Would merge 1 of 7", "--confirm=" + unlinked.getFirst(), "--confirm=" + zone.getFirst(), "differ in units");
+      assertThat(runMerge("--dry-run"))
+          .contains(
+              "Would merge 1 of 7",
+              "--confirm=" + unlinked.getFirst(),
+              "--confirm=" + zone.getFirst(),
+              "differ in units");
       assertThat(client.readState().digest()).isEqualTo(history.scanPlans(_ -> {}).formatDigest());
-      String confirmation = Stream.of(unlinked, incomplete, unequal, unlinkedIncomplete, zone, laterZone).map(ids -> ids.getFirst().toString()).collect(Collectors.joining(",", "--confirm=", ""));
+      String confirmation =
+          Stream.of(unlinked, incomplete, unequal, unlinkedIncomplete, zone, laterZone)
+              .map(ids -> ids.getFirst().toString())
+              .collect(Collectors.joining(",", "--confirm=", ""));
       assertThat(runMerge(confirmation)).contains("Merged 4 of 7");
       assertThat(runMerge(confirmation)).contains("Merged 0 of 3");
 
       Window flightWindow = Window.ofSeconds(startSeconds, startSeconds + 2 * PART_SECONDS + 600);
-      assertThat(readUnion(client, linked).reservations()).containsExactly(new Reservation(createCells(40), 1, flightWindow));
-      assertThat(readUnion(client, unlinked).reservations()).containsExactly(new Reservation(createCells(41), 1, flightWindow));
-      Constraint.Freeze freeze = (Constraint.Freeze) readUnion(client, zone).constraints().getFirst();
-      assertThat(freeze.cells()).isEqualTo(CellSet.of(LongStream.concat(createCells(40).stream(), createCells(41).stream()).toArray()));
+      assertThat(readUnion(client, linked).reservations())
+          .containsExactly(new Reservation(createCells(40), 1, flightWindow));
+      assertThat(readUnion(client, unlinked).reservations())
+          .containsExactly(new Reservation(createCells(41), 1, flightWindow));
+      Constraint.Freeze freeze =
+          (Constraint.Freeze) readUnion(client, zone).constraints().getFirst();
+      assertThat(freeze.cells())
+          .isEqualTo(
+              CellSet.of(
+                  LongStream.concat(createCells(40).stream(), createCells(41).stream()).toArray()));
       assertThat(freeze.window().isOpenEnded()).isTrue();
-      assertThat(freeze.window().getStartSeconds()).isLessThan(Instant.now().getEpochSecond() - 1700);
-      assertThat(readUnion(client, laterZone).findEnclosingWindow().startNanos()).isEqualTo(history.createWindow(-1).startNanos());
+      assertThat(freeze.window().getStartSeconds())
+          .isLessThan(Instant.now().getEpochSecond() - 1700);
+      assertThat(readUnion(client, laterZone).findEnclosingWindow().startNanos())
+          .isEqualTo(history.createWindow(-1).startNanos());
       for (List<PlanId> ids : List.of(incomplete, unequal, unlinkedIncomplete)) {
         assertThat(readLatest(client, ids.getFirst()).replacedBy()).isNull();
       }
@@ -72,7 +83,8 @@ class MergePartsTest extends ArchiveFixture {
   }
 
   private String runMerge(String option) {
-    return TestCluster.runCommand(1, "merge-parts", "--cluster=" + directory.resolve("source/cluster"), option);
+    return TestCluster.runCommand(
+        1, "merge-parts", "--cluster=" + directory.resolve("source/cluster"), option);
   }
 
   private static Plan readUnion(SkywayClient client, List<PlanId> partIds) {
@@ -91,24 +103,52 @@ class MergePartsTest extends ArchiveFixture {
   }
 
   private List<Plan> createParts(String reference, int latitude, int secondPartUnits) {
-    return IntStream.range(0, 3).mapToObj(index -> {
-      long start = startSeconds + index * PART_SECONDS;
-      Window window = Window.ofSeconds(start, start + (index < 2 ? PART_SECONDS : 600));
-      return new Plan("acme", reference, index == 1 ? secondPartUnits : 1, 60, false, List.of(new Reservation(createCells(latitude), 1, window)), List.of(), List.of());
-    }).toList();
+    return IntStream.range(0, 3)
+        .mapToObj(index -> {
+          long start = startSeconds + index * PART_SECONDS;
+          Window window = Window.ofSeconds(start, start + (index < 2 ? PART_SECONDS : 600));
+          return new Plan(
+              "acme",
+              reference,
+              index == 1 ? secondPartUnits : 1,
+              60,
+              false,
+              List.of(new Reservation(createCells(latitude), 1, window)),
+              List.of(),
+              List.of());
+        })
+        .toList();
   }
 
   private static List<Plan> linkParts(List<Plan> parts) {
-    List<PlanId> ids = parts.stream().map(part -> PlanCodec.encodePlan(part, AIRSPACE).id()).toList();
-    return parts.stream().map(part -> part.withAnnotations(PlanAnnotations.NONE.withFlightParts(ids))).toList();
+    List<PlanId> ids =
+        parts.stream().map(part -> PlanCodec.encodePlan(part, AIRSPACE).id()).toList();
+    return parts.stream()
+        .map(part -> part.withAnnotations(PlanAnnotations.NONE.withFlightParts(ids)))
+        .toList();
   }
 
   private Plan createFreeze(int number, int latitude, int ageDays) {
-    Constraint freeze = new Constraint.Freeze(Window.createOpenEnded(history.createWindow(ageDays).startNanos()), createCells(latitude));
-    return new Plan("city", "zone (%d/2)".formatted(number), 1, Noise.UNSTATED, false, List.of(), List.of(freeze), List.of());
+    Constraint freeze =
+        new Constraint.Freeze(
+            Window.createOpenEnded(history.createWindow(ageDays).startNanos()),
+            createCells(latitude));
+    return new Plan(
+        "city",
+        "zone (%d/2)".formatted(number),
+        1,
+        Noise.UNSTATED,
+        false,
+        List.of(),
+        List.of(freeze),
+        List.of());
   }
 
   private static CellSet createCells(int latitude) {
-    return CellSet.of(Cells.H3.gridDisk(Cells.H3.latLngToCell(latitude, -100, 9), 6).stream().limit(100).mapToLong(Long::longValue).toArray());
+    return CellSet.of(
+        Cells.H3.gridDisk(Cells.H3.latLngToCell(latitude, -100, 9), 6).stream()
+            .limit(100)
+            .mapToLong(Long::longValue)
+            .toArray());
   }
 }

@@ -34,7 +34,11 @@ class ImportedPlansTest {
     String plan = importRoute("whole", 31);
     assertThat(plan.lines()).hasSize(1);
     assertThat(cluster.runAs("acme", "submit", cluster.writeFile(plan)).exitCode()).isZero();
-    assertThat(cluster.runAs("rival", "submit", cluster.writeFile(plan.replace("acme", "rival"))).exitCode()).isEqualTo(Output.EXIT_NOT_ADMITTED);
+    assertThat(
+            cluster
+                .runAs("rival", "submit", cluster.writeFile(plan.replace("acme", "rival")))
+                .exitCode())
+        .isEqualTo(Output.EXIT_NOT_ADMITTED);
     assertThat(cluster.runAs("acme", "cancel", "--reference", "whole").exitCode()).isZero();
     assertThat(readPlans("whole")).singleElement().matches(flight -> flight.has("replaced_by"));
   }

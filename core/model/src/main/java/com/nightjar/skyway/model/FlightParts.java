@@ -1,6 +1,5 @@
 package com.nightjar.skyway.model;
 
-import com.nightjar.skyway.model.PlanSize;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -30,7 +29,8 @@ public final class FlightParts {
                     * reservation.cells().size()
                     * Long.bitCount(reservation.layerMask()))
             .sum();
-    return tripleCount <= PlanSize.MAX_SMALL_PLAN_SIZE && tripleCount + airspace.getConfig().layerCount() > PlanSize.MAX_SMALL_PLAN_SIZE;
+    return tripleCount <= PlanSize.MAX_SMALL_PLAN_SIZE
+        && tripleCount + airspace.getConfig().layerCount() > PlanSize.MAX_SMALL_PLAN_SIZE;
   }
 
   /**

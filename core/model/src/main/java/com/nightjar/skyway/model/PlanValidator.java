@@ -8,10 +8,11 @@ public final class PlanValidator {
   public static final int MAX_REQUEST_BYTES = 1 << 20;
   public static final int MAX_LABEL_LENGTH = 128;
   public static final int MAX_REASON_LENGTH = 512;
-  public static final int MAX_UNITS = 1000; public static final int MAX_TRIPLE_COUNT = PlanSize.MAX_TRIPLE_COUNT;
-  
+  public static final int MAX_UNITS = 1000;
+  public static final int MAX_TRIPLE_COUNT = PlanSize.MAX_TRIPLE_COUNT;
+
   public static final int MAX_CONSTRAINT_COUNT = 64;
-  
+
   public static final int MAX_REPLACES_COUNT = 256;
   public static final int MAX_QUERY_CELL_COUNT = 10_000;
   public static final int MAX_QUERY_ENTRY_COUNT = 1_000_000;
@@ -69,9 +70,11 @@ public final class PlanValidator {
     if (plan.options().amendment() instanceof Amendment amendment) {
       validateReservations(amendment.passedRoute(), airspace);
     }
-    
-    for (Constraint constraint : plan.constraints()) { validateConstraint(constraint, airspace); }
-PlanSize.requireLimits(Amendment.listRoute(plan), plan.constraints(), airspace);
+
+    for (Constraint constraint : plan.constraints()) {
+      validateConstraint(constraint, airspace);
+    }
+    PlanSize.requireLimits(Amendment.listRoute(plan), plan.constraints(), airspace);
     if (plan.options().exit() instanceof FreezeExit exit) {
       for (FreezeExit.Position position : exit.listPositions()) {
         validateCell("exit.cell", position.cell(), airspace.getCellResolution());
@@ -275,9 +278,11 @@ PlanSize.requireLimits(Amendment.listRoute(plan), plan.constraints(), airspace);
     requireRange("constraints.at_least", constraint.atLeast(), 1, names.size());
   }
 
-  public static boolean exceedsTripleLimit(List<Reservation> reservations, Airspace airspace) { return PlanSize.findExcess(reservations, List.of(), airspace) != null; }
+  public static boolean exceedsTripleLimit(List<Reservation> reservations, Airspace airspace) {
+    return PlanSize.findExcess(reservations, List.of(), airspace) != null;
+  }
 
- static Instant formatTime(long unixNanos) {
+  static Instant formatTime(long unixNanos) {
     return Instant.EPOCH.plusNanos(unixNanos);
   }
 }

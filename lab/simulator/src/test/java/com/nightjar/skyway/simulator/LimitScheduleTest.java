@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.model.PlanSize;
 import static com.nightjar.skyway.simulator.ScriptedCluster.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +9,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;

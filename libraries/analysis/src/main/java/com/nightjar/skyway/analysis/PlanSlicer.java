@@ -1,6 +1,5 @@
 package com.nightjar.skyway.analysis;
 
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Amendments;
 import com.nightjar.skyway.model.CellSet;
@@ -8,7 +7,7 @@ import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanParts;
-import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Window;
 import java.util.List;
 import java.util.Objects;

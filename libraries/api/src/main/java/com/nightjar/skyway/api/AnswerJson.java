@@ -68,7 +68,8 @@ public final class AnswerJson {
   private static SimpleModule createModule() {
     SimpleModule module = new SimpleModule();
     // A plan in an answer states its layers, so its reader needs only the highest possible count.
-    AirspaceGrid widestGrid = new AirspaceGrid(CellExpander.INFERRED_RESOLUTION, Airspace.MAX_LAYER_COUNT, 0, 0);
+    AirspaceGrid widestGrid =
+        new AirspaceGrid(CellExpander.INFERRED_RESOLUTION, Airspace.MAX_LAYER_COUNT, 0, 0);
     addType(
         module,
         Plan.class,

@@ -11,11 +11,13 @@ public record AreaRequest(CellSet cells, Window window) {
   private static final List<String> FIELDS = List.of("cells", "start", "end");
 
   public static AreaRequest parseArea(byte[] json) {
-    return JsonInput.parseDocument(json, input -> readArea(input, TimeFormat.RFC_3339, CellExpander.INFERRED_RESOLUTION));
+    return JsonInput.parseDocument(
+        json, input -> readArea(input, TimeFormat.RFC_3339, CellExpander.INFERRED_RESOLUTION));
   }
 
   /** Expands H3 parents to {@code resolution}. */
- public static AreaRequest readArea(JsonInput input, TimeFormat timeFormat, int resolution) throws IOException {
+  public static AreaRequest readArea(JsonInput input, TimeFormat timeFormat, int resolution)
+      throws IOException {
     CellSet cells = CellSet.of();
     long startNanos = 0;
     long endNanos = 0;

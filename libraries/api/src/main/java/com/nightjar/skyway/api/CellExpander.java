@@ -1,13 +1,14 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.model.RequestException;
-import com.nightjar.skyway.model.PlanValidator;
-import com.nightjar.skyway.model.CompactCells;
-import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.CompactCells;
 import com.nightjar.skyway.model.PlanSize;
-import java.util.function.Supplier;
+import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.RequestException;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
 /** Expands the H3 parents of one request. It counts their children first, and bounds their sum. */
 public final class CellExpander {
   /** Stands for the finest resolution in each set, which in an answer is the airspace's. */
@@ -35,7 +36,8 @@ public final class CellExpander {
       throw PlanSize.createCellLimitError();
     }
     reservedChildCount += childCount;
-    PlanValidator.requireLimit("cells under the H3 parents in reservations", reservedChildCount, MAX_RESERVED_CHILD_COUNT);
+    PlanValidator.requireLimit(
+        "cells under the H3 parents in reservations", reservedChildCount, MAX_RESERVED_CHILD_COUNT);
     return expandCells(cells, resolution, childCount);
   }
 

@@ -36,7 +36,7 @@ public final class JsonInput {
   private final JsonParser parser;
   private final boolean skipsUnknownFields;
   private final CellExpander expander = new CellExpander();
- private long[] cellBuffer = new long[16];
+  private long[] cellBuffer = new long[16];
 
   /** Reads from the current token of {@code parser}. */
   public JsonInput(JsonParser parser) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.api;
 
-import com.nightjar.skyway.model.CompactCells;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
 import com.fasterxml.jackson.core.util.Separators;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.CompactCells;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +66,7 @@ public final class JsonOutput {
     for (long cell : cells) {
       generator.writeString(Cells.formatCell(cell));
     }
-generator.writeEndArray();
+    generator.writeEndArray();
   }
 
   /** Writes a number, without a fraction if it is whole. */

@@ -273,7 +273,10 @@ public final class PlanReader {
     JsonInput.Fields fields = input.startObject(RESERVATION_FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
-        case "cells" -> cells = input.getExpander().expandReservation(input.readCells(), grid.cellResolution()); case "layers" -> layerMask = readLayers(input); case "start" -> startNanos = timeFormat.readNanos(input);
+        case "cells" ->
+            cells = input.getExpander().expandReservation(input.readCells(), grid.cellResolution());
+        case "layers" -> layerMask = readLayers(input);
+        case "start" -> startNanos = timeFormat.readNanos(input);
         case "end" -> endNanos = timeFormat.readNanos(input);
         default -> throw fields.createUnhandled();
       }
@@ -302,7 +305,8 @@ public final class PlanReader {
         case "type" -> type = ConstraintType.readType(input);
         case "start" -> startNanos = timeFormat.readNanos(input);
         case "end" -> endNanos = timeFormat.readNanos(input);
-        case "cells" -> cells = input.getExpander().expandArea(input.readCells(), grid.cellResolution());
+        case "cells" ->
+            cells = input.getExpander().expandArea(input.readCells(), grid.cellResolution());
         case "layers" -> layerMask = readLayers(input);
         case "limit" -> limit = input.readLong(0, Long.MAX_VALUE);
         case "limit_db" -> limitDb = input.readInt(0, Noise.MAX_DECIBELS);

@@ -61,7 +61,8 @@ final class AreaCover {
           throw RequestException.createInvalid(
               "--end is %s, expected a time after the volume's start %s", end, start);
         }
-        reservations.addLegStart(start); reservations.addVolume(
+        reservations.addLegStart(start);
+        reservations.addVolume(
             cells,
             layerMask,
             Windows.convertToSeconds(start) - margins.seconds(),

@@ -1,14 +1,13 @@
 package com.nightjar.skyway.importer;
 
-import java.util.Objects;
-import java.time.Instant;
-import com.nightjar.skyway.model.PlanSize;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /**
@@ -17,7 +16,7 @@ import java.util.regex.Pattern;
  */
 public final class CoordinateConverter {
   private static final int MAX_DOCUMENT_LENGTH = 64 << 10;
-  
+
   private static final Pattern OPTION_NAME =
       Pattern.compile("--(start|end|altitude-m|speed-mps|ground-elevation-m)\\b");
 
@@ -34,7 +33,8 @@ public final class CoordinateConverter {
    * Raises {@link RequestException} for invalid input. Messages spell options as JSON fields, such
    * as {@code speed_mps}.
    *
-   * @param document GeoJSON, ASTM F3548 volumes or a QGroundControl plan; each feature is a leg, and polygons are reserved
+   * @param document GeoJSON, ASTM F3548 volumes or a QGroundControl plan; each feature is a leg,
+   *     and polygons are reserved
    */
   public static Result convertToReservations(
       JsonNode document, Airspace airspace, ImportOptions options) {
@@ -68,9 +68,12 @@ public final class CoordinateConverter {
             "--start would make all %d legs start at once; give each its own start_time instead, or also pass --end to reserve all of them until then",
             features.size());
       }
-      ReservationSet flight = coverFlight(features, context, context.createCellCover(), new LayerConverter(context));
- return new Result(flight.listReservations(), flight.getTakeOff(),
-context.warnings().stream().map(CoordinateConverter::renameOptions).toList());
+      ReservationSet flight =
+          coverFlight(features, context, context.createCellCover(), new LayerConverter(context));
+      return new Result(
+          flight.listReservations(),
+          flight.getTakeOff(),
+          context.warnings().stream().map(CoordinateConverter::renameOptions).toList());
     } catch (RequestException error) {
       throw new RequestException(
           error.getCode(), renameOptions(String.valueOf(error.getMessage())));
@@ -81,17 +84,19 @@ context.warnings().stream().map(CoordinateConverter::renameOptions).toList());
       List<Feature> legs, ImportContext context, CellCover cellCover, LayerConverter layers) {
     ReservationSet reservations = new ReservationSet(context.airspace());
     for (Feature leg : legs) {
-    switch (leg) {
-      case Feature.Route route ->
-          { new RouteCover(context, cellCover, layers).coverRoute(route, reservations); reservations.addLegStart(Objects.requireNonNull(route.start())); }
-      case Feature.Area area ->
-          new AreaCover(context, cellCover, layers).coverFlight(area, reservations);
-    }
+      switch (leg) {
+        case Feature.Route route -> {
+          new RouteCover(context, cellCover, layers).coverRoute(route, reservations);
+          reservations.addLegStart(Objects.requireNonNull(route.start()));
+        }
+        case Feature.Area area ->
+            new AreaCover(context, cellCover, layers).coverFlight(area, reservations);
+      }
     }
     return reservations;
   }
 
-private static String renameOptions(String message) {
+  private static String renameOptions(String message) {
     return OPTION_NAME
         .matcher(message.replace(FreeFormAttributes.OPTION_HINT, ""))
         .replaceAll(match -> match.group(1).replace('-', '_'));

@@ -2,7 +2,6 @@ package com.nightjar.skyway.importer;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanValidator;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Importer {
   private static final int MAX_PLAN_COUNT = 10_000;
-  
 
   private final ImportContext context;
   private final CellCover cellCover;
@@ -170,10 +168,22 @@ public final class Importer {
       return name -> PlanSplitter.createConstraintPlans(operator, name, constraints);
     }
     List<Reservation> reservations =
-        CoordinateConverter.coverFlight(List.of(feature), context, cellCover, layers).listReservations(); return name -> List.of(new Plan(operator, PlanSplitter.appendSuffix(name, ""), 1, Noise.UNSTATED, false, reservations, List.of(), List.of()));
+        CoordinateConverter.coverFlight(List.of(feature), context, cellCover, layers)
+            .listReservations();
+    return name ->
+        List.of(
+            new Plan(
+                operator,
+                PlanSplitter.appendSuffix(name, ""),
+                1,
+                Noise.UNSTATED,
+                false,
+                reservations,
+                List.of(),
+                List.of()));
   }
 
-/** A window out of range is only a warning, because the plan may be submitted at another time. */
+  /** A window out of range is only a warning, because the plan may be submitted at another time. */
   private void validatePlan(Plan plan) {
     PlanValidator.validatePlan(plan, context.airspace());
     Window window = Objects.requireNonNull(plan.findEnclosingWindow());

@@ -1,7 +1,6 @@
 package com.nightjar.skyway.importer;
 
 import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.FlightParts;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Reservation;
 import java.nio.charset.StandardCharsets;
@@ -48,18 +47,14 @@ final class PlanLabels {
     List<Plan> plans = createPlans.apply(reference);
     List<Key> keys =
         plans.stream()
-            .map(plan ->
-                new Key(
-                    plan.reference(),
-                    plan.reservations(),
-                    plan.constraints()))
+            .map(plan -> new Key(plan.reference(), plan.reservations(), plan.constraints()))
             .toList();
-    if ( keys.stream().anyMatch(usedKeys::contains)) {
+    if (keys.stream().anyMatch(usedKeys::contains)) {
       String name = numberName(reference, 1 + countByName.merge(reference, 1, Integer::sum));
       context.addWarning(
           "\"%.128s\" gets the reference \"%.128s\", which separates it from an earlier plan"
               .formatted(feature.name(), name));
-      
+
       return createPlans.apply(name);
     }
     usedKeys.addAll(keys);

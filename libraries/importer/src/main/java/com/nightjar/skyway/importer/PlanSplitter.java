@@ -1,11 +1,11 @@
 package com.nightjar.skyway.importer;
 
-import com.nightjar.skyway.model.CompactCells;
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.CompactCells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Noise;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import java.util.ArrayList;
@@ -21,6 +21,7 @@ public final class PlanSplitter {
 
   /** At 18 bytes of JSON for each, this leaves room in a request for the other fields. */
   private static final int MAX_LISTED_CELL_COUNT = 50_000;
+
   private static final Pattern PART_REFERENCE =
       Pattern.compile("(?s)(.*) \\(\\d{1,4}/(\\d{1,4})\\)");
 
@@ -40,8 +41,10 @@ public final class PlanSplitter {
 
   /** Raises {@link RequestException} unless one plan can constrain {@code cells}. */
   static void requireOnePlan(CellSet cells) {
-    PlanValidator.requireLimit("index entries", PlanSize.countTiles(cells), PlanSize.MAX_INDEX_ENTRY_COUNT);
-    PlanValidator.requireLimit("cells and H3 parents", CompactCells.compactCells(cells).length, MAX_LISTED_CELL_COUNT);
+    PlanValidator.requireLimit(
+        "index entries", PlanSize.countTiles(cells), PlanSize.MAX_INDEX_ENTRY_COUNT);
+    PlanValidator.requireLimit(
+        "cells and H3 parents", CompactCells.compactCells(cells).length, MAX_LISTED_CELL_COUNT);
   }
 
   /** Distributes {@code constraints} over as few plans as hold them. None is divided. */
@@ -64,7 +67,7 @@ public final class PlanSplitter {
       parts.getLast().add(constraint);
       tileCount += newTileCount;
       listedCount += newListedCount;
-if (parts.size() > MAX_PART_COUNT) {
+      if (parts.size() > MAX_PART_COUNT) {
         throw RequestException.createLimitExceeded(
             "the closure needs more than the limit of %d plans; reduce its area or its periods",
             MAX_PART_COUNT);

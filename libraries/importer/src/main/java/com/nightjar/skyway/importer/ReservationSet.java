@@ -1,21 +1,17 @@
 package com.nightjar.skyway.importer;
 
-import java.time.Instant;
-import com.nightjar.skyway.model.ReservedIntervals;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.CellSet;
-import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
+import com.nightjar.skyway.model.ReservedIntervals;
 import com.nightjar.skyway.model.Window;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.stream.LongStream;
 
 /** The (cell, layer, slot) triples of one flight. */
 final class ReservationSet {
@@ -26,11 +22,17 @@ final class ReservationSet {
 
   private Instant takeOff = Instant.MAX;
 
-ReservationSet(Airspace airspace) { this.airspace = airspace; }
+  ReservationSet(Airspace airspace) {
+    this.airspace = airspace;
+  }
 
-void addLegStart(Instant start) { takeOff = start.isBefore(takeOff) ? start : takeOff; }
+  void addLegStart(Instant start) {
+    takeOff = start.isBefore(takeOff) ? start : takeOff;
+  }
 
-Instant getTakeOff() { return takeOff; }
+  Instant getTakeOff() {
+    return takeOff;
+  }
 
   /** Adds each slot that overlaps [startSeconds, endSeconds), given in Unix seconds. */
   void addVolume(CellSet cells, long layerMask, double startSeconds, double endSeconds) {
@@ -61,14 +63,22 @@ Instant getTakeOff() { return takeOff; }
   /** Lists the cells of each slot, and joins consecutive slots with the same cells and layers. */
   private List<Reservation> groupBySlot(List<Reservation> intervals) {
     Map<Long, Map<Long, Long>> layersBySlotAndCell = new HashMap<>();
-    ReservedIntervals.visitIntervals(intervals, airspace, (cell, layer, window) -> {
-      for (long slot = airspace.getStartSlot(window); slot < airspace.getEndSlot(window); slot++) {
-        layersBySlotAndCell.computeIfAbsent(slot, _ -> new HashMap<>()).merge(cell, 1L << layer, Long::sum);
-      }
-    });
+    ReservedIntervals.visitIntervals(
+        intervals,
+        airspace,
+        (cell, layer, window) -> {
+          for (long slot = airspace.getStartSlot(window);
+              slot < airspace.getEndSlot(window);
+              slot++) {
+            layersBySlotAndCell
+                .computeIfAbsent(slot, _ -> new HashMap<>())
+                .merge(cell, 1L << layer, Long::sum);
+          }
+        });
     Map<Extent, List<Window>> windowsByExtent = new HashMap<>();
     layersBySlotAndCell.forEach((slot, layersByCell) -> {
-      for (Reservation group : ReservedIntervals.groupByLayers(layersByCell, createWindow(slot, slot + 1))) {
+      for (Reservation group :
+          ReservedIntervals.groupByLayers(layersByCell, createWindow(slot, slot + 1))) {
         windowsByExtent
             .computeIfAbsent(new Extent(group.cells(), group.layerMask()), _ -> new ArrayList<>())
             .add(group.window());

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.importer;
 
-import java.util.HashSet;
 import static com.nightjar.skyway.importer.ImportFixture.AIRSPACE;
 import static com.nightjar.skyway.importer.ImportFixture.NOW;
 import static com.nightjar.skyway.importer.ImportFixture.createWindow;
@@ -16,6 +15,7 @@ import com.uber.h3core.util.LatLng;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -64,7 +64,8 @@ class CoordinateConverterTest {
         .hasMessageContaining("limit of 10000 cells");
     assertThatThrownBy(() ->
             convertDocument(
-                LINE, new ImportOptions(NOW, NOW.plus(Duration.ofDays(90)), 45.0, null, null, null)))
+                LINE,
+                new ImportOptions(NOW, NOW.plus(Duration.ofDays(90)), 45.0, null, null, null)))
         .hasMessageContaining("limit of 1000000");
     assertThatThrownBy(() -> convertToTriples(ZoneImportTest.ED_318, 45))
         .hasMessageContaining("no zone");
@@ -96,25 +97,38 @@ class CoordinateConverterTest {
   @Test
   void reservesAPolygonUpToItsAltitudeOrRefusesIt() throws IOException {
     ImportOptions options = new ImportOptions(NOW, NOW.plusSeconds(600), 15.0, null, -30.0, null);
-    String polygon = "{\"type\":\"Polygon\",\"coordinates\":[[[8.5,47.4],[8.51,47.4],[8.51,47.41],[8.5,47.4]]]}";
-    assertThat(convertDocument(polygon, options)).extracting(Reservation::layerMask).containsOnly(1L);
-    assertThatThrownBy(() -> convertDocument(FlightImportTest.VOLUME, options)).hasMessageContaining("altitude_m is 15.0, but a volume has its own upper limit");
+    String polygon =
+        "{\"type\":\"Polygon\",\"coordinates\":[[[8.5,47.4],[8.51,47.4],[8.51,47.41],[8.5,47.4]]]}";
+    assertThat(convertDocument(polygon, options))
+        .extracting(Reservation::layerMask)
+        .containsOnly(1L);
+    assertThatThrownBy(() -> convertDocument(FlightImportTest.VOLUME, options))
+        .hasMessageContaining("altitude_m is 15.0, but a volume has its own upper limit");
   }
 
   @Test
   void reservesEachLegAtItsOwnTime() throws IOException {
-    String leg = "{\"type\":\"Feature\",\"geometry\":" + LINE + ",\"properties\":{\"start_time\":\"START\"}}";
-    List<String> legs = List.of(leg.replace("START", NOW.plusSeconds(3600).toString()), leg.replace("START", NOW.toString()));
+    String leg =
+        "{\"type\":\"Feature\",\"geometry\":"
+            + LINE
+            + ",\"properties\":{\"start_time\":\"START\"}}";
+    List<String> legs =
+        List.of(
+            leg.replace("START", NOW.plusSeconds(3600).toString()),
+            leg.replace("START", NOW.toString()));
     String trip = "{\"type\":\"FeatureCollection\",\"features\":" + legs + "}";
     ImportOptions options = new ImportOptions(null, null, 45.0, 15.0, null, null);
     Set<ImportFixture.Triple> expected = new HashSet<>();
     for (String document : legs) {
       expected.addAll(ImportFixture.expandReservations(convertDocument(document, options)));
     }
-    CoordinateConverter.Result result = CoordinateConverter.convertToReservations(new ObjectMapper().readTree(trip), AIRSPACE, options);
+    CoordinateConverter.Result result =
+        CoordinateConverter.convertToReservations(
+            new ObjectMapper().readTree(trip), AIRSPACE, options);
     assertThat(ImportFixture.expandReservations(result.reservations())).isEqualTo(expected);
     assertThat(result.takeOff()).isEqualTo(NOW);
-    assertThatThrownBy(() -> convertToTriples(trip, 45)).hasMessageContaining("2 legs start at once");
+    assertThatThrownBy(() -> convertToTriples(trip, 45))
+        .hasMessageContaining("2 legs start at once");
   }
 
   private static Set<ImportFixture.Triple> convertToTriples(String document, double altitudeMeters)

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nightjar.skyway.model.Plan;
-import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
 import java.io.IOException;
@@ -208,8 +207,8 @@ class FlightImportTest {
     fixture.start = NOW;
     fixture.end = NOW.plus(Duration.ofDays(1));
     List<Plan> plans = fixture.importText(VOLUME);
-    assertThat(plans).hasSize(1);assertThat(expandTriples(plans)).hasSize(triplesPerSlot * 1440);
-    
+    assertThat(plans).hasSize(1);
+    assertThat(expandTriples(plans)).hasSize(triplesPerSlot * 1440);
   }
 
   @Property(tries = 1000, seed = "4")

@@ -139,9 +139,7 @@ class ZoneImportTest {
   void givesOnePlanForALargeZone() throws IOException {
     List<Plan> plans =
         fixture.importText(createPolygon("[[7,46],[7.6,46],[7.6,46.4],[7,46.4],[7,46]]"));
-    assertThat(plans)
-        .extracting(Plan::reference)
-        .containsExactly("area");
+    assertThat(plans).extracting(Plan::reference).containsExactly("area");
     assertThat(listClosedCells(plans)).hasSizeBetween(20_001, 21_500);
     assertThat(listConstraints(plans))
         .allMatch(constraint -> constraint instanceof Constraint.Freeze);

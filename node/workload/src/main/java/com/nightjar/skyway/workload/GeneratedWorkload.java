@@ -41,8 +41,9 @@ public final class GeneratedWorkload implements Workload {
               MixedScenario.addDenseConflicts(new RushScenario(config, random), config, random);
           case MIXED -> MixedScenario.createMixed(config, random);
           case BOOKINGS -> new BookingScenario(config, new RushScenario(config, random), random);
-          case LARGE_PLANS -> new LargePlanScenario(config, new RushScenario(config, random), random);
- case PERCOLATION -> new PercolationScenario(config, random);
+          case LARGE_PLANS ->
+              new LargePlanScenario(config, new RushScenario(config, random), random);
+          case PERCOLATION -> new PercolationScenario(config, random);
           case INCIDENT -> new IncidentScenario(config, new RushScenario(config, random), random);
           case LONG_ROUTES -> new LongRouteScenario(new Country(config), random);
           case HOT_HUB -> new HotCellScenario(config, random, 1);

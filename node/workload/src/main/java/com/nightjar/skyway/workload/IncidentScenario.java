@@ -1,10 +1,10 @@
 package com.nightjar.skyway.workload;
 
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
@@ -89,8 +89,7 @@ final class IncidentScenario implements Scenario {
   private void addFreeze(MetroLayout layout, List<String> surveys) {
     List<HexPoint> area = new ArrayList<>(HexPoint.ORIGIN.listDisk(58));
     area.sort(Comparator.comparingInt(HexPoint.ORIGIN::getDistance));
-    CellSet cells =
-        layout.getGrid().getCells(area.subList(0, PlanSize.MAX_SMALL_PLAN_SIZE));
+    CellSet cells = layout.getGrid().getCells(area.subList(0, PlanSize.MAX_SMALL_PLAN_SIZE));
     List<Constraint> constraints =
         List.of(
             new Constraint.Freeze(Window.ofSeconds(Plans.LEAD_SECONDS, 3 * WEEK_SECONDS), cells));

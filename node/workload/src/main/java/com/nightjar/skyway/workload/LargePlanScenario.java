@@ -1,17 +1,18 @@
 package com.nightjar.skyway.workload;
 
-import java.util.ArrayList;
 import com.nightjar.skyway.model.AirspaceConfig;
-import com.nightjar.skyway.model.PlanSize;
-import com.nightjar.skyway.model.CompactCells;
-import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.CellSet;
+import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.CompactCells;
 import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Window;
-import com.nightjar.skyway.model.Plan;
-import java.util.SplittableRandom;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+
 /**
  * The rush, in which one operation a second is a plan of the largest realistic size at a hub: in
  * turn a 200 km route with an hour of slack, a survey of 90 square kilometres for four hours, and a
@@ -51,9 +52,13 @@ final class LargePlanScenario implements Scenario {
     long slot = random.nextLong(country.getHorizonSeconds()) / Plans.SLOT_SECONDS;
     Plan plan =
         switch ((int) (index / ratePerSecond % 3)) {
-          case 0 -> Plans.createFlight("long-range", "route" + index, 1, 60, createRoute(hub, slot));
-          case 1 -> Plans.createFlight("long-range", "survey" + index, 1, 60, createSurvey(hubCell, slot));
-          default -> Plans.createOrder(Plans.AUTHORITY, "freeze" + index, createFreeze(hubCell, slot));
+          case 0 ->
+              Plans.createFlight("long-range", "route" + index, 1, 60, createRoute(hub, slot));
+          case 1 ->
+              Plans.createFlight(
+                  "long-range", "survey" + index, 1, 60, createSurvey(hubCell, slot));
+          default ->
+              Plans.createOrder(Plans.AUTHORITY, "freeze" + index, createFreeze(hubCell, slot));
         };
     return new Operation.Submit(atMicros, hub.layout().getNearestRegion(), plan, List.of());
   }
@@ -61,24 +66,45 @@ final class LargePlanScenario implements Scenario {
   private List<Reservation> createRoute(MetroLayout.Hub hub, long slot) {
     List<Reservation> segments = new ArrayList<>();
     HexPoint destination = hub.point().movePolar(ROUTE_CELL_COUNT, random.nextDouble(Math.TAU));
-    Plans.addLeg(hub.layout().getGrid(), hub.point().listLine(destination), 0, Plans.createSlotWindow(slot, 1).getStartSeconds(), segments);
+    Plans.addLeg(
+        hub.layout().getGrid(),
+        hub.point().listLine(destination),
+        0,
+        Plans.createSlotWindow(slot, 1).getStartSeconds(),
+        segments);
     return segments.stream()
-        .map(segment -> new Reservation(segment.cells(), 0b1110, new Window(segment.window().startNanos(), segment.window().endNanos() + ROUTE_SLACK_NANOS)))
+        .map(segment ->
+            new Reservation(
+                segment.cells(),
+                0b1110,
+                new Window(
+                    segment.window().startNanos(),
+                    segment.window().endNanos() + ROUTE_SLACK_NANOS)))
         .toList();
   }
 
   private static List<Reservation> createSurvey(long center, long slot) {
-    return List.of(new Reservation(createDisk(center, SURVEY_RING_COUNT), 0b1111, Plans.createSlotWindow(slot, SURVEY_SLOT_COUNT)));
+    return List.of(
+        new Reservation(
+            createDisk(center, SURVEY_RING_COUNT),
+            0b1111,
+            Plans.createSlotWindow(slot, SURVEY_SLOT_COUNT)));
   }
 
   /** It lasts one slot, so that it changes few of the rush's verdicts. */
   private static List<Constraint> createFreeze(long center, long slot) {
     int resolution = Cells.getResolution(center);
-    CellSet tiles = createDisk(Cells.H3.cellToParent(center, resolution - PlanSize.TILE_DEPTH), FREEZE_TILE_RING_COUNT);
-    return List.of(new Constraint.Freeze(Plans.createSlotWindow(slot, 1), CompactCells.expandCells(tiles, resolution)));
+    CellSet tiles =
+        createDisk(
+            Cells.H3.cellToParent(center, resolution - PlanSize.TILE_DEPTH),
+            FREEZE_TILE_RING_COUNT);
+    return List.of(
+        new Constraint.Freeze(
+            Plans.createSlotWindow(slot, 1), CompactCells.expandCells(tiles, resolution)));
   }
 
   private static CellSet createDisk(long center, int ringCount) {
-    return CellSet.of(Cells.H3.gridDisk(center, ringCount).stream().mapToLong(Long::longValue).toArray());
+    return CellSet.of(
+        Cells.H3.gridDisk(center, ringCount).stream().mapToLong(Long::longValue).toArray());
   }
 }

@@ -17,7 +17,8 @@ public enum Profile {
   DENSE_CONFLICTS,
   BOOKINGS,
   CROWD,
-  MIXED, LARGE_PLANS;
+  MIXED,
+  LARGE_PLANS;
 
   /** Returns the profile whose {@link #toString} is {@code name}. */
   public static Profile parseProfile(String name) {

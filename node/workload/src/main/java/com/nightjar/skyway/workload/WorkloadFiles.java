@@ -1,10 +1,10 @@
 package com.nightjar.skyway.workload;
 
-import com.nightjar.skyway.api.CellExpander;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.CellExpander;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.PlanWriter;
@@ -114,7 +114,8 @@ public final class WorkloadFiles {
         case "plan" -> plan = planReader.readPlan(input);
         case "replaces_references" -> targets = input.readList(JsonInput::readString);
         case "operator" -> operator = input.readString();
-        case "occupancy" -> area = AreaRequest.readArea(input, TIME_FORMAT, CellExpander.INFERRED_RESOLUTION);
+        case "occupancy" ->
+            area = AreaRequest.readArea(input, TIME_FORMAT, CellExpander.INFERRED_RESOLUTION);
         default -> throw fields.createUnhandled();
       }
     }

@@ -1,12 +1,11 @@
 package com.nightjar.skyway.bench.features;
 
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.api.AnswerJson;
 import com.nightjar.skyway.api.Rfc3339;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,12 +1,11 @@
 package com.nightjar.skyway.bench.features;
 
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.FlightCoordinates;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PlanSize;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

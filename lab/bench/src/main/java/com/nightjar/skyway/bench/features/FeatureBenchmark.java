@@ -1,6 +1,5 @@
 package com.nightjar.skyway.bench.features;
 
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.api.AreaRequest;
 import com.nightjar.skyway.api.PlanStatus;
 import com.nightjar.skyway.client.SkywayClient;
@@ -8,6 +7,7 @@ import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Window;
 import java.io.IOException;

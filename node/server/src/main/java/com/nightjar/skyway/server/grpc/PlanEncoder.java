@@ -1,11 +1,10 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.model.CompactCells;
-import java.util.stream.LongStream;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.model.Amendment;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
+import com.nightjar.skyway.model.CompactCells;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Noise;
@@ -19,6 +18,7 @@ import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Converts plans to messages. */
 public final class PlanEncoder {

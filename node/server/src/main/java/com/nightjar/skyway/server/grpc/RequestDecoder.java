@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.api.CellExpander;
 import com.google.protobuf.Timestamp;
 import com.nightjar.skyway.api.AirspaceGrid;
 import com.nightjar.skyway.api.AreaRequest;
+import com.nightjar.skyway.api.CellExpander;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.api.PlanReader;
 import com.nightjar.skyway.api.Rfc3339;
@@ -60,24 +60,34 @@ final class RequestDecoder {
     }
     PlanValidator.requireRange("noise_db", plan.getNoiseDb(), 0, Noise.MAX_DECIBELS);
     CellExpander expander = new CellExpander();
- return new Plan(plan.getOperator(),
+    return new Plan(
+        plan.getOperator(),
         plan.getReference(),
         plan.hasUnits() ? plan.getUnits() : 1,
         plan.hasNoiseDb() ? plan.getNoiseDb() : Noise.UNSTATED,
         plan.getEmergency(),
         decodeReservations(plan.getReservationsList()),
-        plan.getConstraintsList().stream().map(this::decodeConstraint).map(constraint -> constraint instanceof Constraint.CellConstraint area ? area.withCells(expander.expandArea(area.cells(), airspace.getCellResolution())) : constraint).toList(),
+        plan.getConstraintsList().stream()
+            .map(this::decodeConstraint)
+            .map(constraint ->
+                constraint instanceof Constraint.CellConstraint area
+                    ? area.withCells(
+                        expander.expandArea(area.cells(), airspace.getCellResolution()))
+                    : constraint)
+            .toList(),
         PlanReader.parseTargets(plan.getReplacesList()),
         decodeOptions(plan));
   }
 
   private List<Reservation> decodeReservations(List<SkywayProto.Reservation> messages) {
     CellExpander expander = new CellExpander();
- List<Reservation> reservations = new ArrayList<>(messages.size());
+    List<Reservation> reservations = new ArrayList<>(messages.size());
     for (SkywayProto.Reservation reservation : messages) {
       reservations.add(
           new Reservation(
-              expander.expandReservation(decodeCells("reservations.cells", reservation.getCellsList()), airspace.getCellResolution()),
+              expander.expandReservation(
+                  decodeCells("reservations.cells", reservation.getCellsList()),
+                  airspace.getCellResolution()),
               decodeLayers("reservations.layers", reservation.getLayersList()),
               decodeWindow("reservations", reservation.getWindow())));
     }
@@ -121,7 +131,10 @@ final class RequestDecoder {
 
   AreaRequest decodeArea(SkywayProto.Area area) {
     return new AreaRequest(
-        new CellExpander().expandArea(decodeCells("area.cells", area.getCellsList()), airspace.getCellResolution()), decodeWindow("area", area.getWindow()));
+        new CellExpander()
+            .expandArea(
+                decodeCells("area.cells", area.getCellsList()), airspace.getCellResolution()),
+        decodeWindow("area", area.getWindow()));
   }
 
   static @Nullable Status decodeStatus(SkywayProto.Status status) {

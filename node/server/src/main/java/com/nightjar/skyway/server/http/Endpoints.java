@@ -369,7 +369,11 @@ final class Endpoints {
   }
 
   private AreaRequest parseArea(Request request) {
-    return request.body().parseJson(input -> AreaRequest.readArea(input, TimeFormat.RFC_3339, config.layouts().getAirspace().getCellResolution()));
+    return request
+        .body()
+        .parseJson(input ->
+            AreaRequest.readArea(
+                input, TimeFormat.RFC_3339, config.layouts().getAirspace().getCellResolution()));
   }
 
   private CompletableFuture<Response> listActivePlans(Request request, RequestContext context) {

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.api.AlternativesAnswer;
 import com.nightjar.skyway.api.AlternativesAnswer.Alternative;
 import com.nightjar.skyway.api.AppliedSet;
@@ -12,7 +11,7 @@ import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.FreezeExit;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
-import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.model.PlanSize;
 import com.nightjar.skyway.model.PreemptionPlans;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.model.Reservation;
@@ -138,7 +137,8 @@ final class AlternativeSearch {
                     move.delaySeconds(), move.layerOffset(), annotator.apply(moveFlight(move))))
             .filter(candidate ->
                 (candidate.layerOffset() == 0 && presentReservations.isEmpty())
-                    || PlanSize.findExcess(candidate.plan().reservations(), List.of(), airspace) == null);
+                    || PlanSize.findExcess(candidate.plan().reservations(), List.of(), airspace)
+                        == null);
     return finder.findFirstAdmitted(
         context, flight, candidates, ReadBound.ofExact(position), this::recordVerdict);
   }

@@ -122,7 +122,7 @@ public final class ReadService {
   public CompletableFuture<OccupancyAnswer> getOccupancy(RequestContext context, AreaRequest area) {
     context.caller().authorizeReading();
     PlanValidator.requireLimit("cells", area.cells().size(), PlanValidator.MAX_QUERY_CELL_COUNT);
- PlanValidator.validateArea(area.cells(), area.window(), airspace.get());
+    PlanValidator.validateArea(area.cells(), area.window(), airspace.get());
     return replica
         .runQuery(context, new Query.Occupancy(area.cells(), area.window()))
         .thenCompose(result -> {

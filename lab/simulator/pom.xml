@@ -23,5 +23,10 @@
       <groupId>com.nightjar.skyway</groupId>
       <artifactId>skyway-checker</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.nightjar.skyway</groupId>
+      <artifactId>skyway-server</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

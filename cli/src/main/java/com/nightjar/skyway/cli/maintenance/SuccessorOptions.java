@@ -57,8 +57,12 @@ final class SuccessorOptions {
       throws IOException, GeneralSecurityException {
     Topology topology =
         topologyFile == null ? cluster.getTopology() : TopologyJson.readFile(topologyFile);
-    Airspace airspace =
-        airspaceFile == null ? cluster.getAirspace() : AirspaceJson.readFile(airspaceFile);
+    // A copy of the cluster directory may predate a layout change that added corridors.
+    Airspace latestAirspace =
+        history.getAirspace().getCorridorCount() > cluster.getAirspace().getCorridorCount() && history.findLoss() != null
+            ? history.getAirspace()
+            : cluster.getAirspace();
+    Airspace airspace = airspaceFile == null ? latestAirspace : AirspaceJson.readFile(airspaceFile);
     StateSummary summary =
         new ClusterBuilder(cluster, topology, airspace, outputDirectory, outputDataRoot, region)
             .buildCluster(history, partitions.getPartitionsPerShard());

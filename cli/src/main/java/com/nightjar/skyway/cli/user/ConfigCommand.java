@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
@@ -64,6 +65,14 @@ public final class ConfigCommand {
           .forEach(entry ->
               output.printAnswer(entry, ConfigurationText.describeVersion(entry.toVersion())));
     }
+  }
+
+  @Command(
+      name = "release-zones",
+      description = "Lets the zones that a salvage found damaged serve clearances and new flights again.")
+  int releaseZones(@Mixin ChangeOptions change) throws IOException {
+    return change.runChange(
+        configuration -> configuration.getDamagedZones().equals(DamagedZones.NONE) ? null : DamagedZones.NONE);
   }
 
   @Command(name = "token-issuers", description = "Replaces the outside token issuers on all nodes.")

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli.user;
 
+import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Configuration;
@@ -61,6 +62,11 @@ final class ConfigurationText {
     return switch (edit) {
       case RuleEdit rules -> describeRules(rules);
       case OperatorSettings settings -> describeSettings(settings);
+      case DamagedZones damage ->
+          damage.equals(DamagedZones.NONE)
+              ? "damaged zones: none"
+              : "damaged zones: %d former partition(s) and %d further zone(s), until 'config release-zones'"
+                  .formatted(damage.partitionSets().stream().mapToInt(set -> set.partitions().size()).sum(), damage.zones().size());
       case TokenKeySet _ -> "token keys: replicated";
       case TokenIssuers issuers ->
           "token issuers: " + issuers.issuers().stream().map(TokenIssuers.Issuer::issuer).toList();

@@ -48,6 +48,7 @@ public final class Configuration {
   }
 
   private final List<Version> versions;
+  private final DamagedZones damagedZones;
   private final Map<String, OperatorSettings> settingsByOperator = new LinkedHashMap<>();
 
   /** Computed at its first use. Threads that race compute equal values. */
@@ -58,6 +59,7 @@ public final class Configuration {
   /** Creates the configuration after {@code versions}, whose numbers count up from 1. */
   public Configuration(List<Version> versions) {
     this.versions = List.copyOf(versions);
+    damagedZones = Objects.requireNonNullElse(findLatest(DamagedZones.class), DamagedZones.NONE);
     for (int index = 0; index < versions.size(); index++) {
       Version version = versions.get(index);
       if (version.number() != index + 1) {
@@ -116,6 +118,10 @@ public final class Configuration {
       }
     }
     return null;
+  }
+
+  public DamagedZones getDamagedZones() {
+    return damagedZones;
   }
 
   /** Returns the settings of {@code operator}, or null if it has the defaults. */

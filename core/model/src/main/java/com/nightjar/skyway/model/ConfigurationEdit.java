@@ -6,7 +6,7 @@ import java.util.function.Function;
 
 /** What one {@link ConfigurationChange} changes. */
 public sealed interface ConfigurationEdit
-    permits LayoutEdit, RuleEdit, OperatorSettings, TokenKeySet, TokenIssuers, RetentionEdit {
+    permits LayoutEdit, RuleEdit, OperatorSettings, TokenKeySet, TokenIssuers, RetentionEdit, DamagedZones {
   /** The kinds of edits. The ordinals are stored. */
   @SuppressWarnings("ImmutableEnumChecker") // The readers have no state.
   enum Kind {
@@ -15,7 +15,8 @@ public sealed interface ConfigurationEdit
     TOKEN_KEYS(TokenKeySet.class, TokenKeySet::readFrom),
     TOKEN_ISSUERS(TokenIssuers.class, TokenIssuers::readFrom),
     RETENTION(RetentionEdit.class, RetentionEdit::readFrom),
-    LAYOUT(LayoutEdit.class, LayoutEdit::readFrom);
+    LAYOUT(LayoutEdit.class, LayoutEdit::readFrom),
+    DAMAGED_ZONES(DamagedZones.class, DamagedZones::readFrom);
 
     public static final List<Kind> ALL = List.of(values());
 

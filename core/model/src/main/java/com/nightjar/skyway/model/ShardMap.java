@@ -17,7 +17,7 @@ public final class ShardMap {
   public static final int MAX_PARTITION_COUNT = 4096;
 
   /** A hashed block is the ancestor two resolutions above a zone: about 45 km across. */
-  private static final int BLOCK_BITS = 2 * Cells.DIGIT_BITS;
+  public static final int BLOCK_BITS = 2 * Cells.DIGIT_BITS;
 
   private final int version;
   private final int[] partitionShards;

@@ -40,7 +40,8 @@ public final class DataDirectory implements Closeable {
    */
   private static final String FINGERPRINTS_FILE_NAME = "format-1-fingerprints";
 
-  private static final String STATE_DIRECTORY_NAME = "state";
+  static final String LOCK_FILE_NAME = "lock";
+  static final String STATE_DIRECTORY_NAME = "state";
   private static final String SET_ASIDE_PREFIX = "corrupt-";
 
   /** Holds {@link #getRestoredPosition}, if format 1 restored the directory. */
@@ -75,9 +76,9 @@ public final class DataDirectory implements Closeable {
             root,
             identity,
             FileChannel.open(
-                root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+                root.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
     try {
-      directory.acquireLock();
+      acquireLock(root, directory.lockChannel, /* isShared= */ false);
       if (isInitialized(root)) {
         directory.checkIdentity();
       } else {
@@ -102,6 +103,12 @@ public final class DataDirectory implements Closeable {
       checkProperty(root, properties, "cluster_id", clusterId.toString(), "cluster");
       checkProperty(root, properties, "node_name", nodeName, "node");
     }
+  }
+
+  /** Returns the name of the owner of {@code root}, or null if its identity is missing or damaged. */
+  public static @Nullable String findNodeName(Path root) throws IOException {
+    Properties properties = isInitialized(root) ? readIdentity(root) : null;
+    return properties == null ? null : properties.getProperty("node_name");
   }
 
   /** Returns whether {@code root} has a log or a store. */
@@ -129,8 +136,7 @@ public final class DataDirectory implements Closeable {
   }
 
   public StateIdentity getLogIdentity() {
-    return createStateIdentity(
-        identity.getFirstPartition(), "the log of node " + identity.nodeName());
+    return identity.createLogIdentity(format1Fingerprints);
   }
 
   /** See {@link DiskPlanStore#open}. The nodes of a shard group have interchangeable stores. */
@@ -138,7 +144,7 @@ public final class DataDirectory implements Closeable {
       throws IOException {
     return DiskPlanStore.open(
         getStoreDirectory(partition),
-        getStoreIdentity(partition),
+        identity.createStoreIdentity(partition, format1Fingerprints),
         identity.shardMap(),
         failureHandler);
   }
@@ -226,22 +232,13 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private StateIdentity getStoreIdentity(int partition) {
-    return createStateIdentity(partition, "the store of partition " + partition);
-  }
-
-  private StateIdentity createStateIdentity(int partition, String component) {
-    return new StateIdentity(
-        identity.clusterId(), identity.shard(), partition, component, format1Fingerprints);
-  }
-
   private Path getStateDirectory() {
     return root.resolve(STATE_DIRECTORY_NAME);
   }
 
-  private void acquireLock() throws IOException {
+  static void acquireLock(Path root, FileChannel lockChannel, boolean isShared) throws IOException {
     try {
-      if (lockChannel.tryLock() == null) {
+      if (lockChannel.tryLock(0, Long.MAX_VALUE, isShared) == null) {
         throw createRefusal(root, "is in use by another process; stop that node first");
       }
     } catch (OverlappingFileLockException _) {

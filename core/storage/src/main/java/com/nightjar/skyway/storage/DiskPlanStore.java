@@ -153,8 +153,8 @@ public final class DiskPlanStore implements PlanStore, Closeable {
     if (Files.exists(dataFile) && !Files.exists(indexDirectory.resolve("CURRENT"))) {
       throw new CorruptDataException(directory, "it has plans but no index");
     }
-    PlanIndex index = new PlanIndex(indexDirectory, identity);
-    StubTable stubs = new StubTable(directory);
+    PlanIndex index = new PlanIndex(indexDirectory, identity, /* isReadOnly= */ false);
+    StubTable stubs = new StubTable(directory, /* isReadOnly= */ false);
     try {
       stubs.openIfPresent(index.readStubFlushCount());
       return new DiskPlanStore(

@@ -60,9 +60,14 @@ final class IndexDatabase implements AutoCloseable {
   private final WriteOptions writeOptions;
   private final RocksDB database;
 
-  IndexDatabase(Path directory, long cacheBytes, CompressionType compression) throws IOException {
-    DurableFiles.createDirectory(directory);
-    loadNativeLibrary(directory);
+  /** With {@code isReadOnly}, no file in {@code directory} is created or changed. */
+  IndexDatabase(Path directory, long cacheBytes, CompressionType compression, boolean isReadOnly) throws IOException {
+    if (isReadOnly) {
+      RocksDB.loadLibrary();
+    } else {
+      DurableFiles.createDirectory(directory);
+      loadNativeLibrary(directory);
+    }
     this.directory = directory;
     cache = new LRUCache(cacheBytes);
     filter = new BloomFilter(10);
@@ -71,7 +76,7 @@ final class IndexDatabase implements AutoCloseable {
         createOptions(cache, filter).setRateLimiter(rateLimiter).setCompressionType(compression);
     writeOptions = new WriteOptions().setDisableWAL(true);
     try {
-      database = RocksDB.open(options, directory.toString());
+      database = isReadOnly ? RocksDB.openReadOnly(options.setCreateIfMissing(false), directory.toString()) : RocksDB.open(options, directory.toString());
     } catch (RocksDBException exception) {
       closeOptions();
       throw convertException(exception);

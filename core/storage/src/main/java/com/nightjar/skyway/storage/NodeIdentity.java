@@ -1,5 +1,6 @@
 package com.nightjar.skyway.storage;
 
+import java.util.Set;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.ShardMap;
 import java.util.Locale;
@@ -9,6 +10,14 @@ import java.util.UUID;
 public record NodeIdentity(UUID clusterId, String nodeName, int shard, ShardMap shardMap) {
   int getFirstPartition() {
     return shardMap.listShardPartitions(shard)[0];
+  }
+
+  StateIdentity createLogIdentity(Set<String> format1Fingerprints) {
+    return new StateIdentity(clusterId, shard, getFirstPartition(), "the log of node " + nodeName, format1Fingerprints);
+  }
+
+  StateIdentity createStoreIdentity(int partition, Set<String> format1Fingerprints) {
+    return new StateIdentity(clusterId, shard, partition, "the store of partition " + partition, format1Fingerprints);
   }
 
   /** Returns text that differs between shard maps that may assign a zone differently. */

@@ -78,10 +78,10 @@ final class PlanIndex implements AutoCloseable {
   private final StateIdentity identity;
   private final IndexDatabase database;
 
-  PlanIndex(Path directory, StateIdentity identity) throws IOException {
+  PlanIndex(Path directory, StateIdentity identity, boolean isReadOnly) throws IOException {
     this.directory = directory;
     this.identity = identity;
-    database = new IndexDatabase(directory, CACHE_BYTES, CompressionType.NO_COMPRESSION);
+    database = new IndexDatabase(directory, CACHE_BYTES, CompressionType.NO_COMPRESSION, isReadOnly);
   }
 
   /** Raises {@link IOException} if the checkpoint has another identity. */

@@ -35,6 +35,7 @@ final class StubTable implements AutoCloseable {
   private static final long CACHE_BYTES = 4 << 20;
 
   private final Path directory;
+  private final boolean isReadOnly;
 
   /** An empty file beside the database, without which its loss would pass for an empty table. */
   private final Path markerFile;
@@ -50,7 +51,8 @@ final class StubTable implements AutoCloseable {
 
   private volatile long flushCount;
 
-  StubTable(Path storeDirectory) {
+  StubTable(Path storeDirectory, boolean isReadOnly) {
+    this.isReadOnly = isReadOnly;
     directory = storeDirectory.resolve("stubs");
     markerFile = storeDirectory.resolve("stubs-used");
   }
@@ -189,7 +191,7 @@ final class StubTable implements AutoCloseable {
     IndexDatabase opened = database;
     if (opened == null) {
       try {
-        opened = new IndexDatabase(directory, CACHE_BYTES, CompressionType.ZSTD_COMPRESSION);
+        opened = new IndexDatabase(directory, CACHE_BYTES, CompressionType.ZSTD_COMPRESSION, isReadOnly);
         database = opened;
         wasOpened = true;
       } catch (IOException exception) {

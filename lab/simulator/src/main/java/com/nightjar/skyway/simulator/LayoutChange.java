@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import java.util.UUID;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.LayoutEdit;
@@ -57,7 +58,7 @@ final class LayoutChange {
     successor =
         cluster.addGeneration(
             new Generation(
-                "generation-" + cluster.getGenerations().size(),
+                new UUID(0, cluster.getGenerations().size()).toString(),
                 predecessor.getId(),
                 gatewayNodes,
                 archivedThrough),

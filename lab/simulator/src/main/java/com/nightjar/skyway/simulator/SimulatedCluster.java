@@ -1,5 +1,6 @@
 package com.nightjar.skyway.simulator;
 
+import java.util.UUID;
 import com.nightjar.skyway.checker.Violation;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Topology;
@@ -48,7 +49,7 @@ final class SimulatedCluster {
     }
     generation =
         addGeneration(
-            Generation.createFirst("generation-0"),
+            Generation.createFirst(new UUID(0, 0).toString()),
             new SmallAirspace(config.shardCount(), config.partitionsPerShard(), 0),
             machines);
   }

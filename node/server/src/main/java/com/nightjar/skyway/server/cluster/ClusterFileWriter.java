@@ -11,14 +11,14 @@ import java.nio.file.attribute.PosixFilePermissions;
  * Replaces files atomically and durably. A private file is never readable by others, not even
  * briefly.
  */
-final class ClusterFileWriter {
+public final class ClusterFileWriter {
   private ClusterFileWriter() {}
 
   static void writePublicFile(Path file, String content) throws IOException {
     writeFile(file, content, "rw-r--r--");
   }
 
-  static void writePrivateFile(Path file, String content) throws IOException {
+  public static void writePrivateFile(Path file, String content) throws IOException {
     writeFile(file, content, "rw-------");
   }
 

@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.cluster;
 
+import java.util.stream.Stream;
+import java.util.UUID;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.model.Positions;
@@ -13,19 +15,28 @@ import java.util.List;
  * @param position the end of the history; the cluster issues only higher positions
  * @param partitionDigests the digest of each partition's home plans, or empty for a new cluster
  * @param lostRanges what each restore among the cluster's predecessors lost
+ * @param endedClusterIds the predecessors that were salvaged, whose nodes must never run again
  */
 public record ClusterOrigin(
-    long position, List<String> partitionDigests, List<LostRange> lostRanges) {
+    long position, List<String> partitionDigests, List<LostRange> lostRanges, List<UUID> endedClusterIds) {
   /** The origin of a new cluster. */
   public static final ClusterOrigin EMPTY =
       new ClusterOrigin(Positions.ORIGIN, List.of(), List.of());
 
-  private static final List<String> FIELDS =
-      List.of("position", "partition_digests", "lost_ranges");
+  private static final List<String> REQUIRED_FIELDS = List.of("position", "partition_digests", "lost_ranges");
+  private static final List<String> FIELDS = Stream.concat(REQUIRED_FIELDS.stream(), Stream.of("ended_cluster_ids")).toList();
   private static final List<String> RANGE_FIELDS = List.of("after", "before");
 
-  /** The positions between a backup's end and its restore, which only the predecessor issued. */
+  /**
+   * The positions from a backup's end, or a salvage's cut, to the restore. Only the predecessor issued
+   * them, and any of its plans there may be missing.
+   */
   public record LostRange(long after, long before) {}
+
+  /** Creates an origin that ends no cluster. */
+  public ClusterOrigin(long position, List<String> partitionDigests, List<LostRange> lostRanges) {
+    this(position, partitionDigests, lostRanges, List.of());
+  }
 
   /** Refuses a {@code store} of {@code partition} that reaches the origin with other plans. */
   public void checkStore(int partition, PlanStore store) throws IOException {
@@ -47,17 +58,19 @@ public record ClusterOrigin(
     long position = Positions.ORIGIN;
     List<String> partitionDigests = List.of();
     List<LostRange> lostRanges = List.of();
+    List<UUID> endedClusterIds = List.of();
     JsonInput.Fields fields = input.startObject(FIELDS);
     while (fields.advanceField()) {
       switch (fields.getName()) {
         case "position" -> position = readPosition(input);
         case "partition_digests" -> partitionDigests = input.readList(JsonInput::readString);
         case "lost_ranges" -> lostRanges = input.readList(ClusterOrigin::readRange);
+        case "ended_cluster_ids" -> endedClusterIds = input.readList(JsonInput::readUuid);
         default -> throw fields.createUnhandled();
       }
     }
-    fields.requireFields(FIELDS);
-    return new ClusterOrigin(position, partitionDigests, lostRanges);
+    fields.requireFields(REQUIRED_FIELDS);
+    return new ClusterOrigin(position, partitionDigests, lostRanges, endedClusterIds);
   }
 
   void writeJson(JsonGenerator generator) throws IOException {
@@ -71,6 +84,11 @@ public record ClusterOrigin(
       generator.writeStringField("after", Positions.formatPosition(range.after()));
       generator.writeStringField("before", Positions.formatPosition(range.before()));
       generator.writeEndObject();
+    }
+    generator.writeEndArray();
+    generator.writeArrayFieldStart("ended_cluster_ids");
+    for (UUID id : endedClusterIds) {
+      generator.writeString(id.toString());
     }
     generator.writeEndArray();
     generator.writeEndObject();

@@ -1,5 +1,9 @@
 package com.nightjar.skyway.server.cluster;
 
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.Map;
+import java.util.TreeMap;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.storage.DataDirectory;
@@ -51,6 +55,31 @@ public record NodeDirectory(Path root) {
         stored.map(layouts -> cluster.applyAddresses(layouts.mergeLayouts(known))).orElse(known);
     requireKnownGenerations(merged);
     return merged;
+  }
+
+  /** Returns the content of each readable layout file, without checking it against the data. */
+  public List<ClusterLayouts> listRecordedLayouts(UUID clusterId, Consumer<String> onDamage) {
+    List<ClusterLayouts> recorded = new ArrayList<>();
+    for (Path directory : List.of(root, root.resolve(DATA_LAYOUT_DIRECTORY_NAME))) {
+      try {
+        LayoutFile.readLayouts(directory, clusterId).ifPresent(recorded::add);
+      } catch (IOException error) {
+        onDamage.accept(String.valueOf(error.getMessage()));
+      }
+    }
+    return recorded;
+  }
+
+  /** Returns the directory of generation 0, and of each later one that has one here, by layout id. */
+  public Map<UUID, Path> listGenerations(UUID clusterId) throws IOException {
+    Map<UUID, Path> paths = new TreeMap<>(Map.of(clusterId, root));
+    for (Path path : listGenerationPaths()) {
+      Matcher name = GENERATION_NAME.matcher(root.relativize(path).toString());
+      if (name.matches()) {
+        paths.put(UUID.fromString(name.group(2)), path);
+      }
+    }
+    return paths;
   }
 
   public void writeLayouts(ClusterLayouts layouts) throws IOException {

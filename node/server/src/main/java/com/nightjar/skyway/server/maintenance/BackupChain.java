@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class BackupChain implements History {
   public static final String ARCHIVE_SUFFIX = ".archive";
 
+  /** The report of a salvage lies beside its backup. */
+  public static final String REPORT_SUFFIX = ".report.json";
+
   private final List<BackupFile> files = new ArrayList<>();
 
   /** Opens files, and directories of them, in any order. It refuses a gap or an overlap. */
@@ -30,10 +33,8 @@ public final class BackupChain implements History {
   }
 
   private BackupChain(List<Path> paths, boolean prefersFullBackup) throws IOException {
-    for (Path path : paths) {
-      for (Path file : listFiles(path)) {
-        files.add(new BackupFile(file));
-      }
+    for (Path file : listFiles(paths)) {
+      files.add(new BackupFile(file));
     }
     if (files.isEmpty()) {
       throw new IOException(paths + " has no file");
@@ -129,6 +130,11 @@ public final class BackupChain implements History {
   }
 
   @Override
+  public @Nullable Loss findLoss() {
+    return files.getLast().findLoss();
+  }
+
+  @Override
   public boolean mayLackLaterPlans() {
     return true;
   }
@@ -198,7 +204,7 @@ public final class BackupChain implements History {
         && archive.getThrough() <= backup.getThrough();
   }
 
-  private static boolean isArchiveFile(BackupFile file) {
+  public static boolean isArchiveFile(BackupFile file) {
     return file.getPath().toString().endsWith(ARCHIVE_SUFFIX);
   }
 
@@ -206,6 +212,15 @@ public final class BackupChain implements History {
     return new IOException(
         "%s starts at position %s, and the file that ends there is missing"
             .formatted(files.getFirst(), Positions.formatPosition(getAfter())));
+  }
+
+  /** Returns {@code paths}, with the backups and archive files of each directory instead of it. */
+  public static List<Path> listFiles(List<Path> paths) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path path : paths) {
+      files.addAll(listFiles(path));
+    }
+    return files;
   }
 
   private static List<Path> listFiles(Path path) throws IOException {
@@ -217,6 +232,7 @@ public final class BackupChain implements History {
           .filter(Files::isRegularFile)
           .filter(file -> !file.toFile().isHidden())
           .filter(file -> !file.toString().endsWith(BackupFile.PARTIAL_SUFFIX))
+          .filter(file -> !file.toString().endsWith(REPORT_SUFFIX))
           .toList();
     }
   }

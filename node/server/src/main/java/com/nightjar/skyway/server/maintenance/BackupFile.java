@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.maintenance;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.BinaryReader;
@@ -48,6 +50,12 @@ public final class BackupFile implements History {
   private final StoreBase base;
   private final boolean isIncremental;
   private final boolean hasStubChunks;
+  private final @Nullable Loss loss;
+
+  /** Runs once a file's content is durable, and before the file appears. */
+  public interface CompletionAction {
+    void completeFile(StateSummary summary) throws IOException;
+  }
 
   /** Reads the header of {@code file}. */
   public BackupFile(Path file) throws IOException {
@@ -61,14 +69,18 @@ public final class BackupFile implements History {
       isIncremental = version > 1 && header.readBoolean();
       lineage = version > 2 ? header.readOptional(Lineage::readFrom) : null;
       hasStubChunks = header.hasRemaining() && header.readBoolean();
+      loss = header.hasRemaining() ? header.readOptional(Loss::readFrom) : null;
     }
   }
 
   /** Writes a new file that only its owner can read. It appears once it is complete and durable. */
   public static StateSummary writeFile(Path file, History history) throws IOException {
-    if (Files.exists(file)) {
-      throw new FileAlreadyExistsException(file + " exists; choose a new file name");
-    }
+    return writeFile(file, history, _ -> {});
+  }
+
+  /** Like the other overload. The file does not appear if {@code action} fails. */
+  public static StateSummary writeFile(Path file, History history, CompletionAction action) throws IOException {
+    requireNewFile(file);
     Path directory = file.toAbsolutePath().resolveSibling("");
     DurableFiles.createDirectory(directory);
     deletePartialFiles(directory, Pattern.quote(file.getFileName().toString()));
@@ -77,10 +89,17 @@ public final class BackupFile implements History {
       StateSummary summary =
           writeContent(new DataOutputStream(Channels.newOutputStream(channel)), history);
       channel.force(true);
+      action.completeFile(summary);
       DurableFiles.renameFile(temporaryFile, file);
       return summary;
     } finally {
       Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  public static void requireNewFile(Path file) throws IOException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file + " exists; choose a new file name");
     }
   }
 
@@ -124,6 +143,11 @@ public final class BackupFile implements History {
     return lineage;
   }
 
+  @Override
+  public @Nullable Loss findLoss() {
+    return loss;
+  }
+
   public Path getPath() {
     return file;
   }
@@ -156,24 +180,59 @@ public final class BackupFile implements History {
 
   @Override
   public StateSummary scanPlans(Visitor visitor) throws IOException {
-    DigestCheck check = new DigestCheck(visitor, base);
-    try (DataInputStream input = new DataInputStream(Files.newInputStream(file))) {
+    try (PlanPages pages = new PlanPages()) {
+      pages.visitRecords(visitor);
+      return pages.check.getSummary();
+    }
+  }
+
+  /** Starts reading the plans. Like {@link #scanPlans}, it fails at the end if the digest differs. */
+  public RecordPages openPlans() throws IOException {
+    return new PlanPages();
+  }
+
+  private final class PlanPages implements RecordPages {
+    private final DataInputStream input;
+    private List<PlanRecord> page = new ArrayList<>();
+    private final DigestCheck check = new DigestCheck((RecordVisitor) record -> page.add(record), base);
+    private boolean hasStarted;
+
+    PlanPages() throws IOException {
+      input = new DataInputStream(Files.newInputStream(file));
+    }
+
+    @Override
+    public List<PlanRecord> readPage() throws IOException {
+      if (!hasStarted) {
+        skipToPlans();
+      }
+      page = new ArrayList<>();
+      while (page.isEmpty()) {
+        BinaryReader plans = readChunk(input);
+        if (!plans.hasRemaining()) {
+          var _ = check.requireDigest(StateSummary.readFrom(readChunk(input)).formatDigest(), file.toString());
+          break;
+        }
+        while (plans.hasRemaining()) {
+          check.visitRecord(version == 1 ? new PlanRecord(DecidedPlan.readFrom(plans), null) : PlanRecord.readFrom(plans));
+        }
+      }
+      return page;
+    }
+
+    @Override
+    public void close() throws IOException {
+      input.close();
+    }
+
+    private void skipToPlans() throws IOException {
       readVersion(input);
       readChunk(input);
       boolean isInStubs = hasStubChunks;
       while (isInStubs) {
         isInStubs = readChunk(input).hasRemaining();
       }
-      for (BinaryReader plans = readChunk(input); plans.hasRemaining(); plans = readChunk(input)) {
-        while (plans.hasRemaining()) {
-          check.visitRecord(
-              version == 1
-                  ? new PlanRecord(DecidedPlan.readFrom(plans), null)
-                  : PlanRecord.readFrom(plans));
-        }
-      }
-      return check.requireDigest(
-          StateSummary.readFrom(readChunk(input)).formatDigest(), file.toString());
+      hasStarted = true;
     }
   }
 
@@ -187,7 +246,7 @@ public final class BackupFile implements History {
     history.getBase().writeTo(chunk);
     chunk.writeBoolean(history.isIncremental());
     chunk.writeOptional(history.findLineage(), Lineage::writeTo);
-    writeChunk(output, chunk.writeBoolean(true));
+    writeChunk(output, chunk.writeBoolean(true).writeOptional(history.findLoss(), Loss::writeTo));
     RecordVisitor writeRecord =
         record -> {
           record.writeTo(chunk);

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.maintenance;
 
+import java.util.UUID;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -237,15 +238,22 @@ public record ClusterBuilder(
                             .equals(store.getSummary(range.before())))));
     lostRanges.removeAll(lineage.lostRanges());
     lostRanges.addAll(lineage.lostRanges());
+    List<UUID> endedClusterIds = new ArrayList<>(predecessor.getOrigin().endedClusterIds());
+    long cut = through;
+    if (history.findLoss() instanceof History.Loss loss) {
+      endedClusterIds.add(loss.clusterId());
+      cut = loss.cut();
+    }
     if (history.mayLackLaterPlans()) {
       long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
       position = Math.max(through, Positions.createPosition(nowMicros, 0));
-      lostRanges.add(new ClusterOrigin.LostRange(through, position));
+      lostRanges.add(new ClusterOrigin.LostRange(cut, position));
     }
     return new ClusterOrigin(
         position,
         stores.stream().map(store -> store.getSummary(through).formatDigest()).toList(),
-        lostRanges);
+        lostRanges,
+        endedClusterIds);
   }
 
   private int[] listPartitions(DecidedPlan decided, ShardMap shardMap, List<PlanStore> stores) {
@@ -256,7 +264,7 @@ public record ClusterBuilder(
     List<EncodedPlan> targets = new ArrayList<>();
     for (PlanId id : plan.replaces()) {
       DecidedPlan target = stores.get(shardMap.getHomePartition(id)).findPlanById(id);
-      // A missing target was archived, or lost in a forced recovery.
+      // A missing target was archived, or lost in a salvage.
       if (target != null) {
         targets.add(target.plan());
       }

@@ -40,15 +40,19 @@ public final class DigestCheck implements History.RecordVisitor {
     return summary;
   }
 
-  /** Returns the summary of the visited plans, if it has {@code expectedDigest}. */
-  public StateSummary requireDigest(String expectedDigest, String sourceDescription)
-      throws IOException {
+  /** Returns the summary of the visited plans, if they include all that the base keeps. */
+  public StateSummary requireKeptPlans(String sourceDescription) throws IOException {
     if (keptCount != range.keptPositions().size()) {
       throw new IOException(
           "the plans of %s include %d archived ones that are still needed, expected %d"
               .formatted(sourceDescription, keptCount, range.keptPositions().size()));
     }
-    if (!summary.formatDigest().equals(expectedDigest)) {
+    return summary;
+  }
+
+  /** Like {@link #requireKeptPlans}, and the summary must have {@code expectedDigest}. */
+  public StateSummary requireDigest(String expectedDigest, String sourceDescription) throws IOException {
+    if (!requireKeptPlans(sourceDescription).formatDigest().equals(expectedDigest)) {
       throw new IOException(
           "the plans of %s have digest %s, expected %s"
               .formatted(sourceDescription, summary.formatDigest(), expectedDigest));

@@ -1,5 +1,8 @@
 package com.nightjar.skyway.server.maintenance;
 
+import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.BinaryWriter;
+import java.util.UUID;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanRecord;
@@ -37,6 +40,22 @@ public interface History {
     void visitRecord(PlanRecord record) throws IOException;
   }
 
+  /**
+   * What a salvage has found.
+   *
+   * @param clusterId the salvaged cluster, which must never run again
+   * @param cut plans above this position may be missing
+   */
+  record Loss(UUID clusterId, long cut) {
+    static Loss readFrom(BinaryReader reader) {
+      return new Loss(new UUID(reader.readLong(), reader.readLong()), reader.readLong());
+    }
+
+    void writeTo(BinaryWriter writer) {
+      writer.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits()).writeLong(cut);
+    }
+  }
+
   /** Returns the airspace of the cluster that the plans come from. */
   Airspace getAirspace();
 
@@ -60,6 +79,11 @@ public interface History {
 
   /** Returns null if the source does not record it, as a backup before format 3. */
   default @Nullable Lineage findLineage() {
+    return null;
+  }
+
+  /** Returns null unless the history is the result of a salvage. */
+  default @Nullable Loss findLoss() {
     return null;
   }
 

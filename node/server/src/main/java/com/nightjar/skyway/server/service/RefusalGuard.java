@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationEdit;
 import com.nightjar.skyway.model.ErrorCode;
@@ -125,7 +126,7 @@ public final class RefusalGuard {
               && (caller.operator() == null || settings.operator().equals(caller.operator()));
       case TokenKeySet _, TokenIssuers _ -> refusal.getCode() == ErrorCode.UNAUTHENTICATED;
       case LayoutEdit _ -> !concernsAccess && caller.scopes().contains(Scope.CONFIGURATION);
-      case RuleEdit _, RetentionEdit _ -> false;
+      case RuleEdit _, RetentionEdit _, DamagedZones _ -> false;
     };
   }
 

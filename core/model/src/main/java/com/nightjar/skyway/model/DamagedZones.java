@@ -1,0 +1,87 @@
+package com.nightjar.skyway.model;
+
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+
+/**
+ * Replaces the set of zones in which a salvage may have lost plans. They serve no clearance and no
+ * new ordinary flight. No verdict depends on the set.
+ *
+ * @param partitionSets whole partitions of the salvaged clusters
+ * @param zones further zones, in rising order
+ */
+public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones)
+    implements ConfigurationEdit {
+  public static final DamagedZones NONE = new DamagedZones(List.of(), List.of());
+
+  /** The zones that {@code shardMap} assigns to one of {@code partitions}. */
+  public record PartitionSet(ShardMap shardMap, List<Integer> partitions) {
+    public PartitionSet {
+      Objects.requireNonNull(shardMap, "shard_map is missing");
+      partitions = List.copyOf(partitions);
+    }
+
+    private static PartitionSet readFrom(BinaryReader reader) {
+      return new PartitionSet(
+          new ShardMap(
+              reader.readInt(), readIntegers(reader), readIntegers(reader), readIntegers(reader), readIntegers(reader)),
+          readIntegers(reader));
+    }
+
+    private void writeTo(BinaryWriter writer) {
+      writer.writeVarint(shardMap.version());
+      writeIntegers(shardMap.partitionShards(), writer);
+      writeIntegers(shardMap.firstZones(), writer);
+      writeIntegers(shardMap.rangePartitions(), writer);
+      writeIntegers(shardMap.networkZones(), writer);
+      writeIntegers(partitions, writer);
+    }
+  }
+
+  /** An omitted list is empty. */
+  public DamagedZones(@Nullable List<PartitionSet> partitionSets, @Nullable List<Integer> zones) {
+    this.partitionSets = partitionSets == null ? List.of() : List.copyOf(partitionSets);
+    this.zones = zones == null ? List.of() : List.copyOf(new TreeSet<>(zones));
+  }
+
+  static DamagedZones readFrom(BinaryReader reader) {
+    return new DamagedZones(reader.readList(PartitionSet::readFrom), readIntegers(reader));
+  }
+
+  public boolean containsZone(int zone) {
+    return Collections.binarySearch(zones, zone) >= 0
+        || partitionSets.stream()
+            .anyMatch(set -> set.partitions().contains(set.shardMap().getPartition(zone)));
+  }
+
+  public DamagedZones addZones(DamagedZones other) {
+    return new DamagedZones(
+        Stream.concat(partitionSets.stream(), other.partitionSets.stream()).distinct().toList(),
+        Stream.concat(zones.stream(), other.zones.stream()).toList());
+  }
+
+  @Override
+  public void writeTo(BinaryWriter writer) {
+    writeIntegers(zones, writer.writeList(partitionSets, PartitionSet::writeTo));
+  }
+
+  @Override
+  public void validateEdit(Airspace airspace) {
+    zones.forEach(zone -> PlanValidator.requireRange("an element of zones", zone, 0, Zones.ALL));
+    for (PartitionSet set : partitionSets) {
+      PlanValidator.requireRange("shard_map.version", set.shardMap().version(), 0, Integer.MAX_VALUE);
+    }
+  }
+
+  private static List<Integer> readIntegers(BinaryReader reader) {
+    return reader.readList(_ -> (int) reader.readSignedVarint());
+  }
+
+  private static void writeIntegers(List<Integer> values, BinaryWriter writer) {
+    writer.writeList(values, (value, _) -> writer.writeSignedVarint(value));
+  }
+}

@@ -1,0 +1,31 @@
+package com.nightjar.skyway.simulator;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.server.maintenance.DigestCheck;
+import java.io.IOException;
+import java.util.List;
+import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.storage.StoreBase;
+
+/** The plans of a listing, for a backup file. */
+record ListedHistory(Airspace airspace, long through, List<PlanRecord> records) implements com.nightjar.skyway.server.maintenance.History {
+  @Override
+  public Airspace getAirspace() {
+    return airspace;
+  }
+
+  @Override
+  public long getThrough() {
+    return through;
+  }
+
+  @Override
+  public StateSummary scanPlans(Visitor visitor) throws IOException {
+    DigestCheck check = new DigestCheck(visitor, StoreBase.NONE);
+    for (PlanRecord record : records) {
+      check.visitRecord(record);
+    }
+    return check.requireKeptPlans("the listing");
+  }
+}

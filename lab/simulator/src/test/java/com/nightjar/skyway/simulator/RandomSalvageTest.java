@@ -1,0 +1,66 @@
+package com.nightjar.skyway.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Random disks are lost under load and faults, in every second seed during layout changes. */
+final class RandomSalvageTest {
+  @TempDir private Path directory;
+
+  static LongStream listSeeds() {
+    return LongStream.iterate(Long.getLong("skyway.salvage.firstSeed", 0), seed -> seed + 1).limit(Long.getLong("skyway.salvage.seeds", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsOrReportsEveryAnsweredPlan(long seed) throws Exception {
+    Simulator simulator = Simulator.startRandomCluster(SimulationConfig.createRandom(seed, PlantedBug.NONE));
+    SimulatedCluster cluster = simulator.getCluster();
+    SplittableRandom random = new SplittableRandom(seed);
+    RandomClients clients = new RandomClients(cluster, simulator.getHistory());
+    clients.sendOperations();
+    if (seed % 2 == 1) {
+      new RandomLayoutChanges(cluster, simulator.getHistory()).startChanges();
+    }
+    RandomFaults faults = new RandomFaults(cluster);
+    if (seed % 3 != 0) {
+      faults.scheduleFault();
+    }
+    List<DiskImage> oldCopies = new ArrayList<>();
+    for (int stepCount = random.nextInt(1, 6); stepCount > 0; stepCount--) {
+      oldCopies.add(DiskImage.capture(cluster, cluster.pickNode().getMachine()));
+      cluster.getLoop().runFor(random.nextLong(4_000_000));
+    }
+
+    Disaster disaster = new Disaster(simulator, directory).updateClusterDirectory();
+    for (DiskImage image : oldCopies.subList(1, oldCopies.size())) {
+      disaster.addOldCopy(image);
+    }
+    double[] survivalRateByShard = random.doubles(4, -0.3, 1.2).toArray();
+    for (SimulatedMachine machine : cluster.getMachines()) {
+      if (machine.getNodes().isEmpty()) {
+        continue;
+      }
+      SimulatedNode node = machine.getNodes().getFirst();
+      if (random.nextDouble() < survivalRateByShard[node.getGeneration().getTopology().getShard(node.getIndex())]) {
+        DiskImage image = DiskImage.capture(cluster, machine);
+        var _ = machine.getNodes().stream().anyMatch(SimulatedNode::hasDamagedDisk) ? disaster.addOldCopy(image) : disaster.addSurvivor(image);
+      }
+    }
+    // The requests in progress get the verdicts that the lost nodes could have sent.
+    clients.stopClients();
+    faults.holdFaults();
+    cluster.getLoop().runFor(1_000_000);
+
+    SalvageResult result = disaster.salvageCluster();
+    System.out.printf(
+        "seed %d: %d replayed, %d in doubt, %d withdrawn%n",
+        seed, result.report.replayedCount(), result.report.inDoubt().size(), result.report.withdrawals().size());
+  }
+}

@@ -1,0 +1,128 @@
+package com.nightjar.skyway.server.salvage;
+
+import com.nightjar.skyway.model.Airspace;
+import java.util.ArrayList;
+import com.nightjar.skyway.engine.Attempt;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.engine.DryRun;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.engine.Engine;
+import com.nightjar.skyway.engine.EngineConfig;
+import com.nightjar.skyway.engine.EngineListener;
+import com.nightjar.skyway.engine.Engines;
+import com.nightjar.skyway.model.Evidence;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.nightjar.skyway.model.Plan;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanHistory;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Verdict;
+
+/**
+ * A growing set of plans that fit together under the last configuration. Targets and freezes are
+ * ignored, because they restrict only the order of admissions.
+ */
+final class ActiveSet implements EngineListener, PlanHistory {
+  private static final int[] UNKNOWN_ZONES = {};
+
+  private final Airspace airspace;
+  private final List<DecidedPlan> changes;
+  private final long startPosition;
+  private final Engine engine;
+
+  /** Element i has the position {@code startPosition + i + 1}. */
+  private final List<DecidedPlan> decidedPlans = new ArrayList<>();
+
+  ActiveSet(Airspace airspace, List<DecidedPlan> changes, long startPosition) {
+    this.airspace = airspace;
+    this.changes = changes;
+    this.startPosition = startPosition;
+    engine = Engines.createEngine(new EngineConfig(airspace, ShardMap.createHashed(1, airspace), 0, /* streamCount= */ 1), this, this);
+    engine.skipThrough(startPosition);
+  }
+
+  /** Adds {@code plan} if the result is admitted. No id may be passed twice. */
+  Verdict addPlan(EncodedPlan plan) {
+    EncodedPlan effects = selectEffects(plan);
+    if (effects == null) {
+      return Verdict.ADMITTED;
+    }
+    int index = decidedPlans.size();
+    long position = startPosition + index + 1;
+    engine.commitAttempt(engine.addAttempt(position, effects, UNKNOWN_ZONES, /* isShared= */ false));
+    engine.advanceWatermark(0, position);
+    engine.evaluateAttempts();
+    return decidedPlans.get(index).verdict();
+  }
+
+  /** Returns what {@link #addPlan} would, and changes nothing. */
+  Verdict checkPlan(EncodedPlan plan) {
+    EncodedPlan effects = selectEffects(plan);
+    if (effects == null) {
+      return Verdict.ADMITTED;
+    }
+    DryRun check = engine.startDryRun(effects, engine.getAppliedPosition());
+    Verdict verdict = null;
+    while (verdict == null) {
+      verdict = check.runSlice();
+    }
+    return verdict;
+  }
+
+  @Override
+  public void onVote(Attempt attempt, Verdict vote, Evidence evidence) {}
+
+  @Override
+  public void onInadmissible(Attempt attempt) {}
+
+  @Override
+  public void onDecided(Attempt attempt, DecidedPlan plan) {}
+
+  @Override
+  public void onDropped(Attempt attempt) {}
+
+  @Override
+  public void onApplied(DecidedPlan plan) {
+    decidedPlans.add(plan);
+  }
+
+  /** The engine asks only for duplicates and targets, of which there are none. */
+  @Override
+  public @Nullable DecidedPlan findPlanById(PlanId id) {
+    return null;
+  }
+
+  @Override
+  public DecidedPlan findPlanAtPosition(long position) {
+    return decidedPlans.get(Math.toIntExact(position - startPosition - 1));
+  }
+
+  @Override
+  public @Nullable Replacement findReplacement(PlanId target) {
+    return null;
+  }
+
+  @Override
+  public List<DecidedPlan> listChanges() {
+    return changes;
+  }
+
+  /** Returns the plan, under its own id, without targets and freezes, or null if nothing remains. */
+  private @Nullable EncodedPlan selectEffects(EncodedPlan encoded) {
+    Plan plan = encoded.decodePlan();
+    List<Constraint> constraints =
+        plan.constraints().stream().filter(constraint -> !(constraint instanceof Constraint.Freeze)).toList();
+    if (plan.reservations().isEmpty() && constraints.isEmpty()) {
+      return null;
+    }
+    return plan.replaces().isEmpty() && constraints.size() == plan.constraints().size()
+        ? encoded
+        : new EncodedPlan(
+            encoded.id(),
+            PlanCodec.encodeSavedPlan(plan.withEffects(plan.reservations(), constraints, List.of()), airspace).content());
+  }
+}

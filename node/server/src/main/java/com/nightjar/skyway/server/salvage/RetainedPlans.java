@@ -1,0 +1,131 @@
+package com.nightjar.skyway.server.salvage;
+
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.ArchivedRange;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import com.nightjar.skyway.model.PlanCodec;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Replacement;
+import java.util.Set;
+import com.nightjar.skyway.model.Status;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import com.nightjar.skyway.model.Zones;
+
+/** The decided plans on which the replay or the repair can depend. No others are in memory. */
+final class RetainedPlans {
+  private final NavigableMap<Long, DecidedPlan> plansByPosition = new TreeMap<>();
+  private final Map<PlanId, DecidedPlan> plansById = new HashMap<>();
+  private final Map<PlanId, Replacement> replacementsByTarget = new HashMap<>();
+  private final NavigableMap<Long, DecidedPlan> changesByPosition = new TreeMap<>();
+
+  /** The positions at which an engine evaluates. */
+  private final NavigableSet<Long> evaluatedPositions = new TreeSet<>();
+
+  /** The plans and the targets of the open attempts. */
+  private final Set<PlanId> namedIds = new HashSet<>();
+
+  private final long maxAgeSeconds;
+
+  RetainedPlans(List<OpenAttempt> attempts, long lastPosition, Airspace airspace) {
+    maxAgeSeconds = ArchivedRange.MIN_AGE_SECONDS + airspace.getConfig().slotSeconds();
+    evaluatedPositions.add(lastPosition);
+    for (OpenAttempt attempt : attempts) {
+      evaluatedPositions.add(attempt.position);
+      namedIds.add(attempt.getId());
+      namedIds.addAll(listTargetIds(attempt.payload.plan()));
+    }
+  }
+
+  static List<PlanId> listTargetIds(EncodedPlan plan) {
+    return PlanCodec.decodePreamble(plan.content()).replaces();
+  }
+
+  /** Takes the next stored plan in position order, and keeps it if it is needed. */
+  void offerPlan(DecidedPlan plan) {
+    long nextPosition = Objects.requireNonNull(evaluatedPositions.ceiling(plan.position()));
+    if (nextPosition == plan.position()
+        || namedIds.contains(plan.getId())
+        || plan.isAdmittedChange()
+        || (plan.verdict().status() == Status.ADMITTED && hasEffect(plan, nextPosition))) {
+      addPlan(plan);
+    }
+  }
+
+  void addPlan(DecidedPlan plan) {
+    plansByPosition.put(plan.position(), plan);
+    plansById.put(plan.getId(), plan);
+    if (plan.isAdmittedChange()) {
+      changesByPosition.put(plan.position(), plan);
+    }
+    if (plan.verdict().status() == Status.ADMITTED) {
+      for (PlanId target : listTargetIds(plan.plan())) {
+        replacementsByTarget.merge(
+            target, Replacement.of(plan), BinaryOperator.maxBy(Comparator.comparingLong(Replacement::position)));
+      }
+    }
+  }
+
+  /** Returns a copy of those at or below {@code through}, in position order. */
+  List<DecidedPlan> listPlans(long through) {
+    return List.copyOf(plansByPosition.headMap(through, true).values());
+  }
+
+  @Nullable DecidedPlan findPlanById(PlanId id) {
+    return plansById.get(id);
+  }
+
+  @Nullable DecidedPlan findPlanAtPosition(long position) {
+    return plansByPosition.get(position);
+  }
+
+  /** A lost target that was saved again lies above its replacement, and is active. */
+  @Nullable Replacement findReplacement(PlanId target) {
+    Replacement replacement = replacementsByTarget.get(target);
+    DecidedPlan plan = plansById.get(target);
+    return replacement != null && plan != null && replacement.position() < plan.position() ? null : replacement;
+  }
+
+  /** Returns {@link Zones#listPlanZones} with the targets that are in memory. */
+  int[] listZones(EncodedPlan plan, Airspace airspace) {
+    List<EncodedPlan> targets =
+        listTargetIds(plan).stream().map(plansById::get).filter(Objects::nonNull).map(DecidedPlan::plan).toList();
+    return Zones.listPlanZones(plan.id(), plan.decodePlan(), targets, airspace);
+  }
+
+  List<DecidedPlan> listChanges() {
+    return List.copyOf(changesByPosition.values());
+  }
+
+  Configuration createConfiguration() throws IOException {
+    try {
+      return new Configuration(listChanges().stream().map(Configuration.Version::of).toList());
+    } catch (IllegalArgumentException gap) {
+      throw new IOException(
+          "a change of the configuration is lost, and a later one survives (%s); supply a backup or another data directory"
+              .formatted(gap.getMessage()),
+          gap);
+    }
+  }
+
+  private boolean hasEffect(DecidedPlan plan, long position) {
+    PlanCodec.Preamble preamble = PlanCodec.decodePreamble(plan.plan().content());
+    return preamble.latestEndSeconds() >= TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position)) - maxAgeSeconds
+        || preamble.replaces().stream().anyMatch(id -> plansById.containsKey(id) || namedIds.contains(id));
+  }
+}

@@ -1,0 +1,114 @@
+package com.nightjar.skyway.server.salvage;
+
+import com.nightjar.skyway.model.Airspace;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import com.nightjar.skyway.model.DecidedPlan;
+import java.util.Deque;
+import com.nightjar.skyway.server.maintenance.DigestCheck;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.server.maintenance.History;
+import java.io.IOException;
+import com.nightjar.skyway.server.cluster.Lineage;
+import java.util.List;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.storage.StoreBase;
+import com.nightjar.skyway.model.Verdict;
+
+/** The stored plans, merged with those that the salvage has decided or filed. */
+final class SalvagedHistory implements History {
+  private final Survivors survivors;
+  private final Airspace airspace;
+  private final StoreBase base;
+  private final Loss loss;
+  private final long clockOffsetMicros;
+  private final Consumer<String> progress;
+  private final List<DecidedPlan> addedPlans;
+  private long lastPosition;
+
+  SalvagedHistory(Survivors survivors, Reconstruction reconstruction, Airspace airspace, Loss loss, Consumer<String> progress)
+      throws IOException {
+    this.survivors = survivors;
+    this.airspace = airspace;
+    this.loss = loss;
+    this.progress = progress;
+    base = StoreBase.of(reconstruction.plans.createConfiguration().getArchive());
+    addedPlans = new ArrayList<>(reconstruction.replayedPlans);
+    addedPlans.sort(Comparator.comparingLong(DecidedPlan::position));
+    lastPosition = reconstruction.getLastPosition();
+    clockOffsetMicros = reconstruction.getClockOffsetMicros();
+  }
+
+  /** Admits {@code plan} above all others, and returns its position. */
+  long admitPlan(EncodedPlan plan) {
+    Evidence evidence = new Evidence(Evidence.Path.RESIDUE, lastPosition, 0);
+    lastPosition = getThrough();
+    addedPlans.add(
+        new DecidedPlan(new EncodedPlan(plan.id(), plan.content(), clockOffsetMicros), lastPosition, Verdict.ADMITTED, evidence));
+    return lastPosition;
+  }
+
+  @Override
+  public Airspace getAirspace() {
+    return airspace;
+  }
+
+  /** It exceeds every plan's position, which therefore lies inside the lost range. */
+  @Override
+  public long getThrough() {
+    return Positions.createPosition(Positions.getMicros(lastPosition) + 1, 0);
+  }
+
+  @Override
+  public StoreBase getBase() {
+    return base;
+  }
+
+  @Override
+  public Lineage findLineage() {
+    return survivors.getLineage();
+  }
+
+  @Override
+  public Loss findLoss() {
+    return loss;
+  }
+
+  /** A later copy of a stub overwrites an earlier one, and an old source may lack the replacement. */
+  @Override
+  public void scanStubs(RecordVisitor visitor) throws IOException {
+    for (boolean hasReplacement : List.of(false, true)) {
+      for (PlanSource source : survivors.sources) {
+        source.scanStubs(
+            base.range(),
+            stub -> {
+              if ((stub.replacement() != null) == hasReplacement) {
+                visitor.visitRecord(stub);
+              }
+            });
+      }
+    }
+  }
+
+  @Override
+  public StateSummary scanPlans(Visitor visitor) throws IOException {
+    DigestCheck check = new DigestCheck(new ProgressVisitor("wrote", progress, visitor), base);
+    Deque<DecidedPlan> remainingPlans = new ArrayDeque<>(addedPlans);
+    survivors.merger.scanPlans(
+        Positions.ORIGIN,
+        plan -> {
+          while (!remainingPlans.isEmpty() && remainingPlans.getFirst().position() < plan.position()) {
+            check.visitPlan(remainingPlans.removeFirst());
+          }
+          check.visitPlan(plan);
+        });
+    for (DecidedPlan plan : remainingPlans) {
+      check.visitPlan(plan);
+    }
+    return check.requireKeptPlans("the inputs");
+  }
+}

@@ -1,0 +1,139 @@
+package com.nightjar.skyway.server.salvage;
+
+import java.util.ArrayList;
+import com.nightjar.skyway.server.maintenance.BackupChain;
+import com.nightjar.skyway.server.maintenance.BackupFile;
+import java.io.Closeable;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import java.util.Collection;
+import java.util.function.Consumer;
+import com.nightjar.skyway.storage.DataDirectory;
+import java.nio.file.Files;
+import java.io.IOException;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.server.cluster.Lineage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
+import java.nio.file.Path;
+import com.nightjar.skyway.storage.Resources;
+import java.util.Set;
+import com.nightjar.skyway.server.cluster.StartPositions;
+import com.nightjar.skyway.storage.StoppedDirectory;
+import com.nightjar.skyway.model.Topology;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/** The opened inputs of a salvage. The data directories stay locked until {@link #close}. */
+final class Survivors implements Closeable {
+  private record GroupKey(UUID layoutId, int shard) {}
+
+  final KnownLayouts layouts;
+  final List<PlanSource> sources = new ArrayList<>();
+  final List<ShardLog> logs = new ArrayList<>();
+  final Set<String> damagedFiles = new TreeSet<>();
+  final PlanMerger merger;
+  private final SalvageRequest request;
+  private final Resources resources = new Resources();
+  private final Set<String> suppliedNodes = new TreeSet<>();
+  private final Map<GroupKey, ShardDisks> disksByGroup = new LinkedHashMap<>();
+  private StartPositions startPositions = StartPositions.NONE;
+
+  Survivors(SalvageRequest request, Consumer<String> progress) throws IOException {
+    this.request = request;
+    layouts = new KnownLayouts(request.cluster().getLayouts());
+    try {
+      List<NodeDirectory> directories = sortPaths(request.dataDirectories()).stream().map(NodeDirectory::new).toList();
+      for (NodeDirectory directory : directories) {
+        directory.listRecordedLayouts(request.cluster().getClusterId(), damagedFiles::add).forEach(layouts::addLayouts);
+      }
+      for (NodeDirectory directory : directories) {
+        progress.accept("reading the logs in " + directory.root());
+        addDirectory(directory);
+      }
+      request.requireFencedMajorities(layouts.listLayouts(), suppliedNodes);
+      for (Map.Entry<GroupKey, ShardDisks> entry : disksByGroup.entrySet()) {
+        progress.accept("checking the stores of shard " + entry.getKey().shard());
+        sources.addAll(entry.getValue().listSources());
+        logs.add(entry.getValue().combineLogs());
+      }
+      for (Path file : sortPaths(BackupChain.listFiles(request.backupPaths()))) {
+        addBackup(new BackupFile(file));
+      }
+    } catch (IOException | RuntimeException error) {
+      resources.close();
+      throw error;
+    }
+    merger = new PlanMerger(sources, disksByGroup.values().stream().anyMatch(disks -> disks.getEpoch() > 0));
+  }
+
+  Lineage getLineage() {
+    ClusterDirectory cluster = request.cluster();
+    return cluster.getLineage().extendLoss(cluster.getOrigin().position(), startPositions.findLowestPosition());
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+
+  private void addDirectory(NodeDirectory directory) throws IOException {
+    Map<UUID, Path> pathsByLayout = directory.listGenerations(request.cluster().getClusterId());
+    String nodeName = findNodeName(directory, pathsByLayout.values());
+    boolean isDataDirectory = directory.isInitialized();
+    for (Map.Entry<UUID, Path> entry : pathsByLayout.entrySet()) {
+      DataDirectory.requireOwner(entry.getValue(), entry.getKey(), nodeName);
+      StoppedDirectory stopped = resources.addResource(new StoppedDirectory(entry.getValue()));
+      if (!stopped.listStates().isEmpty() && !layouts.isGivenUp(entry.getKey())) {
+        isDataDirectory = true;
+        addGeneration(stopped, entry.getKey(), nodeName);
+      }
+    }
+    if (!isDataDirectory && !request.isMissing(nodeName)) {
+      throw new IOException(
+          directory.root() + " is no data directory of a node; if the node has lost its disk, name it with --lost");
+    }
+    suppliedNodes.add(nodeName);
+    startPositions = startPositions.mergePositions(directory.readStartPositions());
+  }
+
+  private void addGeneration(StoppedDirectory directory, UUID layoutId, String nodeName) throws IOException {
+    Layout layout = layouts.findLayout(layoutId);
+    Topology.Node node = layout == null ? null : layout.findNode(nodeName).orElse(null);
+    if (layout != null && node != null) {
+      disksByGroup
+          .computeIfAbsent(new GroupKey(layoutId, node.shard()), _ -> new ShardDisks(layout, node.shard(), damagedFiles::add))
+          .addDirectory(directory, node, !request.isMissing(nodeName));
+    } else if (layout != null || Files.exists(directory.getCurrentState())) {
+      throw new IOException(
+          "no input describes the layout %s with a node \"%s\", to which %s belongs; pass that node's cluster directory as --cluster"
+              .formatted(layoutId, nodeName, directory.getCurrentState()));
+    }
+  }
+
+  private void addBackup(BackupFile file) throws IOException {
+    if (file.findLineage() instanceof Lineage lineage && !lineage.sessionKey().equals(getLineage().sessionKey())) {
+      throw new IOException("%s belongs to another cluster than %s".formatted(file, request.cluster().getPath()));
+    }
+    sources.add(new BackupSource(file));
+  }
+
+  /** Without an identity file the directory's name is used, which the log's owner then confirms. */
+  private static String findNodeName(NodeDirectory directory, Collection<Path> generationPaths) throws IOException {
+    for (Path path : generationPaths) {
+      if (DataDirectory.findNodeName(path) instanceof String name) {
+        return name;
+      }
+    }
+    return String.valueOf(directory.root().getFileName());
+  }
+
+  private static Set<Path> sortPaths(List<Path> paths) throws IOException {
+    Set<Path> sorted = new TreeSet<>();
+    for (Path path : paths) {
+      sorted.add(path.toRealPath());
+    }
+    return sorted;
+  }
+}

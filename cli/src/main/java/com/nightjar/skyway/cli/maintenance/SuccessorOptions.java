@@ -59,7 +59,8 @@ final class SuccessorOptions {
         topologyFile == null ? cluster.getTopology() : TopologyJson.readFile(topologyFile);
     // A copy of the cluster directory may predate a layout change that added corridors.
     Airspace latestAirspace =
-        history.getAirspace().getCorridorCount() > cluster.getAirspace().getCorridorCount() && history.findLoss() != null
+        history.getAirspace().getCorridorCount() > cluster.getAirspace().getCorridorCount()
+                && history.findLoss() != null
             ? history.getAirspace()
             : cluster.getAirspace();
     Airspace airspace = airspaceFile == null ? latestAirspace : AirspaceJson.readFile(airspaceFile);

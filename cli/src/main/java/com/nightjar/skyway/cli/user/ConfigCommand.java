@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.api.RecoveryAnswer;
 import com.nightjar.skyway.cli.ConnectionOptions;
@@ -9,6 +8,7 @@ import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.AirspaceRules;
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.TokenIssuers;
 import com.nightjar.skyway.server.security.TokenTrust;
@@ -69,10 +69,11 @@ public final class ConfigCommand {
 
   @Command(
       name = "release-zones",
-      description = "Lets the zones that a salvage found damaged serve clearances and new flights again.")
+      description =
+          "Lets the zones that a salvage found damaged serve clearances and new flights again.")
   int releaseZones(@Mixin ChangeOptions change) throws IOException {
-    return change.runChange(
-        configuration -> configuration.getDamagedZones().equals(DamagedZones.NONE) ? null : DamagedZones.NONE);
+    return change.runChange(configuration ->
+        configuration.getDamagedZones().equals(DamagedZones.NONE) ? null : DamagedZones.NONE);
   }
 
   @Command(name = "token-issuers", description = "Replaces the outside token issuers on all nodes.")

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.cli.user;
 
-import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.api.ConfigurationAnswer;
 import com.nightjar.skyway.model.AirspaceConfig;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationEdit;
+import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.OperatorSettings;
 import com.nightjar.skyway.model.RuleEdit;
 import com.nightjar.skyway.model.TokenIssuers;
@@ -66,7 +66,11 @@ final class ConfigurationText {
           damage.equals(DamagedZones.NONE)
               ? "damaged zones: none"
               : "damaged zones: %d former partition(s) and %d further zone(s), until 'config release-zones'"
-                  .formatted(damage.partitionSets().stream().mapToInt(set -> set.partitions().size()).sum(), damage.zones().size());
+                  .formatted(
+                      damage.partitionSets().stream()
+                          .mapToInt(set -> set.partitions().size())
+                          .sum(),
+                      damage.zones().size());
       case TokenKeySet _ -> "token keys: replicated";
       case TokenIssuers issuers ->
           "token issuers: " + issuers.issuers().stream().map(TokenIssuers.Issuer::issuer).toList();

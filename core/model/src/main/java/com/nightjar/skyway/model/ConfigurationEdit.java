@@ -6,7 +6,13 @@ import java.util.function.Function;
 
 /** What one {@link ConfigurationChange} changes. */
 public sealed interface ConfigurationEdit
-    permits LayoutEdit, RuleEdit, OperatorSettings, TokenKeySet, TokenIssuers, RetentionEdit, DamagedZones {
+    permits LayoutEdit,
+        RuleEdit,
+        OperatorSettings,
+        TokenKeySet,
+        TokenIssuers,
+        RetentionEdit,
+        DamagedZones {
   /** The kinds of edits. The ordinals are stored. */
   @SuppressWarnings("ImmutableEnumChecker") // The readers have no state.
   enum Kind {

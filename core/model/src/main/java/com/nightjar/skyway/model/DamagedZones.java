@@ -2,10 +2,10 @@ package com.nightjar.skyway.model;
 
 import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the set of zones in which a salvage may have lost plans. They serve no clearance and no
@@ -28,7 +28,11 @@ public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones
     private static PartitionSet readFrom(BinaryReader reader) {
       return new PartitionSet(
           new ShardMap(
-              reader.readInt(), readIntegers(reader), readIntegers(reader), readIntegers(reader), readIntegers(reader)),
+              reader.readInt(),
+              readIntegers(reader),
+              readIntegers(reader),
+              readIntegers(reader),
+              readIntegers(reader)),
           readIntegers(reader));
     }
 
@@ -73,7 +77,8 @@ public record DamagedZones(List<PartitionSet> partitionSets, List<Integer> zones
   public void validateEdit(Airspace airspace) {
     zones.forEach(zone -> PlanValidator.requireRange("an element of zones", zone, 0, Zones.ALL));
     for (PartitionSet set : partitionSets) {
-      PlanValidator.requireRange("shard_map.version", set.shardMap().version(), 0, Integer.MAX_VALUE);
+      PlanValidator.requireRange(
+          "shard_map.version", set.shardMap().version(), 0, Integer.MAX_VALUE);
     }
   }
 

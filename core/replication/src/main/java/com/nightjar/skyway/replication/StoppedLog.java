@@ -2,8 +2,8 @@ package com.nightjar.skyway.replication;
 
 import java.nio.ByteBuffer;
 import java.util.Collections;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The streams of a stopped member, as the records of its log describe them. */
 public final class StoppedLog {
@@ -34,9 +34,13 @@ public final class StoppedLog {
   public StoppedLog(int memberCount) {
     member =
         new MemberState(
-            new ReplicationConfig(Collections.nCopies(memberCount, ""), 0, 0, 1, RecoveryConfig.DEFAULT));
+            new ReplicationConfig(
+                Collections.nCopies(memberCount, ""), 0, 0, 1, RecoveryConfig.DEFAULT));
     ListenerQueue events = new ListenerQueue(new UnusedListener(), member);
-    streams = IntStream.range(0, memberCount).mapToObj(stream -> new StreamReplica(stream, events)).toList();
+    streams =
+        IntStream.range(0, memberCount)
+            .mapToObj(stream -> new StreamReplica(stream, events))
+            .toList();
     replay = new LogReplay(member, streams);
   }
 
@@ -49,13 +53,18 @@ public final class StoppedLog {
     replay.finishReplay();
   }
 
-  /** Returns whether a recovery has ended with this log, so that it holds every vote of its member. */
+  /**
+   * Returns whether a recovery has ended with this log, so that it holds every vote of its member.
+   */
   public boolean isWitness() {
     return member.isWitness;
   }
 
   /** Returns the number of forced recoveries, of releases up to 0.3.0, that the log continues. */
   public long getEpoch() {
-    return streams.stream().mapToLong(stream -> Ballots.getEpoch(stream.log.getLastBallot())).max().orElse(0);
+    return streams.stream()
+        .mapToLong(stream -> Ballots.getEpoch(stream.log.getLastBallot()))
+        .max()
+        .orElse(0);
   }
 }

@@ -105,7 +105,9 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Returns the name of the owner of {@code root}, or null if its identity is missing or damaged. */
+  /**
+   * Returns the name of the owner of {@code root}, or null if its identity is missing or damaged.
+   */
   public static @Nullable String findNodeName(Path root) throws IOException {
     Properties properties = isInitialized(root) ? readIdentity(root) : null;
     return properties == null ? null : properties.getProperty("node_name");

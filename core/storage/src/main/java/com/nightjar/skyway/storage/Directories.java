@@ -1,11 +1,11 @@
 package com.nightjar.skyway.storage;
 
-import java.nio.file.DirectoryStream;
-import java.util.List;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -16,7 +16,10 @@ public final class Directories {
   /** Returns the sorted subdirectories of {@code directory} whose names match {@code glob}. */
   public static List<Path> listDirectories(Path directory, String glob) throws IOException {
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, glob)) {
-      return StreamSupport.stream(paths.spliterator(), false).filter(Files::isDirectory).sorted().toList();
+      return StreamSupport.stream(paths.spliterator(), false)
+          .filter(Files::isDirectory)
+          .sorted()
+          .toList();
     }
   }
 

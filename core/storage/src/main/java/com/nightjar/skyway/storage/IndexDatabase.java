@@ -61,7 +61,8 @@ final class IndexDatabase implements AutoCloseable {
   private final RocksDB database;
 
   /** With {@code isReadOnly}, no file in {@code directory} is created or changed. */
-  IndexDatabase(Path directory, long cacheBytes, CompressionType compression, boolean isReadOnly) throws IOException {
+  IndexDatabase(Path directory, long cacheBytes, CompressionType compression, boolean isReadOnly)
+      throws IOException {
     if (isReadOnly) {
       RocksDB.loadLibrary();
     } else {
@@ -76,7 +77,10 @@ final class IndexDatabase implements AutoCloseable {
         createOptions(cache, filter).setRateLimiter(rateLimiter).setCompressionType(compression);
     writeOptions = new WriteOptions().setDisableWAL(true);
     try {
-      database = isReadOnly ? RocksDB.openReadOnly(options.setCreateIfMissing(false), directory.toString()) : RocksDB.open(options, directory.toString());
+      database =
+          isReadOnly
+              ? RocksDB.openReadOnly(options.setCreateIfMissing(false), directory.toString())
+              : RocksDB.open(options, directory.toString());
     } catch (RocksDBException exception) {
       closeOptions();
       throw convertException(exception);

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.storage;
 
-import java.util.Set;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.ShardMap;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
 
 /** The node that owns a data directory, and the shard map that selects the plans in it. */
@@ -13,11 +13,13 @@ public record NodeIdentity(UUID clusterId, String nodeName, int shard, ShardMap 
   }
 
   StateIdentity createLogIdentity(Set<String> format1Fingerprints) {
-    return new StateIdentity(clusterId, shard, getFirstPartition(), "the log of node " + nodeName, format1Fingerprints);
+    return new StateIdentity(
+        clusterId, shard, getFirstPartition(), "the log of node " + nodeName, format1Fingerprints);
   }
 
   StateIdentity createStoreIdentity(int partition, Set<String> format1Fingerprints) {
-    return new StateIdentity(clusterId, shard, partition, "the store of partition " + partition, format1Fingerprints);
+    return new StateIdentity(
+        clusterId, shard, partition, "the store of partition " + partition, format1Fingerprints);
   }
 
   /** Returns text that differs between shard maps that may assign a zone differently. */

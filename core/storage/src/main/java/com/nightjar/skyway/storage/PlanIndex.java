@@ -81,7 +81,8 @@ final class PlanIndex implements AutoCloseable {
   PlanIndex(Path directory, StateIdentity identity, boolean isReadOnly) throws IOException {
     this.directory = directory;
     this.identity = identity;
-    database = new IndexDatabase(directory, CACHE_BYTES, CompressionType.NO_COMPRESSION, isReadOnly);
+    database =
+        new IndexDatabase(directory, CACHE_BYTES, CompressionType.NO_COMPRESSION, isReadOnly);
   }
 
   /** Raises {@link IOException} if the checkpoint has another identity. */

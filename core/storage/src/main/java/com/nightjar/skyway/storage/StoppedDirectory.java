@@ -1,18 +1,18 @@
 package com.nightjar.skyway.storage;
 
 import java.io.Closeable;
-import java.util.function.Consumer;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import java.util.Set;
-import java.nio.file.StandardOpenOption;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A {@link DataDirectory} of any format that is only read. No node can open it, and its stores stay
@@ -29,7 +29,8 @@ public final class StoppedDirectory implements Closeable {
     this.root = root;
     Path lockFile = root.resolve(DataDirectory.LOCK_FILE_NAME);
     if (Files.exists(lockFile)) {
-      FileChannel channel = resources.addResource(FileChannel.open(lockFile, StandardOpenOption.READ));
+      FileChannel channel =
+          resources.addResource(FileChannel.open(lockFile, StandardOpenOption.READ));
       try {
         DataDirectory.acquireLock(root, channel, /* isShared= */ true);
       } catch (IOException error) {
@@ -57,16 +58,19 @@ public final class StoppedDirectory implements Closeable {
     }
   }
 
-  /** Opens the stores of {@code state} by partition, except the diverged and the unreadable ones. */
-  public Map<Integer, StoreReader> openStores(Path state, NodeIdentity owner, Consumer<String> onDamage)
-      throws IOException {
+  /**
+   * Opens the stores of {@code state} by partition, except the diverged and the unreadable ones.
+   */
+  public Map<Integer, StoreReader> openStores(
+      Path state, NodeIdentity owner, Consumer<String> onDamage) throws IOException {
     Map<Integer, StoreReader> stores = new TreeMap<>();
     for (Path store : Directories.listDirectories(state, "store*")) {
       Matcher name = STORE_NAME.matcher(state.relativize(store).toString());
       if (!name.matches()) {
         continue;
       }
-      int partition = name.group(1) == null ? owner.getFirstPartition() : Integer.parseInt(name.group(1));
+      int partition =
+          name.group(1) == null ? owner.getFirstPartition() : Integer.parseInt(name.group(1));
       if (!new StoreMarkers(store).readDivergence().isEmpty()) {
         onDamage.accept(store + " has diverged, and is not read");
       } else if (!Files.exists(store.resolve(BlockWriter.DATA_FILE_NAME))

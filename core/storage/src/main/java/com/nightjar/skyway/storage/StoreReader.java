@@ -1,25 +1,25 @@
 package com.nightjar.skyway.storage;
 
-import java.util.ArrayList;
-import java.io.Closeable;
-import java.util.function.Consumer;
 import com.nightjar.skyway.model.DecidedPlan;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
-import java.util.function.Predicate;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
-import java.util.function.Supplier;
+import java.io.Closeable;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the files of a closed {@link DiskPlanStore} of any format without changing them, and skips
@@ -42,7 +42,10 @@ public final class StoreReader implements Closeable {
    * index holds its late plans and its deferred attempts.
    */
   StoreReader(
-      Path directory, StateIdentity identity, Predicate<PlanId> isHomePlan, Consumer<String> onDamage)
+      Path directory,
+      StateIdentity identity,
+      Predicate<PlanId> isHomePlan,
+      Consumer<String> onDamage)
       throws IOException {
     this.directory = directory;
     this.isHomePlan = isHomePlan;
@@ -88,9 +91,11 @@ public final class StoreReader implements Closeable {
    * Reads the blocks of {@code interval}, and returns its parts in which the store has every plan,
    * its stub or its deferred attempt.
    */
-  public List<PositionInterval> listCoveredIntervals(PositionInterval interval, Consumer<String> onDamage) {
+  public List<PositionInterval> listCoveredIntervals(
+      PositionInterval interval, Consumer<String> onDamage) {
     // A copy that has not passed its archive change lacks stubs and kept plans.
-    long through = checkpoint.through() < base.removalPosition() ? Positions.ORIGIN : checkpoint.through();
+    long through =
+        checkpoint.through() < base.removalPosition() ? Positions.ORIGIN : checkpoint.through();
     PositionInterval stored =
         interval.intersectInterval(
             new PositionInterval(hasStubs ? Positions.ORIGIN : base.range().through(), through));
@@ -98,7 +103,9 @@ public final class StoreReader implements Closeable {
     long firstIndex = findBlockIndex(stored.after());
     long start = Positions.ORIGIN;
     long end = firstIndex == 0 ? Positions.ORIGIN : stored.after();
-    for (long blockIndex = firstIndex; blockIndex < checkpoint.blockCount() && end < stored.through(); blockIndex++) {
+    for (long blockIndex = firstIndex;
+        blockIndex < checkpoint.blockCount() && end < stored.through();
+        blockIndex++) {
       BlockDescriptor descriptor = findDescriptor(blockIndex);
       if (descriptor == null || findBlock(descriptor) == null) {
         if (start < end) {
@@ -115,12 +122,19 @@ public final class StoreReader implements Closeable {
       onDamage.accept(directory + " has damaged blocks");
     }
     intervals.add(new PositionInterval(start, Long.MAX_VALUE));
-    return intervals.stream().map(stored::intersectInterval).filter(part -> !part.isEmpty()).toList();
+    return intervals.stream()
+        .map(stored::intersectInterval)
+        .filter(part -> !part.isEmpty())
+        .toList();
   }
 
-  /** Visits the readable plans in (after, through] in position order, until {@code visitor} returns false. */
+  /**
+   * Visits the readable plans in (after, through] in position order, until {@code visitor} returns
+   * false.
+   */
   public void scanPlans(long after, long through, Predicate<DecidedPlan> visitor) {
-    latePlans.scanPlans(after, through, merger -> scanBlocks(after, through, merger), base.filterVisitor(visitor));
+    latePlans.scanPlans(
+        after, through, merger -> scanBlocks(after, through, merger), base.filterVisitor(visitor));
   }
 
   /** Returns the replacement of the plan at {@code position}, if the store knows one. */
@@ -138,7 +152,9 @@ public final class StoreReader implements Closeable {
 
   /** Returns {@link PlanStore#getSummary}, or null if it is archived or in a damaged block. */
   public @Nullable StateSummary findSummary(long position) {
-    return index == null || position < base.range().through() || blocks.getBlockCount() != checkpoint.blockCount()
+    return index == null
+            || position < base.range().through()
+            || blocks.getBlockCount() != checkpoint.blockCount()
         ? null
         : readIntact(() -> base.getSummary(position, this::readAppendedSummary));
   }
@@ -162,7 +178,8 @@ public final class StoreReader implements Closeable {
     index = opened;
     Checkpoint storedCheckpoint = opened.readCheckpoint();
     base = opened.readBase();
-    LatePlans storedPlans = new LatePlans(isHomePlan, opened::listLatePlans, opened.readLateSummaries());
+    LatePlans storedPlans =
+        new LatePlans(isHomePlan, opened::listLatePlans, opened.readLateSummaries());
     storedPlans.scanPlans(Positions.ORIGIN, Long.MAX_VALUE, _ -> {}, _ -> true);
     latePlans = storedPlans;
     deferredAttempts = opened.readDeferredAttempts();
@@ -182,11 +199,14 @@ public final class StoreReader implements Closeable {
   }
 
   private void scanBlocks(long after, long through, Predicate<DecidedPlan> visitor) {
-    for (long blockIndex = findBlockIndex(after); blockIndex < blocks.getBlockCount(); blockIndex++) {
+    for (long blockIndex = findBlockIndex(after);
+        blockIndex < blocks.getBlockCount();
+        blockIndex++) {
       BlockDescriptor descriptor = findDescriptor(blockIndex);
       if (descriptor != null && descriptor.lastPosition() > after) {
         PlanBlock block = findBlock(descriptor);
-        if ((block != null && !block.scanPlans(after, through, visitor)) || descriptor.lastPosition() >= through) {
+        if ((block != null && !block.scanPlans(after, through, visitor))
+            || descriptor.lastPosition() >= through) {
           return;
         }
       }
@@ -199,7 +219,9 @@ public final class StoreReader implements Closeable {
   }
 
   private @Nullable BlockDescriptor findDescriptor(long blockIndex) {
-    return blockIndex < blocks.getBlockCount() ? readIntact(() -> blocks.readDescriptor(blockIndex)) : null;
+    return blockIndex < blocks.getBlockCount()
+        ? readIntact(() -> blocks.readDescriptor(blockIndex))
+        : null;
   }
 
   private @Nullable PlanBlock findBlock(BlockDescriptor descriptor) {

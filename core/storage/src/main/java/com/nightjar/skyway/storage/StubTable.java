@@ -191,7 +191,8 @@ final class StubTable implements AutoCloseable {
     IndexDatabase opened = database;
     if (opened == null) {
       try {
-        opened = new IndexDatabase(directory, CACHE_BYTES, CompressionType.ZSTD_COMPRESSION, isReadOnly);
+        opened =
+            new IndexDatabase(directory, CACHE_BYTES, CompressionType.ZSTD_COMPRESSION, isReadOnly);
         database = opened;
         wasOpened = true;
       } catch (IOException exception) {

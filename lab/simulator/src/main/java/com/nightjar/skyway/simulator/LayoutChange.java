@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import java.util.UUID;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.LayoutEdit;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Carries out one layout change, with the steps of the server and its command. */

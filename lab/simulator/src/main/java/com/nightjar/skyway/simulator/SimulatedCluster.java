@@ -1,6 +1,5 @@
 package com.nightjar.skyway.simulator;
 
-import java.util.UUID;
 import com.nightjar.skyway.checker.Violation;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Topology;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 
 /** The nodes and network of one simulation. */

@@ -1,25 +1,26 @@
 package com.nightjar.skyway.simulator;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.maintenance.BackupFile;
 import com.nightjar.skyway.server.maintenance.ClusterBuilder;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.model.DecidedPlan;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import com.nightjar.skyway.api.Layout;
-import java.util.List;
-import java.nio.file.Path;
+import com.nightjar.skyway.server.maintenance.StoppedCluster;
 import com.nightjar.skyway.server.salvage.Salvage;
 import com.nightjar.skyway.server.salvage.SalvageReport;
 import com.nightjar.skyway.server.salvage.SalvageRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
-import com.nightjar.skyway.server.maintenance.StoppedCluster;
 import java.util.TreeSet;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The files that survive of a simulated cluster, and their salvage by the real implementation. */
 final class Disaster {
@@ -35,7 +36,9 @@ final class Disaster {
   private ClusterDirectory clusterDirectory;
   private int outputCount;
 
-  /** Every disk is lost now, unless it is added. The cluster directory is that of the first layout. */
+  /**
+   * Every disk is lost now, unless it is added. The cluster directory is that of the first layout.
+   */
   Disaster(Simulator simulator, Path directory) throws IOException, GeneralSecurityException {
     this.simulator = simulator;
     this.directory = directory;
@@ -43,22 +46,28 @@ final class Disaster {
     disasterMicros = cluster.getLoop().getNowMicros();
     Layout first = DiskImage.createLayout(cluster, cluster.getGenerations().getFirst());
     Path path = directory.resolve("cluster");
-    UUID randomId = ClusterDirectory.create(path, first.topology(), first.airspace(), first.shardMap(), /* isSecure= */ false).getClusterId();
+    UUID randomId =
+        ClusterDirectory.create(
+                path, first.topology(), first.airspace(), first.shardMap(), /* isSecure= */ false)
+            .getClusterId();
     Path manifest = path.resolve("cluster.json");
-    Files.writeString(manifest, Files.readString(manifest).replace(randomId.toString(), first.id().toString()));
+    Files.writeString(
+        manifest, Files.readString(manifest).replace(randomId.toString(), first.id().toString()));
     clusterDirectory = ClusterDirectory.open(path);
     addMembers(clusterDirectory.getLayouts());
   }
 
   Disaster updateClusterDirectory() throws IOException {
-    clusterDirectory = clusterDirectory.writeLayouts(DiskImage.createLayouts(simulator.getCluster()));
+    clusterDirectory =
+        clusterDirectory.writeLayouts(DiskImage.createLayouts(simulator.getCluster()));
     lostNodes.clear();
     addMembers(clusterDirectory.getLayouts());
     return this;
   }
 
   Disaster addSurvivors(List<SimulatedNode> nodes) throws IOException {
-    for (SimulatedMachine machine : nodes.stream().map(SimulatedNode::getMachine).distinct().toList()) {
+    for (SimulatedMachine machine :
+        nodes.stream().map(SimulatedNode::getMachine).distinct().toList()) {
       addSurvivor(DiskImage.capture(simulator.getCluster(), machine));
     }
     return this;
@@ -88,7 +97,11 @@ final class Disaster {
   SalvageResult salvageDamagedStores() throws IOException {
     Path file = directory.resolve("salvage-" + outputCount++);
     SalvageReport report =
-        Salvage.salvageCluster(new SalvageRequest(clusterDirectory, dataDirectories, backupPaths, lostNodes, unreachableNodes), file, _ -> {});
+        Salvage.salvageCluster(
+            new SalvageRequest(
+                clusterDirectory, dataDirectories, backupPaths, lostNodes, unreachableNodes),
+            file,
+            _ -> {});
     SalvageResult result = new SalvageResult(report, new BackupFile(file));
     result.checkAnswers(simulator.getHistory(), disasterMicros);
     result.checkRules();
@@ -100,7 +113,13 @@ final class Disaster {
     Path output = directory.resolve("restored");
     Path dataRoot = directory.resolve("restored-data");
     var _ =
-        new ClusterBuilder(clusterDirectory, clusterDirectory.getTopology(), result.backup.getAirspace(), output, dataRoot, null)
+        new ClusterBuilder(
+                clusterDirectory,
+                clusterDirectory.getTopology(),
+                result.backup.getAirspace(),
+                output,
+                dataRoot,
+                null)
             .buildCluster(result.backup, 1);
     try (StoppedCluster restored = new StoppedCluster(ClusterDirectory.open(output), dataRoot)) {
       assertThat(restored.scanPlans(_ -> {}).formatDigest()).isEqualTo(result.report.digest());

@@ -1,40 +1,42 @@
 package com.nightjar.skyway.simulator;
 
-import java.util.Objects;
-import java.util.SplittableRandom;
+import com.nightjar.skyway.api.ClusterAnswer;
+import com.nightjar.skyway.api.ClusterLayouts;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.storage.DataDirectory;
+import com.nightjar.skyway.storage.DiskPlanStore;
+import com.nightjar.skyway.storage.LogListener;
+import com.nightjar.skyway.storage.PlanStore;
+import com.nightjar.skyway.storage.WriteAheadLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import com.nightjar.skyway.api.ClusterAnswer;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import com.nightjar.skyway.api.ClusterLayouts;
-import com.nightjar.skyway.storage.DataDirectory;
-import com.nightjar.skyway.model.DecidedPlan;
 import java.util.Deque;
-import com.nightjar.skyway.storage.DiskPlanStore;
-import java.io.IOException;
-import com.nightjar.skyway.api.Layout;
 import java.util.LinkedHashMap;
 import java.util.List;
-import com.nightjar.skyway.storage.LogListener;
 import java.util.Map;
-import com.nightjar.skyway.server.cluster.NodeDirectory;
-import java.nio.file.Path;
-import com.nightjar.skyway.model.PlanRecord;
-import com.nightjar.skyway.storage.PlanStore;
-import com.nightjar.skyway.model.Positions;
+import java.util.Objects;
 import java.util.Set;
-import com.nightjar.skyway.model.Topology;
+import java.util.SplittableRandom;
 import java.util.UUID;
-import java.io.UncheckedIOException;
-import com.nightjar.skyway.storage.WriteAheadLog;
 
 /**
- * A simulated machine's disk as a power cut would leave it, which can be written as a real data directory.
+ * A simulated machine's disk as a power cut would leave it, which can be written as a real data
+ * directory.
  *
  * @param layouts what the machine knew at that time
  */
-record DiskImage(String nodeName, ClusterLayouts layouts, Map<SimulatedNode, SimulatedDisk> disksByNode) {
+record DiskImage(
+    String nodeName, ClusterLayouts layouts, Map<SimulatedNode, SimulatedDisk> disksByNode) {
   private static final class FailingLogListener implements LogListener {
     @Override
     public void onSynced(long sequence) {}
@@ -47,7 +49,9 @@ record DiskImage(String nodeName, ClusterLayouts layouts, Map<SimulatedNode, Sim
 
   static DiskImage capture(SimulatedCluster cluster, SimulatedMachine machine) {
     Map<SimulatedNode, SimulatedDisk> disks = new LinkedHashMap<>();
-    machine.getNodes().forEach(node -> disks.put(node, node.getDisk().copyDurableState(cluster.getRandom())));
+    machine
+        .getNodes()
+        .forEach(node -> disks.put(node, node.getDisk().copyDurableState(cluster.getRandom())));
     return new DiskImage(getNodeName(machine), createLayouts(cluster), disks);
   }
 
@@ -57,7 +61,9 @@ record DiskImage(String nodeName, ClusterLayouts layouts, Map<SimulatedNode, Sim
 
   static ClusterLayouts createLayouts(SimulatedCluster cluster) {
     SimulatedGeneration last = cluster.getGenerations().getLast();
-    boolean hasSuccessor = !last.equals(cluster.getGeneration()) && cluster.listAllNodes().contains(last.getNodes().getFirst());
+    boolean hasSuccessor =
+        !last.equals(cluster.getGeneration())
+            && cluster.listAllNodes().contains(last.getNodes().getFirst());
     return new ClusterLayouts(
         UUID.fromString(cluster.getGenerations().getFirst().getId()),
         createLayout(cluster, cluster.getGeneration()),
@@ -71,7 +77,8 @@ record DiskImage(String nodeName, ClusterLayouts layouts, Map<SimulatedNode, Sim
     for (SimulatedNode node : generation.getNodes()) {
       String name = getNodeName(node.getMachine());
       Topology.Node simulated = topology.nodes().get(node.getIndex());
-      nodes.add(new Topology.Node(name, simulated.region(), simulated.shard(), name, 7000, 8000, 0));
+      nodes.add(
+          new Topology.Node(name, simulated.region(), simulated.shard(), name, 7000, 8000, 0));
     }
     Layout predecessor =
         cluster.getGenerations().stream()
@@ -83,7 +90,9 @@ record DiskImage(String nodeName, ClusterLayouts layouts, Map<SimulatedNode, Sim
         predecessor == null ? 0 : predecessor.generation() + 1,
         UUID.fromString(generation.getId()),
         predecessor == null ? null : predecessor.id(),
-        predecessor == null ? null : ClusterAnswer.resolveSessionKey(predecessor.sessionKey(), predecessor.topology()),
+        predecessor == null
+            ? null
+            : ClusterAnswer.resolveSessionKey(predecessor.sessionKey(), predecessor.topology()),
         generation.getIdentity().gatewayNodes(),
         new Topology(topology.regions(), nodes),
         generation.getAirspace().getShardMap(),
@@ -95,7 +104,9 @@ record DiskImage(String nodeName, ClusterLayouts layouts, Map<SimulatedNode, Sim
   /** Returns this disk as if it had written no checkpoint since {@code earlier}. */
   DiskImage withStoresOf(DiskImage earlier) {
     Map<SimulatedNode, SimulatedDisk> disks = new LinkedHashMap<>(disksByNode);
-    disks.replaceAll((node, disk) -> disk.copyWithStoreOf(Objects.requireNonNull(earlier.disksByNode.get(node)), new SplittableRandom(0)));
+    disks.replaceAll((node, disk) ->
+        disk.copyWithStoreOf(
+            Objects.requireNonNull(earlier.disksByNode.get(node)), new SplittableRandom(0)));
     return new DiskImage(nodeName, layouts, disks);
   }
 
@@ -115,10 +126,15 @@ record DiskImage(String nodeName, ClusterLayouts layouts, Map<SimulatedNode, Sim
     directory.writeDataLayouts(layouts);
     for (Map.Entry<SimulatedNode, SimulatedDisk> entry : disksByNode.entrySet()) {
       UUID id = UUID.fromString(entry.getKey().getGeneration().getId());
-      Layout layout = layouts.listLayouts().stream().filter(known -> known.id().equals(id)).findFirst().orElseThrow();
+      Layout layout =
+          layouts.listLayouts().stream()
+              .filter(known -> known.id().equals(id))
+              .findFirst()
+              .orElseThrow();
       try (DataDirectory data =
           DataDirectory.open(
-              directory.getGenerationPath(layout), ClusterDirectory.createIdentity(layout, layout.findNode(nodeName).orElseThrow()))) {
+              directory.getGenerationPath(layout),
+              ClusterDirectory.createIdentity(layout, layout.findNode(nodeName).orElseThrow()))) {
         writeLog(entry.getValue(), data);
         for (int partition : listPartitions(entry.getKey())) {
           try (DiskPlanStore store = data.openStore(partition, _ -> {})) {
@@ -131,13 +147,21 @@ record DiskImage(String nodeName, ClusterLayouts layouts, Map<SimulatedNode, Sim
 
   private static int[] listPartitions(SimulatedNode node) {
     SimulatedGeneration generation = node.getGeneration();
-    return generation.getAirspace().getShardMap().listShardPartitions(generation.getTopology().getShard(node.getIndex()));
+    return generation
+        .getAirspace()
+        .getShardMap()
+        .listShardPartitions(generation.getTopology().getShard(node.getIndex()));
   }
 
   private static void writeLog(SimulatedDisk disk, DataDirectory data) throws IOException {
     Deque<byte[]> records = new ArrayDeque<>();
     disk.visitRecords(0, disk.getLastSequence(), records::addFirst);
-    try (WriteAheadLog log = WriteAheadLog.open(data.getLogDirectory(), data.getLogIdentity(), (_, _) -> {}, new FailingLogListener())) {
+    try (WriteAheadLog log =
+        WriteAheadLog.open(
+            data.getLogDirectory(),
+            data.getLogIdentity(),
+            (_, _) -> {},
+            new FailingLogListener())) {
       records.forEach(record -> log.appendRecord(ByteBuffer.wrap(record)));
     }
   }
@@ -150,7 +174,10 @@ record DiskImage(String nodeName, ClusterLayouts layouts, Map<SimulatedNode, Sim
     List<DecidedPlan> plans = new ArrayList<>();
     source.scanPlans(Positions.ORIGIN, Long.MAX_VALUE, plans::add);
     plans.forEach(target::appendPlan);
-    source.getDeferredAttempts().listAttemptsAbove(Positions.ORIGIN).forEach(target.getDeferredAttempts()::addAttempt);
+    source
+        .getDeferredAttempts()
+        .listAttemptsAbove(Positions.ORIGIN)
+        .forEach(target.getDeferredAttempts()::addAttempt);
     target.advanceThrough(source.getDurableAppendPosition());
   }
 }

@@ -1,15 +1,16 @@
 package com.nightjar.skyway.simulator;
 
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.server.maintenance.DigestCheck;
-import java.io.IOException;
-import java.util.List;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.server.maintenance.DigestCheck;
 import com.nightjar.skyway.storage.StoreBase;
+import java.io.IOException;
+import java.util.List;
 
 /** The plans of a listing, for a backup file. */
-record ListedHistory(Airspace airspace, long through, List<PlanRecord> records) implements com.nightjar.skyway.server.maintenance.History {
+record ListedHistory(Airspace airspace, long through, List<PlanRecord> records)
+    implements com.nightjar.skyway.server.maintenance.History {
   @Override
   public Airspace getAirspace() {
     return airspace;

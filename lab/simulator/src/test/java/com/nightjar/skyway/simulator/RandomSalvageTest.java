@@ -1,26 +1,28 @@
 package com.nightjar.skyway.simulator;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random disks are lost under load and faults, in every second seed during layout changes. */
 final class RandomSalvageTest {
   @TempDir private Path directory;
 
   static LongStream listSeeds() {
-    return LongStream.iterate(Long.getLong("skyway.salvage.firstSeed", 0), seed -> seed + 1).limit(Long.getLong("skyway.salvage.seeds", 12));
+    return LongStream.iterate(Long.getLong("skyway.salvage.firstSeed", 0), seed -> seed + 1)
+        .limit(Long.getLong("skyway.salvage.seeds", 12));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsOrReportsEveryAnsweredPlan(long seed) throws Exception {
-    Simulator simulator = Simulator.startRandomCluster(SimulationConfig.createRandom(seed, PlantedBug.NONE));
+    Simulator simulator =
+        Simulator.startRandomCluster(SimulationConfig.createRandom(seed, PlantedBug.NONE));
     SimulatedCluster cluster = simulator.getCluster();
     SplittableRandom random = new SplittableRandom(seed);
     RandomClients clients = new RandomClients(cluster, simulator.getHistory());
@@ -48,9 +50,13 @@ final class RandomSalvageTest {
         continue;
       }
       SimulatedNode node = machine.getNodes().getFirst();
-      if (random.nextDouble() < survivalRateByShard[node.getGeneration().getTopology().getShard(node.getIndex())]) {
+      if (random.nextDouble()
+          < survivalRateByShard[node.getGeneration().getTopology().getShard(node.getIndex())]) {
         DiskImage image = DiskImage.capture(cluster, machine);
-        var _ = machine.getNodes().stream().anyMatch(SimulatedNode::hasDamagedDisk) ? disaster.addOldCopy(image) : disaster.addSurvivor(image);
+        var _ =
+            machine.getNodes().stream().anyMatch(SimulatedNode::hasDamagedDisk)
+                ? disaster.addOldCopy(image)
+                : disaster.addSurvivor(image);
       }
     }
     // The requests in progress get the verdicts that the lost nodes could have sent.
@@ -61,6 +67,9 @@ final class RandomSalvageTest {
     SalvageResult result = disaster.salvageCluster();
     System.out.printf(
         "seed %d: %d replayed, %d in doubt, %d withdrawn%n",
-        seed, result.report.replayedCount(), result.report.inDoubt().size(), result.report.withdrawals().size());
+        seed,
+        result.report.replayedCount(),
+        result.report.inDoubt().size(),
+        result.report.withdrawals().size());
   }
 }

@@ -1,20 +1,21 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.replica.Acknowledgement;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Constraint;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Status;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.TimeUnit;
 import com.nightjar.skyway.model.Verdict;
-import static org.assertj.core.api.Assertions.assertThat;
+import com.nightjar.skyway.replica.Acknowledgement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Scripts a simulated cluster up to a disaster. A flight of 3 units fills a cell. */
 abstract class SalvageFixture {
@@ -36,10 +37,15 @@ abstract class SalvageFixture {
 
   /** Leaves all of shard 0, and of shard 1 only {@code survivor}. */
   Disaster loseShardOne(DiskImage survivor) throws IOException, GeneralSecurityException {
-    return createDisaster().addSurvivor(survivor).addSurvivors(script.cluster.getGeneration().listGroup(0));
+    return createDisaster()
+        .addSurvivor(survivor)
+        .addSurvivors(script.cluster.getGeneration().listGroup(0));
   }
 
-  /** Kills a node once its log has all earlier commits, and waits until its group decides without it. */
+  /**
+   * Kills a node once its log has all earlier commits, and waits until its group decides without
+   * it.
+   */
   DiskImage stopNode(int shard, int region) {
     script.loop.runFor(ScriptedCluster.SECOND_MICROS);
     script.getNode(shard, region).crashNode();
@@ -52,7 +58,9 @@ abstract class SalvageFixture {
   }
 
   Acknowledgement submitPlan(Plan plan, Status expectedStatus) {
-    Acknowledgement answer = script.submitPlan(script.getNode(0, script.cluster.getTopology().regions().size() - 1), plan);
+    Acknowledgement answer =
+        script.submitPlan(
+            script.getNode(0, script.cluster.getTopology().regions().size() - 1), plan);
     assertThat(answer.verdict()).extracting(Verdict::status).isEqualTo(expectedStatus);
     return answer;
   }
@@ -61,14 +69,25 @@ abstract class SalvageFixture {
     return submitPlan(plan, Status.ADMITTED);
   }
 
-  /** Returns a flight that fills one cell of each of {@code shards}, {@code slotOffset} slots after the usual window. */
+  /**
+   * Returns a flight that fills one cell of each of {@code shards}, {@code slotOffset} slots after
+   * the usual window.
+   */
   Plan createFullFlight(int slotOffset, int... shards) {
     return script.createPlan(
-        3, List.of(new Reservation(getCells(shards), 1, ScriptedCluster.WINDOW.shiftWindow(TimeUnit.MINUTES.toNanos(slotOffset)))), List.of());
+        3,
+        List.of(
+            new Reservation(
+                getCells(shards),
+                1,
+                ScriptedCluster.WINDOW.shiftWindow(TimeUnit.MINUTES.toNanos(slotOffset)))),
+        List.of());
   }
 
   Plan createConstraint(Constraint constraint) {
-    return script.createPlan(1, List.of(), List.of()).withEffects(List.of(), List.of(constraint), List.of());
+    return script
+        .createPlan(1, List.of(), List.of())
+        .withEffects(List.of(), List.of(constraint), List.of());
   }
 
   static Plan addTarget(Plan plan, Acknowledgement target) {

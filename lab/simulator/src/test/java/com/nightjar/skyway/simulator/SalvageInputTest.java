@@ -1,24 +1,25 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.replica.Acknowledgement;
-import java.util.ArrayList;
-import java.util.Collections;
-import org.junit.jupiter.params.provider.CsvSource;
-import com.nightjar.skyway.storage.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.server.salvage.Salvage;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.server.salvage.Salvage;
+import com.nightjar.skyway.storage.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reordered, damaged, forked and missing inputs. */
 final class SalvageInputTest extends SalvageFixture {
@@ -47,9 +48,11 @@ final class SalvageInputTest extends SalvageFixture {
     "plans.descriptors, true, 60",
     "index/CURRENT, false, 60"
   })
-  void readsCorruptStoreAroundDamage(String fileName, boolean hasOlderReplica, int minKeptCount) throws Exception {
+  void readsCorruptStoreAroundDamage(String fileName, boolean hasOlderReplica, int minKeptCount)
+      throws Exception {
     startCluster(5, 1);
-    List<Acknowledgement> answers = IntStream.range(0, 60).mapToObj(slot -> admitPlan(createFullFlight(slot, 0))).toList();
+    List<Acknowledgement> answers =
+        IntStream.range(0, 60).mapToObj(slot -> admitPlan(createFullFlight(slot, 0))).toList();
     script.loop.runFor(CHECKPOINT_MICROS);
     DiskImage older = stopNode(0, 1);
     Acknowledgement last = admitPlan(createFullFlight(60, 0));
@@ -57,16 +60,21 @@ final class SalvageInputTest extends SalvageFixture {
     DiskImage newer = stopNode(0, 0);
     Disaster disaster = createDisaster().addSurvivor(newer);
     Path root = disaster.dataDirectories.getFirst();
-    Path file = Files.move(root.resolve("state"), root.resolve("corrupt-1")).resolve("store").resolve(fileName);
+    Path file =
+        Files.move(root.resolve("state"), root.resolve("corrupt-1"))
+            .resolve("store")
+            .resolve(fileName);
     byte[] content = Files.readAllBytes(file);
     content[3] ^= 1;
     Files.write(file, content);
 
-    SalvageResult result = (hasOlderReplica ? disaster.addSurvivor(older) : disaster).salvageDamagedStores();
+    SalvageResult result =
+        (hasOlderReplica ? disaster.addSurvivor(older) : disaster).salvageDamagedStores();
     assertThat(result.isActive(last)).isTrue();
     assertThat(answers).filteredOn(result::isKept).hasSizeGreaterThanOrEqualTo(minKeptCount);
     assertThat(result.report.damagedFiles()).singleElement().asString().contains("corrupt-1");
-    assertThat(Positions.parsePosition("cut", result.report.cut()) >= last.position()).isEqualTo(hasOlderReplica);
+    assertThat(Positions.parsePosition("cut", result.report.cut()) >= last.position())
+        .isEqualTo(hasOlderReplica);
   }
 
   @Test
@@ -78,8 +86,10 @@ final class SalvageInputTest extends SalvageFixture {
       script.loop.runFor(CHECKPOINT_MICROS);
       images.add(stopNode(0, region));
     }
-    Disaster disaster = createDisaster().addSurvivor(images.getFirst()).addSurvivor(images.getLast());
-    assertThatThrownBy(disaster::salvageCluster).hasMessageContainingAll("different histories", "data-0", "data-1");
+    Disaster disaster =
+        createDisaster().addSurvivor(images.getFirst()).addSurvivor(images.getLast());
+    assertThatThrownBy(disaster::salvageCluster)
+        .hasMessageContainingAll("different histories", "data-0", "data-1");
   }
 
   @Test
@@ -87,11 +97,13 @@ final class SalvageInputTest extends SalvageFixture {
     startCluster(4, 1);
     Disaster disaster = createDisaster().addSurvivors(List.of(script.getNode(0, 0)));
     disaster.lostNodes.remove("machine-3");
-    assertThatThrownBy(disaster::salvageCluster).hasMessageContaining("no data directory was supplied for machine-3");
+    assertThatThrownBy(disaster::salvageCluster)
+        .hasMessageContaining("no data directory was supplied for machine-3");
     disaster.unreachableNodes.add("machine-3");
     assertThat(disaster.salvageCluster().report.unreachableNodes()).containsExactly("machine-3");
     disaster.unreachableNodes.add("machine-2");
-    assertThatThrownBy(disaster::salvageCluster).hasMessageContaining("half or more of a shard group");
+    assertThatThrownBy(disaster::salvageCluster)
+        .hasMessageContaining("half or more of a shard group");
   }
 
   private static Map<Path, String> describeFiles(List<Path> roots) throws IOException {
@@ -99,7 +111,8 @@ final class SalvageInputTest extends SalvageFixture {
     for (Path root : roots) {
       try (Stream<Path> paths = Files.walk(root)) {
         for (Path path : paths.toList()) {
-          int checksum = Files.isDirectory(path) ? 0 : DurableFiles.computeChecksum(Files.readAllBytes(path));
+          int checksum =
+              Files.isDirectory(path) ? 0 : DurableFiles.computeChecksum(Files.readAllBytes(path));
           descriptions.put(path, Files.getLastModifiedTime(path) + " " + checksum);
         }
       }

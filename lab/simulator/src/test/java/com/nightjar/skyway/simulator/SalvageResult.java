@@ -1,29 +1,32 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.replica.Acknowledgement;
-import com.nightjar.skyway.server.maintenance.BackupFile;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.server.salvage.SalvageReport;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
-import com.nightjar.skyway.replica.Submission;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Zones;
-import static org.assertj.core.api.Assertions.assertThat;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.replica.Submission;
+import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.server.salvage.SalvageReport;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The outputs of a salvage, and the checks that every salvage must pass. It uses no engine code. */
+/**
+ * The outputs of a salvage, and the checks that every salvage must pass. It uses no engine code.
+ */
 final class SalvageResult {
   final SalvageReport report;
   final BackupFile backup;
@@ -36,7 +39,9 @@ final class SalvageResult {
     this.backup = backup;
     backup.scanStubs(stub -> stubsById.put(stub.decided().getId(), stub.decided()));
     assertThat(backup.scanPlans(this::addPlan).formatDigest()).isEqualTo(report.digest());
-    assertThat(plansById.values().stream().map(DecidedPlan::position)).isSorted().doesNotHaveDuplicates();
+    assertThat(plansById.values().stream().map(DecidedPlan::position))
+        .isSorted()
+        .doesNotHaveDuplicates();
   }
 
   boolean isKept(Acknowledgement answer) {
@@ -56,7 +61,11 @@ final class SalvageResult {
   }
 
   Configuration getConfiguration() {
-    return new Configuration(plansById.values().stream().filter(DecidedPlan::isAdmittedChange).map(Configuration.Version::of).toList());
+    return new Configuration(
+        plansById.values().stream()
+            .filter(DecidedPlan::isAdmittedChange)
+            .map(Configuration.Version::of)
+            .toList());
   }
 
   boolean isDamaged(long cell) {
@@ -72,10 +81,14 @@ final class SalvageResult {
     }
   }
 
-  /** A kept plan has the verdict that clients saw, and a missing one is reported, by itself or by its partitions. */
+  /**
+   * A kept plan has the verdict that clients saw, and a missing one is reported, by itself or by
+   * its partitions.
+   */
   void checkAnswers(History history, long disasterMicros) {
     // The simulated cluster may run on. Only a salvage with a quorum relies on its end.
-    boolean reliesOnFence = report.partitions().stream().anyMatch(SalvageReport.Partition::complete);
+    boolean reliesOnFence =
+        report.partitions().stream().anyMatch(SalvageReport.Partition::complete);
     for (History.Exchange<Submission, Acknowledgement> exchange : history.getSubmissions()) {
       Acknowledgement answer = exchange.result;
       boolean isLate = exchange.receiveMicros > disasterMicros;
@@ -87,7 +100,8 @@ final class SalvageResult {
         checkLoss(exchange.request, answer);
       } else if (kept != null && answer.verdict() != null) {
         assertThat(kept.verdict()).as("the verdict of %s", answer.id()).isEqualTo(answer.verdict());
-        assertThat(kept.position() == answer.position() || listIdsInDoubt().contains(answer.id())).isTrue();
+        assertThat(kept.position() == answer.position() || listIdsInDoubt().contains(answer.id()))
+            .isTrue();
       }
     }
   }
@@ -107,9 +121,16 @@ final class SalvageResult {
     long position = backup.getThrough();
     for (Map.Entry<PlanId, Plan> entry : activePlansById.entrySet()) {
       Plan plan = entry.getValue();
-      List<Constraint> constraints = plan.constraints().stream().filter(constraint -> !(constraint instanceof Constraint.Freeze)).toList();
+      List<Constraint> constraints =
+          plan.constraints().stream()
+              .filter(constraint -> !(constraint instanceof Constraint.Freeze))
+              .toList();
       if (!entry.getKey().isChange()) {
-        assertThat(end.applyPlan(entry.getKey(), plan.withEffects(plan.reservations(), constraints, List.of()), position++))
+        assertThat(
+                end.applyPlan(
+                    entry.getKey(),
+                    plan.withEffects(plan.reservations(), constraints, List.of()),
+                    position++))
             .as("active plan %s", plan)
             .isEqualTo(Verdict.ADMITTED);
       }
@@ -118,15 +139,23 @@ final class SalvageResult {
 
   private void checkLoss(Submission submission, Acknowledgement answer) {
     long position = answer.verdict() == null ? answer.session() : answer.position();
-    assertThat(position).as("missing plan %s", answer.id()).isGreaterThan(Positions.parsePosition("cut", report.cut()));
+    assertThat(position)
+        .as("missing plan %s", answer.id())
+        .isGreaterThan(Positions.parsePosition("cut", report.cut()));
     if (!answer.id().isChange()) {
-      assertThat(IntStream.of(submission.zones())).allMatch(getConfiguration().getDamagedZones()::containsZone);
+      assertThat(IntStream.of(submission.zones()))
+          .allMatch(getConfiguration().getDamagedZones()::containsZone);
     }
     if (!listIdsInDoubt().contains(answer.id())) {
       for (int index : report.shardMap().listPartitions(submission.zones())) {
         SalvageReport.Partition partition = report.partitions().get(index);
-        assertThat(!partition.complete() && position > Positions.parsePosition("known_through", partition.knownThrough()))
-            .as("%s reports the loss of %s at %s", partition, answer.id(), Positions.formatPosition(position))
+        assertThat(
+                !partition.complete()
+                    && position
+                        > Positions.parsePosition("known_through", partition.knownThrough()))
+            .as(
+                "%s reports the loss of %s at %s",
+                partition, answer.id(), Positions.formatPosition(position))
             .isTrue();
       }
     }

@@ -1,27 +1,28 @@
 package com.nightjar.skyway.simulator;
 
-import com.nightjar.skyway.replica.Acknowledgement;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.nightjar.skyway.model.AirspaceConfig;
-import java.util.ArrayList;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Cells;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.Constraint;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.RuleEdit;
-import com.nightjar.skyway.server.salvage.SalvageReport;
 import com.nightjar.skyway.model.Status;
+import com.nightjar.skyway.model.Window;
+import com.nightjar.skyway.replica.Acknowledgement;
+import com.nightjar.skyway.server.salvage.SalvageReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.nightjar.skyway.model.Window;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Disasters within one layout. {@link Disaster} compares each result with what the clients saw. */
 final class SalvageShardTest extends SalvageFixture {
@@ -31,8 +32,10 @@ final class SalvageShardTest extends SalvageFixture {
   void losesNothingIfEachShardHasQuorum() throws Exception {
     startCluster(3, 2);
     Acknowledgement crossing = admitPlan(createFullFlight(0, 0, 1));
-    Acknowledgement last = script.awaitResult(script.sendPlan(script.getNode(0, 0), createFullFlight(1, 0)));
-    SalvageResult result = createDisaster().addSurvivors(script.cluster.getNodes()).salvageCluster();
+    Acknowledgement last =
+        script.awaitResult(script.sendPlan(script.getNode(0, 0), createFullFlight(1, 0)));
+    SalvageResult result =
+        createDisaster().addSurvivors(script.cluster.getNodes()).salvageCluster();
     assertThat(List.of(crossing, last)).allMatch(result::isActive);
     assertThat(result.report.inDoubt()).isEmpty();
     assertThat(result.report.hasDamagedZones()).isFalse();
@@ -49,11 +52,19 @@ final class SalvageShardTest extends SalvageFixture {
     script.loop.runFor(ScriptedCluster.SECOND_MICROS);
     if (haveEmptyNodesRun) {
       survivor.crashNode();
-      script.cluster.getNodes().subList(1, 3).forEach(node -> node.replaceDisk(node.createEmptyDisk()));
+      script
+          .cluster
+          .getNodes()
+          .subList(1, 3)
+          .forEach(node -> node.replaceDisk(node.createEmptyDisk()));
       script.cluster.getNodes().forEach(SimulatedNode::startNode);
       script.loop.runFor(8 * ScriptedCluster.SECOND_MICROS);
     }
-    SalvageResult result = (haveEmptyNodesRun ? createDisaster().addSurvivors(script.cluster.getNodes()) : createDisaster().addSurvivor(captureDisk(0, 0).withStoresOf(checkpoint))).salvageCluster();
+    SalvageResult result =
+        (haveEmptyNodesRun
+                ? createDisaster().addSurvivors(script.cluster.getNodes())
+                : createDisaster().addSurvivor(captureDisk(0, 0).withStoresOf(checkpoint)))
+            .salvageCluster();
     assertThat(List.of(first, rival)).allMatch(result::isKept);
     assertThat(result.report.replayedCount()).isEqualTo(haveEmptyNodesRun ? 0 : 2);
     assertThat(result.isDamaged(script.getCell(0))).isTrue();
@@ -66,18 +77,24 @@ final class SalvageShardTest extends SalvageFixture {
     DiskImage stale = stopNode(1, 0);
     DiskImage checkpoint = captureDisk(0, 2);
     Acknowledgement crossing = admitPlan(createFullFlight(0, 0, 1));
-    List<Reservation> bothSlots = Stream.of(0, 1).map(slot -> createFullFlight(slot, 0).reservations().getFirst()).toList();
+    List<Reservation> bothSlots =
+        Stream.of(0, 1).map(slot -> createFullFlight(slot, 0).reservations().getFirst()).toList();
     Acknowledgement rival = submitPlan(script.createPlan(3, bothSlots, List.of()), Status.EXCLUDED);
     Acknowledgement local = admitPlan(createFullFlight(1, 0));
     Acknowledgement independent = admitPlan(createFullFlight(2, 0));
     script.loop.runFor(hasCheckpoint ? CHECKPOINT_MICROS : ScriptedCluster.SECOND_MICROS);
 
     DiskImage current = captureDisk(0, 2);
-    Disaster disaster = createDisaster().addSurvivor(stale).addSurvivor(hasCheckpoint ? current : current.withStoresOf(checkpoint));
+    Disaster disaster =
+        createDisaster()
+            .addSurvivor(stale)
+            .addSurvivor(hasCheckpoint ? current : current.withStoresOf(checkpoint));
     SalvageResult result = disaster.salvageCluster();
     assertThat(result.isActive(independent)).isTrue();
-    assertThat(List.of(crossing, rival, local)).allMatch(answer -> result.isKept(answer) == hasCheckpoint);
-    assertThat(result.listIdsInDoubt()).isEqualTo(hasCheckpoint ? List.of() : List.of(crossing.id(), rival.id(), local.id()));
+    assertThat(List.of(crossing, rival, local))
+        .allMatch(answer -> result.isKept(answer) == hasCheckpoint);
+    assertThat(result.listIdsInDoubt())
+        .isEqualTo(hasCheckpoint ? List.of() : List.of(crossing.id(), rival.id(), local.id()));
     disaster.restoreCluster(result);
   }
 
@@ -88,9 +105,12 @@ final class SalvageShardTest extends SalvageFixture {
     List<Acknowledgement> answers = new ArrayList<>();
     for (int home = 0; home < 2; home++) {
       List<Reservation> route =
-          List.of(createFullFlight(2 * home, home).reservations().getFirst(), createFullFlight(2 * home + 1, 1 - home).reservations().getFirst());
+          List.of(
+              createFullFlight(2 * home, home).reservations().getFirst(),
+              createFullFlight(2 * home + 1, 1 - home).reservations().getFirst());
       answers.add(admitPlan(script.createPlan(3, route, List.of())));
-      assertThat(script.cluster.getAirspace().getShardMap().getHomeShard(answers.getLast().id())).isEqualTo(home);
+      assertThat(script.cluster.getAirspace().getShardMap().getHomeShard(answers.getLast().id()))
+          .isEqualTo(home);
     }
     answers.add(admitPlan(createCapacityChange(4)));
     Acknowledgement lostTarget = admitPlan(createFullFlight(5, 1));
@@ -111,16 +131,20 @@ final class SalvageShardTest extends SalvageFixture {
 
   @ParameterizedTest
   @CsvSource({"flight, flight, true", "flight, reduction, true", "closure, flight, false"})
-  void withdrawsOneFlightAfterLostCancellation(String firstKind, String secondKind, boolean isFirstWithdrawn) throws Exception {
+  void withdrawsOneFlightAfterLostCancellation(
+      String firstKind, String secondKind, boolean isFirstWithdrawn) throws Exception {
     startCluster(3, 2);
     Acknowledgement first =
         admitPlan(
             firstKind.equals("flight")
                 ? createFullFlight(0, 1)
-                : createConstraint(new Constraint.CapacityCap(ScriptedCluster.WINDOW, getCells(1), 1, 0)));
+                : createConstraint(
+                    new Constraint.CapacityCap(ScriptedCluster.WINDOW, getCells(1), 1, 0)));
     DiskImage stale = stopNode(1, 0);
     admitPlan(script.createCancellation(first.id()));
-    Acknowledgement second = admitPlan(secondKind.equals("flight") ? createFullFlight(0, 0, 1) : createCapacityChange(2));
+    Acknowledgement second =
+        admitPlan(
+            secondKind.equals("flight") ? createFullFlight(0, 0, 1) : createCapacityChange(2));
     script.loop.runFor(CHECKPOINT_MICROS);
 
     Disaster disaster = loseShardOne(stale);
@@ -138,7 +162,11 @@ final class SalvageShardTest extends SalvageFixture {
     Plan flight = createFullFlight(STARTED_SLOT_OFFSET, 0, 1);
     Window flightWindow = flight.reservations().getFirst().window();
     Constraint.CapacityCap cap =
-        new Constraint.CapacityCap(Window.createOpenEnded(flightWindow.startNanos()), CellSet.of(script.getCell(1), otherCell), 1, 0);
+        new Constraint.CapacityCap(
+            Window.createOpenEnded(flightWindow.startNanos()),
+            CellSet.of(script.getCell(1), otherCell),
+            1,
+            0);
     Acknowledgement closure = admitPlan(createConstraint(cap));
     DiskImage stale = stopNode(1, 0);
     admitPlan(addTarget(createConstraint(cap.withCells(CellSet.of(otherCell))), closure));
@@ -149,7 +177,8 @@ final class SalvageShardTest extends SalvageFixture {
     assertThat(result.isActive(started)).isTrue();
     assertThat(getOnlyRemainder(result, closure).constraints())
         .containsExactlyInAnyOrder(
-            cap.withCells(CellSet.of(otherCell)), cap.withCells(getCells(1)).withWindow(Window.createOpenEnded(flightWindow.endNanos())));
+            cap.withCells(CellSet.of(otherCell)),
+            cap.withCells(getCells(1)).withWindow(Window.createOpenEnded(flightWindow.endNanos())));
   }
 
   @Test
@@ -159,14 +188,19 @@ final class SalvageShardTest extends SalvageFixture {
     Plan crossing = createFullFlight(STARTED_SLOT_OFFSET, 0, 1);
     Window window = crossing.reservations().getFirst().window();
     Acknowledgement airborne =
-        admitPlan(script.createPlan(3, List.of(new Reservation(CellSet.of(script.getCell(1), otherCell), 1, window)), List.of()));
+        admitPlan(
+            script.createPlan(
+                3,
+                List.of(new Reservation(CellSet.of(script.getCell(1), otherCell), 1, window)),
+                List.of()));
     DiskImage stale = stopNode(1, 0);
     List<Reservation> rest = List.of(new Reservation(CellSet.of(otherCell), 1, window));
     admitPlan(script.createPlan(3, rest, List.of(airborne.id())));
     admitPlan(crossing);
     script.loop.runFor(CHECKPOINT_MICROS);
 
-    assertThat(getOnlyRemainder(loseShardOne(stale).salvageCluster(), airborne).reservations()).isEqualTo(rest);
+    assertThat(getOnlyRemainder(loseShardOne(stale).salvageCluster(), airborne).reservations())
+        .isEqualTo(rest);
   }
 
   @Test
@@ -176,10 +210,15 @@ final class SalvageShardTest extends SalvageFixture {
     DiskImage stale = stopNode(1, 0);
     DiskImage checkpoint = captureDisk(0, 2);
     Acknowledgement diversion = admitPlan(addTarget(createFullFlight(1, 0), flight));
-    Acknowledgement freeze = admitPlan(createConstraint(new Constraint.Freeze(ScriptedCluster.WINDOW, getCells(0, 1))));
+    Acknowledgement freeze =
+        admitPlan(createConstraint(new Constraint.Freeze(ScriptedCluster.WINDOW, getCells(0, 1))));
     script.loop.runFor(ScriptedCluster.SECOND_MICROS);
 
-    SalvageResult result = createDisaster().addSurvivor(stale).addSurvivor(captureDisk(0, 2).withStoresOf(checkpoint)).salvageCluster();
+    SalvageResult result =
+        createDisaster()
+            .addSurvivor(stale)
+            .addSurvivor(captureDisk(0, 2).withStoresOf(checkpoint))
+            .salvageCluster();
     assertThat(result.listIdsInDoubt()).containsExactly(diversion.id(), freeze.id());
     assertThat(List.of(flight, freeze)).allMatch(result::isActive);
     assertThat(result.isKept(diversion)).isFalse();
@@ -190,13 +229,21 @@ final class SalvageShardTest extends SalvageFixture {
     startCluster(3, 3);
     DiskImage stale = stopNode(2, 0);
     DiskImage checkpoint = captureDisk(1, 0);
-    Acknowledgement target = admitPlan(createConstraint(new Constraint.Freeze(ScriptedCluster.WINDOW, getCells(1, 2))));
+    Acknowledgement target =
+        admitPlan(createConstraint(new Constraint.Freeze(ScriptedCluster.WINDOW, getCells(1, 2))));
     DiskImage logOnly = stopNode(1, 0).withStoresOf(checkpoint);
-    Acknowledgement amendment = admitPlan(addTarget(createConstraint(new Constraint.Freeze(ScriptedCluster.WINDOW, getCells(0))), target));
+    Acknowledgement amendment =
+        admitPlan(
+            addTarget(
+                createConstraint(new Constraint.Freeze(ScriptedCluster.WINDOW, getCells(0))),
+                target));
     script.loop.runFor(CHECKPOINT_MICROS);
 
     SalvageResult result = loseShardOne(logOnly).addSurvivor(stale).salvageCluster();
-    assertThat(result.report.inDoubt()).singleElement().extracting(SalvageReport.PlanInDoubt::replacedBy).isEqualTo(amendment.id());
+    assertThat(result.report.inDoubt())
+        .singleElement()
+        .extracting(SalvageReport.PlanInDoubt::replacedBy)
+        .isEqualTo(amendment.id());
     assertThat(result.isKept(target)).isFalse();
   }
 
@@ -208,13 +255,21 @@ final class SalvageShardTest extends SalvageFixture {
     DiskImage checkpoint = captureDisk(0, 1);
     script.loop.runFor(ScriptedCluster.SECOND_MICROS / 2);
     script.cluster.getNetwork().setFilter((sender, receiver, _) -> sender == 0 || receiver == 0);
-    PlanId cancellationId = script.sendPlan(script.getNode(0, 0), script.createCancellation(flight.id())).request.encodedPlan().id();
+    PlanId cancellationId =
+        script
+            .sendPlan(script.getNode(0, 0), script.createCancellation(flight.id()))
+            .request
+            .encodedPlan()
+            .id();
     DiskImage stale = stopNode(0, 0);
 
     Disaster disaster = createDisaster().addSurvivor(stale);
-    SalvageResult result = (hasLaterLog ? disaster.addSurvivor(captureDisk(0, 1).withStoresOf(checkpoint)) : disaster).salvageCluster();
+    SalvageResult result =
+        (hasLaterLog ? disaster.addSurvivor(captureDisk(0, 1).withStoresOf(checkpoint)) : disaster)
+            .salvageCluster();
     assertThat(result.isActive(flight)).isTrue();
-    assertThat(result.listIdsInDoubt()).isEqualTo(hasLaterLog ? List.of() : List.of(cancellationId));
+    assertThat(result.listIdsInDoubt())
+        .isEqualTo(hasLaterLog ? List.of() : List.of(cancellationId));
   }
 
   @Test
@@ -226,11 +281,20 @@ final class SalvageShardTest extends SalvageFixture {
     script.loop.runFor(CHECKPOINT_MICROS);
     SalvageResult result = loseShardOne(old).salvageCluster();
     assertThat(result.isKept(lost)).isFalse();
-    assertThat(result.report.partitions()).extracting(SalvageReport.Partition::complete).containsExactly(true, false);
+    assertThat(result.report.partitions())
+        .extracting(SalvageReport.Partition::complete)
+        .containsExactly(true, false);
   }
 
   private Plan createCapacityChange(int capacity) {
-    RuleEdit edit = new RuleEdit(null, List.of(new AirspaceConfig.Capacity(getCells(1), capacity)), CellSet.of(), List.of(), List.of(), null);
+    RuleEdit edit =
+        new RuleEdit(
+            null,
+            List.of(new AirspaceConfig.Capacity(getCells(1), capacity)),
+            CellSet.of(),
+            List.of(),
+            List.of(),
+            null);
     return new ConfigurationChange(0, edit).toPlan("authority", "capacity");
   }
 

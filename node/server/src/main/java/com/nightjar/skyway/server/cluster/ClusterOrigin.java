@@ -1,13 +1,13 @@
 package com.nightjar.skyway.server.cluster;
 
-import java.util.stream.Stream;
-import java.util.UUID;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.storage.PlanStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * The history that a cluster starts from. A shard group serves only once it has that history.
@@ -18,18 +18,23 @@ import java.util.List;
  * @param endedClusterIds the predecessors that were salvaged, whose nodes must never run again
  */
 public record ClusterOrigin(
-    long position, List<String> partitionDigests, List<LostRange> lostRanges, List<UUID> endedClusterIds) {
+    long position,
+    List<String> partitionDigests,
+    List<LostRange> lostRanges,
+    List<UUID> endedClusterIds) {
   /** The origin of a new cluster. */
   public static final ClusterOrigin EMPTY =
       new ClusterOrigin(Positions.ORIGIN, List.of(), List.of());
 
-  private static final List<String> REQUIRED_FIELDS = List.of("position", "partition_digests", "lost_ranges");
-  private static final List<String> FIELDS = Stream.concat(REQUIRED_FIELDS.stream(), Stream.of("ended_cluster_ids")).toList();
+  private static final List<String> REQUIRED_FIELDS =
+      List.of("position", "partition_digests", "lost_ranges");
+  private static final List<String> FIELDS =
+      Stream.concat(REQUIRED_FIELDS.stream(), Stream.of("ended_cluster_ids")).toList();
   private static final List<String> RANGE_FIELDS = List.of("after", "before");
 
   /**
-   * The positions from a backup's end, or a salvage's cut, to the restore. Only the predecessor issued
-   * them, and any of its plans there may be missing.
+   * The positions from a backup's end, or a salvage's cut, to the restore. Only the predecessor
+   * issued them, and any of its plans there may be missing.
    */
   public record LostRange(long after, long before) {}
 

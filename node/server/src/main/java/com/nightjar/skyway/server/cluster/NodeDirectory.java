@@ -1,9 +1,5 @@
 package com.nightjar.skyway.server.cluster;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.Map;
-import java.util.TreeMap;
 import com.nightjar.skyway.api.ClusterLayouts;
 import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.storage.DataDirectory;
@@ -13,11 +9,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -70,7 +70,9 @@ public record NodeDirectory(Path root) {
     return recorded;
   }
 
-  /** Returns the directory of generation 0, and of each later one that has one here, by layout id. */
+  /**
+   * Returns the directory of generation 0, and of each later one that has one here, by layout id.
+   */
   public Map<UUID, Path> listGenerations(UUID clusterId) throws IOException {
     Map<UUID, Path> paths = new TreeMap<>(Map.of(clusterId, root));
     for (Path path : listGenerationPaths()) {

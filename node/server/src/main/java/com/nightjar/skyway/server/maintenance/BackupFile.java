@@ -1,7 +1,5 @@
 package com.nightjar.skyway.server.maintenance;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.nightjar.skyway.api.AirspaceJson;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.BinaryReader;
@@ -24,6 +22,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,8 @@ public final class BackupFile implements History {
   }
 
   /** Like the other overload. The file does not appear if {@code action} fails. */
-  public static StateSummary writeFile(Path file, History history, CompletionAction action) throws IOException {
+  public static StateSummary writeFile(Path file, History history, CompletionAction action)
+      throws IOException {
     requireNewFile(file);
     Path directory = file.toAbsolutePath().resolveSibling("");
     DurableFiles.createDirectory(directory);
@@ -186,7 +187,9 @@ public final class BackupFile implements History {
     }
   }
 
-  /** Starts reading the plans. Like {@link #scanPlans}, it fails at the end if the digest differs. */
+  /**
+   * Starts reading the plans. Like {@link #scanPlans}, it fails at the end if the digest differs.
+   */
   public RecordPages openPlans() throws IOException {
     return new PlanPages();
   }
@@ -194,7 +197,8 @@ public final class BackupFile implements History {
   private final class PlanPages implements RecordPages {
     private final DataInputStream input;
     private List<PlanRecord> page = new ArrayList<>();
-    private final DigestCheck check = new DigestCheck((RecordVisitor) record -> page.add(record), base);
+    private final DigestCheck check =
+        new DigestCheck((RecordVisitor) record -> page.add(record), base);
     private boolean hasStarted;
 
     PlanPages() throws IOException {
@@ -210,11 +214,16 @@ public final class BackupFile implements History {
       while (page.isEmpty()) {
         BinaryReader plans = readChunk(input);
         if (!plans.hasRemaining()) {
-          var _ = check.requireDigest(StateSummary.readFrom(readChunk(input)).formatDigest(), file.toString());
+          var _ =
+              check.requireDigest(
+                  StateSummary.readFrom(readChunk(input)).formatDigest(), file.toString());
           break;
         }
         while (plans.hasRemaining()) {
-          check.visitRecord(version == 1 ? new PlanRecord(DecidedPlan.readFrom(plans), null) : PlanRecord.readFrom(plans));
+          check.visitRecord(
+              version == 1
+                  ? new PlanRecord(DecidedPlan.readFrom(plans), null)
+                  : PlanRecord.readFrom(plans));
         }
       }
       return page;

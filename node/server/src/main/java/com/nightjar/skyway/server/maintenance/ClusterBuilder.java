@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.maintenance;
 
-import java.util.UUID;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationChange;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -38,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -51,7 +51,8 @@ public final class DigestCheck implements History.RecordVisitor {
   }
 
   /** Like {@link #requireKeptPlans}, and the summary must have {@code expectedDigest}. */
-  public StateSummary requireDigest(String expectedDigest, String sourceDescription) throws IOException {
+  public StateSummary requireDigest(String expectedDigest, String sourceDescription)
+      throws IOException {
     if (!requireKeptPlans(sourceDescription).formatDigest().equals(expectedDigest)) {
       throw new IOException(
           "the plans of %s have digest %s, expected %s"

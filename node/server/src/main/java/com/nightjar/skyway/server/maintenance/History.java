@@ -1,9 +1,8 @@
 package com.nightjar.skyway.server.maintenance;
 
+import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.BinaryReader;
 import com.nightjar.skyway.model.BinaryWriter;
-import java.util.UUID;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanStubs;
@@ -11,6 +10,7 @@ import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.storage.StoreBase;
 import java.io.IOException;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,10 @@ public interface History {
     }
 
     void writeTo(BinaryWriter writer) {
-      writer.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits()).writeLong(cut);
+      writer
+          .writeLong(clusterId.getMostSignificantBits())
+          .writeLong(clusterId.getLeastSignificantBits())
+          .writeLong(cut);
     }
   }
 

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.maintenance;
 
+import com.nightjar.skyway.model.PlanRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import com.nightjar.skyway.model.PlanRecord;
 
 /** Yields plans in position order, at the pace of its caller. */
 @FunctionalInterface

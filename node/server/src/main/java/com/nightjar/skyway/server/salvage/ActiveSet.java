@@ -1,19 +1,16 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.model.Airspace;
-import java.util.ArrayList;
 import com.nightjar.skyway.engine.Attempt;
-import com.nightjar.skyway.model.Constraint;
-import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.engine.DryRun;
-import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineConfig;
 import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.Engines;
+import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.Constraint;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
@@ -21,6 +18,9 @@ import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A growing set of plans that fit together under the last configuration. Targets and freezes are
@@ -41,7 +41,11 @@ final class ActiveSet implements EngineListener, PlanHistory {
     this.airspace = airspace;
     this.changes = changes;
     this.startPosition = startPosition;
-    engine = Engines.createEngine(new EngineConfig(airspace, ShardMap.createHashed(1, airspace), 0, /* streamCount= */ 1), this, this);
+    engine =
+        Engines.createEngine(
+            new EngineConfig(airspace, ShardMap.createHashed(1, airspace), 0, /* streamCount= */ 1),
+            this,
+            this);
     engine.skipThrough(startPosition);
   }
 
@@ -53,7 +57,8 @@ final class ActiveSet implements EngineListener, PlanHistory {
     }
     int index = decidedPlans.size();
     long position = startPosition + index + 1;
-    engine.commitAttempt(engine.addAttempt(position, effects, UNKNOWN_ZONES, /* isShared= */ false));
+    engine.commitAttempt(
+        engine.addAttempt(position, effects, UNKNOWN_ZONES, /* isShared= */ false));
     engine.advanceWatermark(0, position);
     engine.evaluateAttempts();
     return decidedPlans.get(index).verdict();
@@ -111,11 +116,15 @@ final class ActiveSet implements EngineListener, PlanHistory {
     return changes;
   }
 
-  /** Returns the plan, under its own id, without targets and freezes, or null if nothing remains. */
+  /**
+   * Returns the plan, under its own id, without targets and freezes, or null if nothing remains.
+   */
   private @Nullable EncodedPlan selectEffects(EncodedPlan encoded) {
     Plan plan = encoded.decodePlan();
     List<Constraint> constraints =
-        plan.constraints().stream().filter(constraint -> !(constraint instanceof Constraint.Freeze)).toList();
+        plan.constraints().stream()
+            .filter(constraint -> !(constraint instanceof Constraint.Freeze))
+            .toList();
     if (plan.reservations().isEmpty() && constraints.isEmpty()) {
       return null;
     }
@@ -123,6 +132,8 @@ final class ActiveSet implements EngineListener, PlanHistory {
         ? encoded
         : new EncodedPlan(
             encoded.id(),
-            PlanCodec.encodeSavedPlan(plan.withEffects(plan.reservations(), constraints, List.of()), airspace).content());
+            PlanCodec.encodeSavedPlan(
+                    plan.withEffects(plan.reservations(), constraints, List.of()), airspace)
+                .content());
   }
 }

@@ -1,15 +1,15 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.ArchivedRange;
-import com.nightjar.skyway.server.maintenance.BackupChain;
-import com.nightjar.skyway.server.maintenance.BackupFile;
-import com.nightjar.skyway.server.maintenance.History;
-import java.io.IOException;
-import java.util.List;
 import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.server.maintenance.BackupChain;
+import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.server.maintenance.History;
 import com.nightjar.skyway.server.maintenance.RecordPages;
+import java.io.IOException;
+import java.util.List;
 
 /** A backup or an archive file. */
 record BackupSource(BackupFile file) implements PlanSource {
@@ -22,7 +22,8 @@ record BackupSource(BackupFile file) implements PlanSource {
   @Override
   public List<PositionInterval> listCoveredIntervals() {
     boolean isFullBackup = !file.isIncremental() && !BackupChain.isArchiveFile(file);
-    return List.of(new PositionInterval(isFullBackup ? Positions.ORIGIN : file.getAfter(), file.getThrough()));
+    return List.of(
+        new PositionInterval(isFullBackup ? Positions.ORIGIN : file.getAfter(), file.getThrough()));
   }
 
   @Override

@@ -1,19 +1,19 @@
 package com.nightjar.skyway.server.salvage;
 
+import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.PositionInterval;
+import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.replica.Generation;
 import com.nightjar.skyway.replica.status.GenerationRange;
 import java.util.HashMap;
-import java.util.function.IntPredicate;
-import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.model.LayoutEdit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import com.nightjar.skyway.model.PositionInterval;
-import com.nightjar.skyway.model.Positions;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 
 /**
  * The <em>known position</em> of each zone: every plan at or below it that touches the zone has a
@@ -35,7 +35,11 @@ final class Coverage {
    * @param intactLogs the logs that hold every entry that their group has committed
    */
   Coverage(
-      Survivors survivors, ZoneClasses zoneClasses, Configuration configuration, List<OpenAttempt> attempts, Set<ShardLog> intactLogs) {
+      Survivors survivors,
+      ZoneClasses zoneClasses,
+      Configuration configuration,
+      List<OpenAttempt> attempts,
+      Set<ShardLog> intactLogs) {
     this.survivors = survivors;
     this.zoneClasses = zoneClasses;
     this.intactLogs = intactLogs;
@@ -61,12 +65,18 @@ final class Coverage {
   }
 
   long getKnownPosition(int zone) {
-    return positionByClass.computeIfAbsent(zoneClasses.listPartitions(zone), _ -> computePosition(zone));
+    return positionByClass.computeIfAbsent(
+        zoneClasses.listPartitions(zone), _ -> computePosition(zone));
   }
 
   /** Returns the lowest known position of the matching zones. */
   long getLowestPosition(IntPredicate zoneFilter) {
-    return zoneClasses.streamRepresentatives().filter(zoneFilter).mapToLong(this::getKnownPosition).min().orElse(COMPLETE);
+    return zoneClasses
+        .streamRepresentatives()
+        .filter(zoneFilter)
+        .mapToLong(this::getKnownPosition)
+        .min()
+        .orElse(COMPLETE);
   }
 
   long getPartitionPosition(Layout layout, int partition) {

@@ -1,7 +1,7 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.io.IOException;
 import com.nightjar.skyway.model.Positions;
+import java.io.IOException;
 
 /** Two inputs that cannot both be part of one history. */
 final class ForkedHistoryException extends IOException {

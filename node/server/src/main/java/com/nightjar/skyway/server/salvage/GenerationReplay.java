@@ -1,20 +1,20 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.ArrayDeque;
+import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.engine.Attempt;
-import java.util.function.BiConsumer;
-import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineConfig;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Verdict;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import com.nightjar.skyway.api.Layout;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
-import com.nightjar.skyway.model.Verdict;
+import java.util.function.BiConsumer;
 
 /**
  * Decides open attempts of one generation as a region that hears nothing more would. Each partition
@@ -37,7 +37,8 @@ final class GenerationReplay {
   private final Map<OpenAttempt, Tally> tallyByAttempt = new HashMap<>();
 
   /** {@code attempts} is not empty, and in position order. */
-  GenerationReplay(Layout layout, List<OpenAttempt> attempts, Coverage coverage, RetainedPlans plans) {
+  GenerationReplay(
+      Layout layout, List<OpenAttempt> attempts, Coverage coverage, RetainedPlans plans) {
     this.layout = layout;
     this.attempts = attempts;
     this.plans = plans;
@@ -48,7 +49,8 @@ final class GenerationReplay {
             partition,
             _ ->
                 new ReplayedPartition(
-                    new EngineConfig(layout.airspace(), layout.shardMap(), partition, /* streamCount= */ 1),
+                    new EngineConfig(
+                        layout.airspace(), layout.shardMap(), partition, /* streamCount= */ 1),
                     Math.min(lastPosition, coverage.getPartitionPosition(layout, partition)),
                     plans,
                     votes));
@@ -61,12 +63,16 @@ final class GenerationReplay {
     // An engine orders its attempts itself, and indexes none above its watermark.
     for (OpenAttempt attempt : attempts) {
       for (int partition : listPartitions(attempt)) {
-        getPartition(partition).addAttempt(attempt, attempt.committedShards.get(layout.shardMap().getPartitionShard(partition)));
+        getPartition(partition)
+            .addAttempt(
+                attempt,
+                attempt.committedShards.get(layout.shardMap().getPartitionShard(partition)));
       }
     }
     int planCount = 0;
     for (DecidedPlan plan : plans.listPlans(attempts.getLast().position)) {
-      for (int id : layout.shardMap().listPartitions(plans.listZones(plan.plan(), layout.airspace()))) {
+      for (int id :
+          layout.shardMap().listPartitions(plans.listZones(plan.plan(), layout.airspace()))) {
         if (partitionsById.get(id) instanceof ReplayedPartition partition) {
           partition.addPlan(plan);
         }
@@ -101,8 +107,11 @@ final class GenerationReplay {
       tally.evidence = tally.evidence.combineEvidence(vote.evidence());
     }
     if (tally.voteCount == listPartitions(attempt).length) {
-      plans.addPlan(new DecidedPlan(attempt.payload.plan(), attempt.position, tally.verdict, tally.evidence));
-      updateEngines(attempt, (engine, handle) -> engine.resolveAttempt(handle, tally.verdict, tally.evidence));
+      plans.addPlan(
+          new DecidedPlan(attempt.payload.plan(), attempt.position, tally.verdict, tally.evidence));
+      updateEngines(
+          attempt,
+          (engine, handle) -> engine.resolveAttempt(handle, tally.verdict, tally.evidence));
     } else if (!Verdict.ADMITTED.equals(vote.verdict())) {
       updateEngines(attempt, Engine::markInadmissible);
     }

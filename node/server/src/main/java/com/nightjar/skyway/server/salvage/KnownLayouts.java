@@ -1,16 +1,16 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.HashMap;
 import com.nightjar.skyway.api.ClusterLayouts;
-import java.util.Comparator;
-import java.util.HashSet;
 import com.nightjar.skyway.api.Layout;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The layouts that the cluster directory or any data directory describes. */
 final class KnownLayouts {
@@ -45,9 +45,12 @@ final class KnownLayouts {
     return layoutsById.get(id);
   }
 
-  /** Returns whether a generation never served, or a rollback of release 0.3.0 ended its history. */
+  /**
+   * Returns whether a generation never served, or a rollback of release 0.3.0 ended its history.
+   */
   boolean isGivenUp(UUID id) {
-    return abandonedIds.contains(id) || (findLayout(id) instanceof Layout layout
+    return abandonedIds.contains(id)
+        || (findLayout(id) instanceof Layout layout
             && layout.generation() >= getCurrent().generation()
             && rollbackCountByLayout.getOrDefault(id, 0) < latest.rollbackCount());
   }

@@ -1,17 +1,17 @@
 package com.nightjar.skyway.server.salvage;
 
+import com.nightjar.skyway.api.Layout;
 import com.nightjar.skyway.model.BinaryReader;
+import com.nightjar.skyway.model.LayoutEdit;
+import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.replica.message.EntryPayload;
 import java.util.BitSet;
 import java.util.Comparator;
-import com.nightjar.skyway.replica.message.EntryPayload;
 import java.util.HashMap;
-import java.util.stream.IntStream;
-import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.model.LayoutEdit;
 import java.util.List;
 import java.util.Map;
-import com.nightjar.skyway.model.PlanId;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** A surviving attempt whose outcome no store or backup has. */
 final class OpenAttempt {
@@ -38,10 +38,12 @@ final class OpenAttempt {
       log.visitEntries((position, bytes, isCommitted) -> {
         EntryPayload payload = EntryPayload.readFrom(new BinaryReader(bytes));
         if (IntStream.of(payload.zones())
-            .noneMatch(zone -> survivors.sources.stream().anyMatch(source -> source.hasOutcome(zone, position)))) {
+            .noneMatch(zone ->
+                survivors.sources.stream().anyMatch(source -> source.hasOutcome(zone, position)))) {
           OpenAttempt attempt =
               attempts.computeIfAbsent(
-                  new Key(log.layout.id(), position, payload.plan().id()), _ -> new OpenAttempt(log.layout, position, payload));
+                  new Key(log.layout.id(), position, payload.plan().id()),
+                  _ -> new OpenAttempt(log.layout, position, payload));
           attempt.seenShards.set(log.shard);
           if (isCommitted) {
             attempt.committedShards.set(log.shard);

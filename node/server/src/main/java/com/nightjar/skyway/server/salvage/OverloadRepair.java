@@ -1,28 +1,28 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.Airspace;
-import java.util.ArrayList;
-import java.util.Comparator;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.FlightStarts;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import com.nightjar.skyway.model.Noise;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.PlanValidator;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Status;
-import java.util.concurrent.TimeUnit;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
 import com.nightjar.skyway.model.Zones;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the live plans that no longer fit together, because a plan that made room for one is lost.
@@ -62,9 +62,12 @@ final class OverloadRepair {
     this.coverage = coverage;
     plans = reconstruction.plans;
     lastPosition = reconstruction.getLastPosition();
-    nowNanos = TimeUnit.MICROSECONDS.toNanos(Positions.getMicros(lastPosition) + reconstruction.getClockOffsetMicros());
+    nowNanos =
+        TimeUnit.MICROSECONDS.toNanos(
+            Positions.getMicros(lastPosition) + reconstruction.getClockOffsetMicros());
     for (OpenAttempt attempt : reconstruction.listAttemptsInDoubt()) {
-      RetainedPlans.listTargetIds(attempt.payload.plan()).forEach(id -> doubtPositionByTarget.putIfAbsent(id, attempt.position - 1));
+      RetainedPlans.listTargetIds(attempt.payload.plan())
+          .forEach(id -> doubtPositionByTarget.putIfAbsent(id, attempt.position - 1));
     }
     activeSet = new ActiveSet(airspace, plans.listChanges(), lastPosition);
   }
@@ -81,8 +84,10 @@ final class OverloadRepair {
                     && plans.findReplacement(plan.getId()) == null
                     && PlanCodec.decodeLatestEndSeconds(plan.plan().content()) >= minEndSeconds)
             .map(this::createCandidate)
-            .sorted(Comparator.comparing(Candidate::priority).thenComparingLong(candidate -> -candidate.activePosition())
-                .thenComparingLong(candidate -> -candidate.plan().position()))
+            .sorted(
+                Comparator.comparing(Candidate::priority)
+                    .thenComparingLong(candidate -> -candidate.activePosition())
+                    .thenComparingLong(candidate -> -candidate.plan().position()))
             .toList();
     List<Withdrawal> withdrawals = new ArrayList<>();
     for (Candidate candidate : candidates) {
@@ -90,7 +95,8 @@ final class OverloadRepair {
       if (verdict.status() != Status.ADMITTED) {
         EncodedPlan replacement = PlanCodec.encodeSavedPlan(createReplacement(candidate), airspace);
         if (activeSet.addPlan(replacement).status() != Status.ADMITTED) {
-          throw new IllegalStateException("the replacement of plan %s does not fit".formatted(candidate.plan().getId()));
+          throw new IllegalStateException(
+              "the replacement of plan %s does not fit".formatted(candidate.plan().getId()));
         }
         replacementsById.put(replacement.id(), replacement);
         withdrawals.add(new Withdrawal(candidate.plan(), verdict, replacement));
@@ -106,11 +112,13 @@ final class OverloadRepair {
         IntStream.of(Zones.listPlanZones(decided.getId(), plan, List.of(), airspace))
             .mapToLong(coverage::getKnownPosition)
             .reduce(decided.position(), Math::max);
-    Priority unstartedPriority = plan.constraints().isEmpty() ? Priority.FLIGHT : Priority.CONSTRAINT;
+    Priority unstartedPriority =
+        plan.constraints().isEmpty() ? Priority.FLIGHT : Priority.CONSTRAINT;
     return new Candidate(
         decided,
         hasStarted(decided, plan) ? Priority.STARTED_FLIGHT : unstartedPriority,
-        Math.min(knownPosition, doubtPositionByTarget.getOrDefault(decided.getId(), Long.MAX_VALUE)));
+        Math.min(
+            knownPosition, doubtPositionByTarget.getOrDefault(decided.getId(), Long.MAX_VALUE)));
   }
 
   private boolean hasStarted(DecidedPlan decided, Plan plan) {
@@ -132,18 +140,34 @@ final class OverloadRepair {
     Plan.Options options = plan.options();
     // A flight that has not started needs its whole route.
     Plan remainder =
-        plan.withEffects(candidate.priority() == Priority.STARTED_FLIGHT ? plan.reservations() : List.of(), plan.constraints(), targets)
+        plan.withEffects(
+                candidate.priority() == Priority.STARTED_FLIGHT ? plan.reservations() : List.of(),
+                plan.constraints(),
+                targets)
             .withOptions(
-                new Plan.Options(options.ruleVersion(), options.exit(), options.contingencyFor(), false)
+                new Plan.Options(
+                        options.ruleVersion(), options.exit(), options.contingencyFor(), false)
                     .withAnnotations(options.annotations()));
-    Plan reduced = new PlanReducer(airspace, activeSet, this::findFlightWindow).reducePlan(remainder);
+    Plan reduced =
+        new PlanReducer(airspace, activeSet, this::findFlightWindow).reducePlan(remainder);
     return reduced.findEnclosingWindow() != null
         ? reduced
-        : new Plan(Salvage.OPERATOR, Salvage.REFERENCE, 1, Noise.UNSTATED, false, List.of(), List.of(), targets);
+        : new Plan(
+            Salvage.OPERATOR,
+            Salvage.REFERENCE,
+            1,
+            Noise.UNSTATED,
+            false,
+            List.of(),
+            List.of(),
+            targets);
   }
 
   private @Nullable Window findFlightWindow(PlanId id) {
-    EncodedPlan plan = plans.findPlanById(id) instanceof DecidedPlan decided ? decided.plan() : replacementsById.get(id);
+    EncodedPlan plan =
+        plans.findPlanById(id) instanceof DecidedPlan decided
+            ? decided.plan()
+            : replacementsById.get(id);
     return Objects.requireNonNull(plan).decodePlan().findFlightWindow();
   }
 }

@@ -1,18 +1,18 @@
 package com.nightjar.skyway.server.salvage;
 
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.PlanRecord;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.server.maintenance.History;
+import com.nightjar.skyway.server.maintenance.RecordPages;
+import com.nightjar.skyway.storage.Resources;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import com.nightjar.skyway.model.DecidedPlan;
 import java.util.Deque;
-import com.nightjar.skyway.server.maintenance.History;
-import java.io.IOException;
 import java.util.List;
-import com.nightjar.skyway.model.PlanRecord;
-import com.nightjar.skyway.model.Positions;
 import java.util.PriorityQueue;
-import com.nightjar.skyway.server.maintenance.RecordPages;
-import com.nightjar.skyway.storage.Resources;
 
 /** Merges sources by position. One copy of a plan suffices, but no source may contradict it. */
 final class PlanMerger {
@@ -52,7 +52,9 @@ final class PlanMerger {
   void scanPlans(long after, History.Visitor visitor) throws IOException {
     try (Resources resources = new Resources()) {
       PriorityQueue<Cursor> queue =
-          new PriorityQueue<>(Comparator.comparingLong(Cursor::getPosition).thenComparingInt(cursor -> cursor.sourceIndex));
+          new PriorityQueue<>(
+              Comparator.comparingLong(Cursor::getPosition)
+                  .thenComparingInt(cursor -> cursor.sourceIndex));
       List<Cursor> coveringCursors = new ArrayList<>();
       for (int index = 0; index < sources.size(); index++) {
         PlanSource source = sources.get(index);
@@ -73,7 +75,8 @@ final class PlanMerger {
     }
   }
 
-  private static void removeCopies(DecidedPlan plan, PlanSource holder, PriorityQueue<Cursor> queue) throws IOException {
+  private static void removeCopies(DecidedPlan plan, PlanSource holder, PriorityQueue<Cursor> queue)
+      throws IOException {
     while (!queue.isEmpty() && queue.element().getPosition() == plan.position()) {
       Cursor cursor = queue.remove();
       DecidedPlan copy = cursor.page.removeFirst().decided();
@@ -85,14 +88,17 @@ final class PlanMerger {
     }
   }
 
-  private boolean isInHistory(DecidedPlan plan, PlanSource holder, List<Cursor> cursors) throws IOException {
+  private boolean isInHistory(DecidedPlan plan, PlanSource holder, List<Cursor> cursors)
+      throws IOException {
     int homeZone = plan.getId().getHomeZone();
     for (Cursor cursor : cursors) {
       if (cursor.visitedPosition != plan.position()
           && cursor.source.hasOutcome(homeZone, plan.position())
           && !cursor.source.getRemovedRange().isRemoved(plan.position())) {
         if (wasForced
-            && cursors.stream().noneMatch(other -> other.visitedPosition == plan.position() && other.source.hasZone(homeZone))) {
+            && cursors.stream()
+                .noneMatch(other ->
+                    other.visitedPosition == plan.position() && other.source.hasZone(homeZone))) {
           return false;
         }
         throw new ForkedHistoryException(holder, cursor.source, plan.position());

@@ -1,27 +1,27 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.Airspace;
-import java.util.ArrayList;
 import com.nightjar.skyway.model.CellSet;
 import com.nightjar.skyway.model.Conflict;
 import com.nightjar.skyway.model.Constraint;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
-import java.util.function.Predicate;
 import com.nightjar.skyway.model.Reservation;
 import com.nightjar.skyway.model.Rule;
 import com.nightjar.skyway.model.Status;
-import java.util.stream.Stream;
 import com.nightjar.skyway.model.Verdict;
 import com.nightjar.skyway.model.Window;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Removes from a plan the cells or corridors at which it does not fit. */
 final class PlanReducer {
@@ -29,22 +29,33 @@ final class PlanReducer {
   private final ActiveSet activeSet;
   private final Function<PlanId, @Nullable Window> findFlightWindow;
 
-  PlanReducer(Airspace airspace, ActiveSet activeSet, Function<PlanId, @Nullable Window> findFlightWindow) {
+  PlanReducer(
+      Airspace airspace, ActiveSet activeSet, Function<PlanId, @Nullable Window> findFlightWindow) {
     this.airspace = airspace;
     this.activeSet = activeSet;
     this.findFlightWindow = findFlightWindow;
   }
 
-  /** Returns a part of {@code plan}, which has a target, that fits the active set. It may have no effect. */
+  /**
+   * Returns a part of {@code plan}, which has a target, that fits the active set. It may have no
+   * effect.
+   */
   Plan reducePlan(Plan plan) {
     Plan reduced = plan;
-    for (Verdict verdict = checkPlan(reduced); verdict.status() != Status.ADMITTED; verdict = checkPlan(reduced)) {
-      Plan next = verdict.conflict() == null ? removeChoices(reduced) : removeConflict(reduced, verdict.conflict());
+    for (Verdict verdict = checkPlan(reduced);
+        verdict.status() != Status.ADMITTED;
+        verdict = checkPlan(reduced)) {
+      Plan next =
+          verdict.conflict() == null
+              ? removeChoices(reduced)
+              : removeConflict(reduced, verdict.conflict());
       reduced =
           next.equals(reduced)
               ? plan.withEffects(
                   List.of(),
-                  reduced.constraints().stream().filter(Constraint.CellConstraint.class::isInstance).toList(),
+                  reduced.constraints().stream()
+                      .filter(Constraint.CellConstraint.class::isInstance)
+                      .toList(),
                   plan.replaces())
               : next;
     }
@@ -60,7 +71,8 @@ final class PlanReducer {
     return plan.withEffects(
         plan.reservations(),
         plan.constraints().stream()
-            .filter(constraint -> !(constraint instanceof Constraint.CorridorConstraint clause && clause.isChoice()))
+            .filter(constraint ->
+                !(constraint instanceof Constraint.CorridorConstraint clause && clause.isChoice()))
             .toList(),
         plan.replaces());
   }
@@ -73,24 +85,32 @@ final class PlanReducer {
       } else if (constraint instanceof Constraint.CellConstraint cap) {
         constraints.addAll(reduceCap(plan, cap, conflict));
       } else {
-        constraints.addAll(reduceClause(plan, constraints, (Constraint.CorridorConstraint) constraint, conflict));
+        constraints.addAll(
+            reduceClause(plan, constraints, (Constraint.CorridorConstraint) constraint, conflict));
       }
     }
     return constraints.equals(plan.constraints())
-        ? plan.withEffects(reduceReservations(plan.reservations(), conflict), constraints, plan.replaces())
+        ? plan.withEffects(
+            reduceReservations(plan.reservations(), conflict), constraints, plan.replaces())
         : plan.withEffects(plan.reservations(), mergeCaps(constraints), plan.replaces());
   }
 
   private List<Reservation> reduceReservations(List<Reservation> reservations, Conflict conflict) {
     LongPredicate isFailingCell =
         conflict.rule() == Rule.CORRIDOR
-            ? cell -> airspace.listCorridors(cell).stream().anyMatch(corridor -> corridor.networkIndex() == conflict.networkIndex())
+            ? cell ->
+                airspace.listCorridors(cell).stream()
+                    .anyMatch(corridor -> corridor.networkIndex() == conflict.networkIndex())
             : cell -> cell == conflict.cell();
     long failingLayers = conflict.rule() == Rule.CAPACITY ? 1L << conflict.layer() : -1L;
     return reservations.stream()
         .map(reservation ->
-            airspace.overlapsSlot(reservation.window(), conflict.slot()) && (reservation.layerMask() & failingLayers) != 0
-                ? new Reservation(removeCells(reservation.cells(), isFailingCell), reservation.layerMask(), reservation.window())
+            airspace.overlapsSlot(reservation.window(), conflict.slot())
+                    && (reservation.layerMask() & failingLayers) != 0
+                ? new Reservation(
+                    removeCells(reservation.cells(), isFailingCell),
+                    reservation.layerMask(),
+                    reservation.window())
                 : reservation)
         .filter(reservation -> reservation.cells().size() > 0)
         .toList();
@@ -98,7 +118,8 @@ final class PlanReducer {
 
   private List<Constraint> reduceCap(Plan plan, Constraint.CellConstraint cap, Conflict conflict) {
     Constraint failingPart = cap.withCells(CellSet.of(conflict.cell()));
-    if (!cap.cells().contains(conflict.cell()) || fitsSlot(plan, List.of(failingPart), conflict.slot())) {
+    if (!cap.cells().contains(conflict.cell())
+        || fitsSlot(plan, List.of(failingPart), conflict.slot())) {
       return List.of(cap);
     }
     List<Constraint> parts = postponeConstraint(failingPart, conflict);
@@ -109,12 +130,19 @@ final class PlanReducer {
   }
 
   private List<Constraint> reduceClause(
-      Plan plan, List<Constraint> keptConstraints, Constraint.CorridorConstraint clause, Conflict conflict) {
+      Plan plan,
+      List<Constraint> keptConstraints,
+      Constraint.CorridorConstraint clause,
+      Conflict conflict) {
     Predicate<Constraint> fits =
         part ->
             fitsSlot(
                 plan,
-                Stream.concat(keptConstraints.stream().filter(Constraint.CorridorConstraint.class::isInstance), Stream.of(part)).toList(),
+                Stream.concat(
+                        keptConstraints.stream()
+                            .filter(Constraint.CorridorConstraint.class::isInstance),
+                        Stream.of(part))
+                    .toList(),
                 conflict.slot());
     if (conflict.rule() != Rule.CORRIDOR || fits.test(clause)) {
       return List.of(clause);
@@ -137,26 +165,33 @@ final class PlanReducer {
     return parts;
   }
 
-  /** A part that a flight is in the way of applies again after the conflict's slot. Any other is dropped. */
+  /**
+   * A part that a flight is in the way of applies again after the conflict's slot. Any other is
+   * dropped.
+   */
   private List<Constraint> postponeConstraint(Constraint part, Conflict conflict) {
     List<Constraint> parts = new ArrayList<>();
     long startNanos = airspace.getSlotStartNanos(conflict.slot() + 1);
     if (startNanos < part.window().endNanos()
         && conflict.core().stream()
-            .anyMatch(id -> findFlightWindow.apply(id) instanceof Window window && airspace.overlapsSlot(window, conflict.slot()))) {
+            .anyMatch(id ->
+                findFlightWindow.apply(id) instanceof Window window
+                    && airspace.overlapsSlot(window, conflict.slot()))) {
       parts.add(part.withWindow(new Window(startNanos, part.window().endNanos())));
     }
     return parts;
   }
 
   private boolean fitsSlot(Plan plan, List<Constraint> constraints, long slot) {
-    Window window = new Window(airspace.getSlotStartNanos(slot), airspace.getSlotStartNanos(slot + 1));
+    Window window =
+        new Window(airspace.getSlotStartNanos(slot), airspace.getSlotStartNanos(slot + 1));
     List<Constraint> inSlot =
         constraints.stream()
             .filter(constraint -> constraint.coversSlot(slot, airspace))
             .map(constraint -> constraint.withWindow(window))
             .toList();
-    return checkPlan(plan.withEffects(List.of(), inSlot, plan.replaces())).status() == Status.ADMITTED;
+    return checkPlan(plan.withEffects(List.of(), inSlot, plan.replaces())).status()
+        == Status.ADMITTED;
   }
 
   /** Combines the constraints that differ only in their cells. */
@@ -169,7 +204,11 @@ final class PlanReducer {
             cap,
             (other, _) ->
                 cap.withCells(
-                    CellSet.of(LongStream.concat(((Constraint.CellConstraint) other).cells().stream(), cap.cells().stream()).toArray())));
+                    CellSet.of(
+                        LongStream.concat(
+                                ((Constraint.CellConstraint) other).cells().stream(),
+                                cap.cells().stream())
+                            .toArray())));
       } else {
         mergedByKey.put(constraint, constraint);
       }
@@ -177,8 +216,10 @@ final class PlanReducer {
     return List.copyOf(mergedByKey.values());
   }
 
-  private static Constraint selectCorridors(Constraint.CorridorConstraint clause, List<String> names) {
-    return new Constraint.CorridorConstraint(clause.terms(), clause.isClosure(), names, names.size());
+  private static Constraint selectCorridors(
+      Constraint.CorridorConstraint clause, List<String> names) {
+    return new Constraint.CorridorConstraint(
+        clause.terms(), clause.isClosure(), names, names.size());
   }
 
   private static CellSet removeCells(CellSet cells, LongPredicate filter) {

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.ArchivedRange;
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.server.maintenance.History;
+import com.nightjar.skyway.server.maintenance.RecordPages;
 import java.io.IOException;
 import java.util.List;
-import com.nightjar.skyway.model.PositionInterval;
-import com.nightjar.skyway.server.maintenance.RecordPages;
 
 /** A store or a file with verdicts. Its {@code toString} is its path. */
 interface PlanSource {
@@ -23,10 +23,16 @@ interface PlanSource {
   /** Starts reading at least the plans above {@code after}, in position order. */
   RecordPages openPlans(long after) throws IOException;
 
-  /** Visits a stub for each plan that {@code range} removes, whether the source has the plan or its stub. */
+  /**
+   * Visits a stub for each plan that {@code range} removes, whether the source has the plan or its
+   * stub.
+   */
   void scanStubs(ArchivedRange range, History.RecordVisitor visitor) throws IOException;
 
-  /** Returns whether an attempt in {@code zone} at {@code position} is void unless the source has its verdict. */
+  /**
+   * Returns whether an attempt in {@code zone} at {@code position} is void unless the source has
+   * its verdict.
+   */
   default boolean hasOutcome(int zone, long position) {
     for (PositionInterval interval : listCoveredIntervals()) {
       if (interval.containsPosition(position)) {

@@ -1,10 +1,10 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.function.Consumer;
+import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.server.maintenance.History;
 import java.io.IOException;
-import com.nightjar.skyway.api.ListedPlan;
+import java.util.function.Consumer;
 
 /** Passes plans on, and reports their number at intervals. */
 final class ProgressVisitor implements History.Visitor {
@@ -26,7 +26,8 @@ final class ProgressVisitor implements History.Visitor {
     visitor.visitPlan(plan);
     if (++planCount % PLANS_PER_REPORT == 0) {
       progress.accept(
-          "%s %d plans, filed through %s".formatted(action, planCount, ListedPlan.convertMicros(plan.getFiledMicros())));
+          "%s %d plans, filed through %s"
+              .formatted(action, planCount, ListedPlan.convertMicros(plan.getFiledMicros())));
     }
   }
 }

@@ -1,19 +1,22 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.ArrayList;
-import com.nightjar.skyway.model.Configuration;
-import java.util.function.Consumer;
-import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.replica.GenerationStatus;
-import java.util.HashSet;
-import java.io.IOException;
 import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.model.Configuration;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.replica.GenerationStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import com.nightjar.skyway.model.Positions;
 import java.util.Set;
+import java.util.function.Consumer;
 
-/** What the survivors prove of the old cluster's history: verdicts, known positions and plans in doubt. */
+/**
+ * What the survivors prove of the old cluster's history: verdicts, known positions and plans in
+ * doubt.
+ */
 final class Reconstruction {
   final RetainedPlans plans;
 
@@ -36,12 +39,14 @@ final class Reconstruction {
             .mapToLong(PlanSource::getLastPosition)
             .reduce(attempts.isEmpty() ? Positions.ORIGIN : attempts.getLast().position, Math::max);
     plans = new RetainedPlans(attempts, lastPosition, survivors.layouts.getCurrent().airspace());
-    survivors.merger.scanPlans(Positions.ORIGIN, new ProgressVisitor("read", progress, this::addStoredPlan));
+    survivors.merger.scanPlans(
+        Positions.ORIGIN, new ProgressVisitor("read", progress, this::addStoredPlan));
     // The outcome of a handover tells which positions the next generation's logs cover.
     long handoverCount;
     do {
       handoverCount = countOpenHandovers();
-      progress.accept("replaying %d log entries without a stored outcome".formatted(attempts.size()));
+      progress.accept(
+          "replaying %d log entries without a stored outcome".formatted(attempts.size()));
       decideAttempts();
     } while (countOpenHandovers() < handoverCount);
   }
@@ -51,7 +56,8 @@ final class Reconstruction {
   }
 
   private Coverage createCoverage(Set<ShardLog> logs) throws IOException {
-    return new Coverage(survivors, zoneClasses, plans.createConfiguration(), attempts, Set.copyOf(logs));
+    return new Coverage(
+        survivors, zoneClasses, plans.createConfiguration(), attempts, Set.copyOf(logs));
   }
 
   /** Returns the attempts that may have had any verdict, in position order. */
@@ -76,7 +82,8 @@ final class Reconstruction {
         .filter(layout ->
             layout.generation() <= survivors.layouts.getCurrent().generation()
                 || Coverage.findRange(layout, configuration).hasKnownStart()
-                || survivors.logs.stream().anyMatch(log -> log.layout.id().equals(layout.id()) && log.hasEntries()))
+                || survivors.logs.stream()
+                    .anyMatch(log -> log.layout.id().equals(layout.id()) && log.hasEntries()))
         .toList()
         .getLast();
   }
@@ -92,7 +99,11 @@ final class Reconstruction {
 
   private void decideAttempts() throws IOException {
     Coverage closed = createCoverage(Set.of());
-    lastPosition = zoneClasses.streamRepresentatives().mapToLong(closed::getKnownPosition).reduce(lastPosition, Math::max);
+    lastPosition =
+        zoneClasses
+            .streamRepresentatives()
+            .mapToLong(closed::getKnownPosition)
+            .reduce(lastPosition, Math::max);
     selectIntactLogs(closed);
     Coverage known = createCoverage();
     Configuration configuration = plans.createConfiguration();
@@ -100,8 +111,10 @@ final class Reconstruction {
       long endPosition = Coverage.findRange(layout, configuration).endPosition();
       attempts.removeIf(attempt ->
           hasVerdict(attempt)
-              || (attempt.belongsTo(layout) && (attempt.position > endPosition || lacksPart(attempt, closed, known))));
-      List<OpenAttempt> ownAttempts = attempts.stream().filter(attempt -> attempt.belongsTo(layout)).toList();
+              || (attempt.belongsTo(layout)
+                  && (attempt.position > endPosition || lacksPart(attempt, closed, known))));
+      List<OpenAttempt> ownAttempts =
+          attempts.stream().filter(attempt -> attempt.belongsTo(layout)).toList();
       if (!ownAttempts.isEmpty()) {
         new GenerationReplay(layout, ownAttempts, known, plans).decideAttempts();
         ownAttempts.stream()
@@ -114,9 +127,12 @@ final class Reconstruction {
     attempts.removeIf(this::hasVerdict);
   }
 
-  /** A plan has one verdict, and a position one plan, so every other attempt is void or a duplicate. */
+  /**
+   * A plan has one verdict, and a position one plan, so every other attempt is void or a duplicate.
+   */
   private boolean hasVerdict(OpenAttempt attempt) {
-    return plans.findPlanById(attempt.getId()) != null || plans.findPlanAtPosition(attempt.position) != null;
+    return plans.findPlanById(attempt.getId()) != null
+        || plans.findPlanAtPosition(attempt.position) != null;
   }
 
   /** A part never commits if its shard is closed without its commit, or is known without it. */
@@ -126,7 +142,8 @@ final class Reconstruction {
         .anyMatch(zone -> {
           int shard = attempt.layout.shardMap().getShard(zone);
           return !attempt.committedShards.get(shard)
-              && attempt.position <= (attempt.seenShards.get(shard) ? closed : known).getKnownPosition(zone);
+              && attempt.position
+                  <= (attempt.seenShards.get(shard) ? closed : known).getKnownPosition(zone);
         });
   }
 
@@ -149,6 +166,7 @@ final class Reconstruction {
                     && closed.getInterval(log.layout).containsPosition(plan.position())
                     && zoneClasses
                         .expandZones(plans.listZones(plan.plan(), lastLayout.airspace()))
-                        .anyMatch(zone -> log.hasZone(zone) && plan.position() > closed.getKnownPosition(zone))));
+                        .anyMatch(zone ->
+                            log.hasZone(zone) && plan.position() > closed.getKnownPosition(zone))));
   }
 }

@@ -1,28 +1,30 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.engine.Attempt;
-import java.util.function.BiConsumer;
-import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.engine.Engine;
 import com.nightjar.skyway.engine.EngineConfig;
 import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.Engines;
+import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Evidence;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
-import java.util.Queue;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.Verdict;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The engine of one partition in a {@link GenerationReplay}, and its view of the history. */
 final class ReplayedPartition implements EngineListener, PlanHistory {
-  /** A vote on {@code attempt}. Without a verdict, it says only that the attempt is inadmissible. */
+  /**
+   * A vote on {@code attempt}. Without a verdict, it says only that the attempt is inadmissible.
+   */
   record Vote(OpenAttempt attempt, @Nullable Verdict verdict, Evidence evidence) {}
 
   private static final int[] UNKNOWN_ZONES = {};
@@ -36,7 +38,8 @@ final class ReplayedPartition implements EngineListener, PlanHistory {
   private long appliedPosition = Positions.ORIGIN;
 
   /** The partition may lack plans above {@code closedPosition}, so it judges nothing there. */
-  ReplayedPartition(EngineConfig config, long closedPosition, RetainedPlans plans, Queue<Vote> votes) {
+  ReplayedPartition(
+      EngineConfig config, long closedPosition, RetainedPlans plans, Queue<Vote> votes) {
     this.closedPosition = closedPosition;
     this.plans = plans;
     this.votes = votes;
@@ -46,13 +49,20 @@ final class ReplayedPartition implements EngineListener, PlanHistory {
   void addPlan(DecidedPlan plan) {
     if (plan.position() <= closedPosition) {
       engine.resolveAttempt(
-          engine.addAttempt(plan.position(), plan.plan(), UNKNOWN_ZONES, /* isShared= */ true), plan.verdict(), plan.evidence());
+          engine.addAttempt(plan.position(), plan.plan(), UNKNOWN_ZONES, /* isShared= */ true),
+          plan.verdict(),
+          plan.evidence());
     }
   }
 
   void addAttempt(OpenAttempt attempt, boolean isCommitted) {
     if (attempt.position <= closedPosition) {
-      Attempt handle = engine.addAttempt(attempt.position, attempt.payload.plan(), attempt.payload.zones(), /* isShared= */ true);
+      Attempt handle =
+          engine.addAttempt(
+              attempt.position,
+              attempt.payload.plan(),
+              attempt.payload.zones(),
+              /* isShared= */ true);
       handleByAttempt.put(attempt, handle);
       attemptByHandle.put(handle, attempt);
       if (isCommitted) {

@@ -2,30 +2,30 @@ package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ArchivedRange;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
-import java.util.Set;
 import com.nightjar.skyway.model.Status;
-import java.util.concurrent.TimeUnit;
+import com.nightjar.skyway.model.Zones;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import com.nightjar.skyway.model.Zones;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The decided plans on which the replay or the repair can depend. No others are in memory. */
 final class RetainedPlans {
@@ -76,7 +76,9 @@ final class RetainedPlans {
     if (plan.verdict().status() == Status.ADMITTED) {
       for (PlanId target : listTargetIds(plan.plan())) {
         replacementsByTarget.merge(
-            target, Replacement.of(plan), BinaryOperator.maxBy(Comparator.comparingLong(Replacement::position)));
+            target,
+            Replacement.of(plan),
+            BinaryOperator.maxBy(Comparator.comparingLong(Replacement::position)));
       }
     }
   }
@@ -98,13 +100,19 @@ final class RetainedPlans {
   @Nullable Replacement findReplacement(PlanId target) {
     Replacement replacement = replacementsByTarget.get(target);
     DecidedPlan plan = plansById.get(target);
-    return replacement != null && plan != null && replacement.position() < plan.position() ? null : replacement;
+    return replacement != null && plan != null && replacement.position() < plan.position()
+        ? null
+        : replacement;
   }
 
   /** Returns {@link Zones#listPlanZones} with the targets that are in memory. */
   int[] listZones(EncodedPlan plan, Airspace airspace) {
     List<EncodedPlan> targets =
-        listTargetIds(plan).stream().map(plansById::get).filter(Objects::nonNull).map(DecidedPlan::plan).toList();
+        listTargetIds(plan).stream()
+            .map(plansById::get)
+            .filter(Objects::nonNull)
+            .map(DecidedPlan::plan)
+            .toList();
     return Zones.listPlanZones(plan.id(), plan.decodePlan(), targets, airspace);
   }
 
@@ -125,7 +133,9 @@ final class RetainedPlans {
 
   private boolean hasEffect(DecidedPlan plan, long position) {
     PlanCodec.Preamble preamble = PlanCodec.decodePreamble(plan.plan().content());
-    return preamble.latestEndSeconds() >= TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position)) - maxAgeSeconds
-        || preamble.replaces().stream().anyMatch(id -> plansById.containsKey(id) || namedIds.contains(id));
+    return preamble.latestEndSeconds()
+            >= TimeUnit.MICROSECONDS.toSeconds(Positions.getMicros(position)) - maxAgeSeconds
+        || preamble.replaces().stream()
+            .anyMatch(id -> plansById.containsKey(id) || namedIds.contains(id));
   }
 }

@@ -1,33 +1,33 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.api.AnswerJson;
-import java.util.ArrayList;
-import com.nightjar.skyway.server.maintenance.BackupChain;
-import com.nightjar.skyway.server.maintenance.BackupFile;
-import com.nightjar.skyway.server.cluster.ClusterFileWriter;
-import java.util.stream.Collectors;
+import com.nightjar.skyway.api.ConflictAnswer;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.api.ListedPlan;
 import com.nightjar.skyway.model.Configuration;
 import com.nightjar.skyway.model.ConfigurationChange;
-import com.nightjar.skyway.api.ConflictAnswer;
 import com.nightjar.skyway.model.Constraint;
-import java.util.function.Consumer;
 import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.EncodedPlan;
-import java.util.function.Function;
-import com.nightjar.skyway.server.maintenance.History;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import com.nightjar.skyway.api.Layout;
-import java.util.LinkedHashMap;
-import java.util.List;
-import com.nightjar.skyway.api.ListedPlan;
-import java.nio.file.Path;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.Replacement;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.server.cluster.ClusterFileWriter;
+import com.nightjar.skyway.server.maintenance.BackupChain;
+import com.nightjar.skyway.server.maintenance.BackupFile;
+import com.nightjar.skyway.server.maintenance.History;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Turns what survives of a cluster into a backup and a report. Equal inputs give equal outputs. */
 public final class Salvage {
@@ -43,21 +43,33 @@ public final class Salvage {
   private final long cut;
   private final SalvagedHistory history;
 
-  private Salvage(SalvageRequest request, Survivors survivors, Consumer<String> progress) throws IOException {
+  private Salvage(SalvageRequest request, Survivors survivors, Consumer<String> progress)
+      throws IOException {
     this.request = request;
     this.survivors = survivors;
     this.progress = progress;
     reconstruction = new Reconstruction(survivors, progress);
     coverage = reconstruction.createCoverage();
     layout = reconstruction.findLastLayout();
-    long knownPosition = Math.min(coverage.getLowestPosition(_ -> true), reconstruction.getLastPosition());
-    cut = reconstruction.listAttemptsInDoubt().stream().mapToLong(attempt -> attempt.position - 1).reduce(knownPosition, Math::min);
+    long knownPosition =
+        Math.min(coverage.getLowestPosition(_ -> true), reconstruction.getLastPosition());
+    cut =
+        reconstruction.listAttemptsInDoubt().stream()
+            .mapToLong(attempt -> attempt.position - 1)
+            .reduce(knownPosition, Math::min);
     history =
-        new SalvagedHistory(survivors, reconstruction, layout.airspace(), new History.Loss(request.cluster().getClusterId(), cut), progress);
+        new SalvagedHistory(
+            survivors,
+            reconstruction,
+            layout.airspace(),
+            new History.Loss(request.cluster().getClusterId(), cut),
+            progress);
     if (knownPosition < history.getAfter()) {
       throw new IOException(
           "the cluster has archived its plans through position %s, but a zone is known only through %s; add the archive directory with --backup"
-              .formatted(Positions.formatPosition(history.getAfter()), Positions.formatPosition(knownPosition)));
+              .formatted(
+                  Positions.formatPosition(history.getAfter()),
+                  Positions.formatPosition(knownPosition)));
     }
   }
 
@@ -67,12 +79,17 @@ public final class Salvage {
   }
 
   /** Writes the new {@code backupFile}, which appears only once it and its report are complete. */
-  public static SalvageReport salvageCluster(SalvageRequest request, Path backupFile, Consumer<String> progress)
-      throws IOException {
+  public static SalvageReport salvageCluster(
+      SalvageRequest request, Path backupFile, Consumer<String> progress) throws IOException {
     BackupFile.requireNewFile(backupFile);
     for (Path directory : request.dataDirectories()) {
-      if (backupFile.toAbsolutePath().normalize().startsWith(directory.toAbsolutePath().normalize())) {
-        throw new IOException("the output %s must lie outside the data directory %s".formatted(backupFile, directory));
+      if (backupFile
+          .toAbsolutePath()
+          .normalize()
+          .startsWith(directory.toAbsolutePath().normalize())) {
+        throw new IOException(
+            "the output %s must lie outside the data directory %s"
+                .formatted(backupFile, directory));
       }
     }
     try (Survivors survivors = new Survivors(request, progress)) {
@@ -82,12 +99,18 @@ public final class Salvage {
 
   private SalvageReport writeOutputs(Path backupFile) throws IOException {
     List<SalvageReport.Partition> partitions =
-        IntStream.range(0, layout.shardMap().getPartitionCount()).mapToObj(this::describePartition).toList();
+        IntStream.range(0, layout.shardMap().getPartitionCount())
+            .mapToObj(this::describePartition)
+            .toList();
     DamagedZones newDamage = findDamagedZones(partitions);
-    List<SalvageReport.Withdrawal> withdrawals = newDamage.equals(DamagedZones.NONE) && reconstruction.listAttemptsInDoubt().isEmpty() ? List.of() : repairOverloads();
+    List<SalvageReport.Withdrawal> withdrawals =
+        newDamage.equals(DamagedZones.NONE) && reconstruction.listAttemptsInDoubt().isEmpty()
+            ? List.of()
+            : repairOverloads();
     List<SalvageReport.PlanInDoubt> inDoubt =
         reconstruction.listAttemptsInDoubt().stream()
-            .collect(Collectors.groupingBy(OpenAttempt::getId, LinkedHashMap::new, Collectors.toList()))
+            .collect(
+                Collectors.groupingBy(OpenAttempt::getId, LinkedHashMap::new, Collectors.toList()))
             .values()
             .stream()
             .map(this::resolvePlanInDoubt)
@@ -117,13 +140,19 @@ public final class Salvage {
             summary ->
                 ClusterFileWriter.writePrivateFile(
                     getReportFile(backupFile),
-                    AnswerJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(AnswerJson.MAPPER.readTree(AnswerJson.formatAnswer(createReport.apply(summary)))) + "\n")));
+                    AnswerJson.MAPPER
+                            .writerWithDefaultPrettyPrinter()
+                            .writeValueAsString(
+                                AnswerJson.MAPPER.readTree(
+                                    AnswerJson.formatAnswer(createReport.apply(summary))))
+                        + "\n")));
   }
 
   private List<SalvageReport.Withdrawal> repairOverloads() {
     progress.accept("checking that the live plans fit together");
     List<SalvageReport.Withdrawal> withdrawals = new ArrayList<>();
-    for (OverloadRepair.Withdrawal withdrawal : new OverloadRepair(layout.airspace(), reconstruction, coverage).listWithdrawals()) {
+    for (OverloadRepair.Withdrawal withdrawal :
+        new OverloadRepair(layout.airspace(), reconstruction, coverage).listWithdrawals()) {
       var _ = history.admitPlan(withdrawal.replacement());
       Plan replacement = withdrawal.replacement().decodePlan();
       withdrawals.add(
@@ -137,7 +166,9 @@ public final class Salvage {
     return withdrawals;
   }
 
-  /** Files only a plain freeze again. It is always admitted, so no client has seen another verdict. */
+  /**
+   * Files only a plain freeze again. It is always admitted, so no client has seen another verdict.
+   */
   private SalvageReport.PlanInDoubt resolvePlanInDoubt(List<OpenAttempt> attempts) {
     EncodedPlan encoded = attempts.getFirst().payload.plan();
     Plan plan = encoded.decodePlan();
@@ -173,29 +204,44 @@ public final class Salvage {
   /** A plan in doubt is missing from its zones, also in a complete partition. */
   private DamagedZones findDamagedZones(List<SalvageReport.Partition> partitions) {
     List<Integer> incomplete =
-        partitions.stream().filter(partition -> !partition.complete()).map(SalvageReport.Partition::partition).toList();
+        partitions.stream()
+            .filter(partition -> !partition.complete())
+            .map(SalvageReport.Partition::partition)
+            .toList();
     return new DamagedZones(
-        incomplete.isEmpty() ? List.of() : List.of(new DamagedZones.PartitionSet(layout.shardMap(), incomplete)),
+        incomplete.isEmpty()
+            ? List.of()
+            : List.of(new DamagedZones.PartitionSet(layout.shardMap(), incomplete)),
         reconstruction.listAttemptsInDoubt().stream()
             .filter(attempt -> !attempt.getId().isChange())
-            .flatMapToInt(attempt -> IntStream.of(reconstruction.plans.listZones(attempt.payload.plan(), attempt.layout.airspace())))
+            .flatMapToInt(attempt ->
+                IntStream.of(
+                    reconstruction.plans.listZones(
+                        attempt.payload.plan(), attempt.layout.airspace())))
             .filter(zone -> !incomplete.contains(layout.shardMap().getPartition(zone)))
             .boxed()
             .toList());
   }
 
-  /** Adds to the zones that are still damaged from an earlier salvage, and returns whether there are any. */
+  /**
+   * Adds to the zones that are still damaged from an earlier salvage, and returns whether there are
+   * any.
+   */
   private boolean recordDamage(DamagedZones newDamage) throws IOException {
     Configuration configuration = reconstruction.plans.createConfiguration();
     DamagedZones damage = configuration.getDamagedZones().addZones(newDamage);
     if (!damage.equals(configuration.getDamagedZones())) {
-      Plan change = new ConfigurationChange(configuration.getVersion(), damage).toPlan(OPERATOR, REFERENCE);
+      Plan change =
+          new ConfigurationChange(configuration.getVersion(), damage).toPlan(OPERATOR, REFERENCE);
       var _ = history.admitPlan(PlanCodec.encodePlan(change, layout.airspace()));
     }
     return !damage.equals(DamagedZones.NONE);
   }
 
   private Instant getTime(long position) {
-    return ListedPlan.convertMicros(position == Positions.ORIGIN ? 0 : Positions.getMicros(position) + reconstruction.getClockOffsetMicros());
+    return ListedPlan.convertMicros(
+        position == Positions.ORIGIN
+            ? 0
+            : Positions.getMicros(position) + reconstruction.getClockOffsetMicros());
   }
 }

@@ -1,12 +1,12 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.api.ConflictAnswer;
-import java.time.Instant;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.ShardMap;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a salvage kept, changed and may have lost. Its JSON is the report file.
@@ -35,7 +35,8 @@ public record SalvageReport(
    *
    * @param complete whether that holds for all positions. Otherwise its zones are damaged
    */
-  public record Partition(int partition, int shard, boolean complete, String knownThrough, Instant knownTime) {}
+  public record Partition(
+      int partition, int shard, boolean complete, String knownThrough, Instant knownTime) {}
 
   /**
    * A plan of which a client may have seen any verdict. It is not kept.
@@ -45,7 +46,12 @@ public record SalvageReport(
    * @param replacedBy a kept plan that replaces it, so that it must not be resent
    */
   public record PlanInDoubt(
-      PlanId id, String position, boolean committed, @Nullable String refiledPosition, @Nullable PlanId replacedBy, Plan plan) {}
+      PlanId id,
+      String position,
+      boolean committed,
+      @Nullable String refiledPosition,
+      @Nullable PlanId replacedBy,
+      Plan plan) {}
 
   /**
    * An admitted plan that the salvage has replaced.
@@ -53,5 +59,10 @@ public record SalvageReport(
    * @param conflict null if the plan would be quarantined
    * @param remainder the part that stays active as {@code replacedBy}, or null after a cancellation
    */
-  public record Withdrawal(PlanId id, @Nullable ConflictAnswer conflict, PlanId replacedBy, @Nullable Plan remainder, Plan plan) {}
+  public record Withdrawal(
+      PlanId id,
+      @Nullable ConflictAnswer conflict,
+      PlanId replacedBy,
+      @Nullable Plan remainder,
+      Plan plan) {}
 }

@@ -1,14 +1,14 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import java.util.Collection;
-import java.io.IOException;
 import com.nightjar.skyway.api.Layout;
-import java.util.List;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The inputs of a salvage. Their order has no effect.
@@ -32,15 +32,19 @@ public record SalvageRequest(
   }
 
   /** Refuses unless each member is accounted for, and no shard group can decide again. */
-  void requireFencedMajorities(Collection<Layout> layouts, Set<String> suppliedNodes) throws IOException {
+  void requireFencedMajorities(Collection<Layout> layouts, Set<String> suppliedNodes)
+      throws IOException {
     Set<String> members = new TreeSet<>();
     layouts.forEach(layout -> layout.topology().nodes().forEach(node -> members.add(node.name())));
-    for (String name : Stream.concat(lostNodes.stream(), unreachableNodes.stream()).sorted().toList()) {
+    for (String name :
+        Stream.concat(lostNodes.stream(), unreachableNodes.stream()).sorted().toList()) {
       if (!members.contains(name)) {
-        throw new IOException("no known layout has a node \"%s\", expected one of %s".formatted(name, members));
+        throw new IOException(
+            "no known layout has a node \"%s\", expected one of %s".formatted(name, members));
       }
     }
-    List<String> unknownNames = members.stream().filter(name -> !suppliedNodes.contains(name) && !isMissing(name)).toList();
+    List<String> unknownNames =
+        members.stream().filter(name -> !suppliedNodes.contains(name) && !isMissing(name)).toList();
     if (!unknownNames.isEmpty()) {
       throw new IOException(
           ("no data directory was supplied for %s. Supply each that exists. Name the other nodes with --lost if they"

@@ -1,23 +1,23 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.Airspace;
+import com.nightjar.skyway.model.DecidedPlan;
+import com.nightjar.skyway.model.EncodedPlan;
+import com.nightjar.skyway.model.Evidence;
+import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.model.Verdict;
+import com.nightjar.skyway.server.cluster.Lineage;
+import com.nightjar.skyway.server.maintenance.DigestCheck;
+import com.nightjar.skyway.server.maintenance.History;
+import com.nightjar.skyway.storage.StoreBase;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.function.Consumer;
-import com.nightjar.skyway.model.DecidedPlan;
 import java.util.Deque;
-import com.nightjar.skyway.server.maintenance.DigestCheck;
-import com.nightjar.skyway.model.EncodedPlan;
-import com.nightjar.skyway.model.Evidence;
-import com.nightjar.skyway.server.maintenance.History;
-import java.io.IOException;
-import com.nightjar.skyway.server.cluster.Lineage;
 import java.util.List;
-import com.nightjar.skyway.model.Positions;
-import com.nightjar.skyway.model.StateSummary;
-import com.nightjar.skyway.storage.StoreBase;
-import com.nightjar.skyway.model.Verdict;
+import java.util.function.Consumer;
 
 /** The stored plans, merged with those that the salvage has decided or filed. */
 final class SalvagedHistory implements History {
@@ -30,7 +30,12 @@ final class SalvagedHistory implements History {
   private final List<DecidedPlan> addedPlans;
   private long lastPosition;
 
-  SalvagedHistory(Survivors survivors, Reconstruction reconstruction, Airspace airspace, Loss loss, Consumer<String> progress)
+  SalvagedHistory(
+      Survivors survivors,
+      Reconstruction reconstruction,
+      Airspace airspace,
+      Loss loss,
+      Consumer<String> progress)
       throws IOException {
     this.survivors = survivors;
     this.airspace = airspace;
@@ -48,7 +53,11 @@ final class SalvagedHistory implements History {
     Evidence evidence = new Evidence(Evidence.Path.RESIDUE, lastPosition, 0);
     lastPosition = getThrough();
     addedPlans.add(
-        new DecidedPlan(new EncodedPlan(plan.id(), plan.content(), clockOffsetMicros), lastPosition, Verdict.ADMITTED, evidence));
+        new DecidedPlan(
+            new EncodedPlan(plan.id(), plan.content(), clockOffsetMicros),
+            lastPosition,
+            Verdict.ADMITTED,
+            evidence));
     return lastPosition;
   }
 
@@ -78,7 +87,9 @@ final class SalvagedHistory implements History {
     return loss;
   }
 
-  /** A later copy of a stub overwrites an earlier one, and an old source may lack the replacement. */
+  /**
+   * A later copy of a stub overwrites an earlier one, and an old source may lack the replacement.
+   */
   @Override
   public void scanStubs(RecordVisitor visitor) throws IOException {
     for (boolean hasReplacement : List.of(false, true)) {
@@ -101,7 +112,8 @@ final class SalvagedHistory implements History {
     survivors.merger.scanPlans(
         Positions.ORIGIN,
         plan -> {
-          while (!remainingPlans.isEmpty() && remainingPlans.getFirst().position() < plan.position()) {
+          while (!remainingPlans.isEmpty()
+              && remainingPlans.getFirst().position() < plan.position()) {
             check.visitPlan(remainingPlans.removeFirst());
           }
           check.visitPlan(plan);

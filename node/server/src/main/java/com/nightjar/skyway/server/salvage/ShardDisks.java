@@ -1,22 +1,22 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.ArrayList;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import java.util.function.Consumer;
-import com.nightjar.skyway.storage.CorruptDataException;
-import java.io.IOException;
 import com.nightjar.skyway.api.Layout;
-import java.util.List;
-import com.nightjar.skyway.replication.LogLearner;
-import java.util.Map;
-import com.nightjar.skyway.storage.NodeIdentity;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import com.nightjar.skyway.storage.StoppedDirectory;
-import com.nightjar.skyway.replication.StoppedLog;
-import com.nightjar.skyway.storage.StoreReader;
 import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.replication.LogLearner;
+import com.nightjar.skyway.replication.StoppedLog;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.storage.CorruptDataException;
+import com.nightjar.skyway.storage.NodeIdentity;
+import com.nightjar.skyway.storage.StoppedDirectory;
+import com.nightjar.skyway.storage.StoreReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Collects the surviving logs and stores of one shard group. */
 final class ShardDisks {
@@ -34,12 +34,14 @@ final class ShardDisks {
   }
 
   /** Adds every state of {@code directory}. Only a node's latest disk holds all its votes. */
-  void addDirectory(StoppedDirectory directory, Topology.Node node, boolean isLatestDisk) throws IOException {
+  void addDirectory(StoppedDirectory directory, Topology.Node node, boolean isLatestDisk)
+      throws IOException {
     NodeIdentity owner = ClusterDirectory.createIdentity(layout, node);
     for (Path state : directory.listStates()) {
       directory
           .openStores(state, owner, onDamage)
-          .forEach((partition, store) -> storesByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(store));
+          .forEach((partition, store) ->
+              storesByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(store));
       StoppedLog log = new StoppedLog(layout.topology().regions().size());
       boolean hasAllVotes = isLatestDisk && state.equals(directory.getCurrentState());
       try {
@@ -59,7 +61,8 @@ final class ShardDisks {
   List<StoreSource> listSources() throws IOException {
     List<StoreSource> sources = new ArrayList<>();
     for (Map.Entry<Integer, List<StoreReader>> entry : storesByPartition.entrySet()) {
-      sources.addAll(StoreSource.selectSources(layout.shardMap(), entry.getKey(), entry.getValue(), onDamage));
+      sources.addAll(
+          StoreSource.selectSources(layout.shardMap(), entry.getKey(), entry.getValue(), onDamage));
     }
     return sources;
   }

@@ -1,13 +1,15 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.api.Layout;
-import java.util.List;
-import com.nightjar.skyway.replication.LogLearner;
-import org.agrona.collections.LongHashSet;
 import com.nightjar.skyway.model.Zones;
+import com.nightjar.skyway.replication.LogLearner;
+import com.nightjar.skyway.storage.DeferredAttempt;
+import java.util.List;
+import org.agrona.collections.LongHashSet;
 
-/** The entries that survive of one shard group: in its logs, and as its stores' deferred attempts. */
+/**
+ * The entries that survive of one shard group: in its logs, and as its stores' deferred attempts.
+ */
 final class ShardLog {
   final Layout layout;
   final int shard;
@@ -37,6 +39,7 @@ final class ShardLog {
 
   void visitEntries(LogLearner.EntryVisitor visitor) {
     learner.visitEntries(visitor);
-    deferredAttempts.forEach(attempt -> visitor.visitEntry(attempt.position(), attempt.payload(), /* isCommitted= */ true));
+    deferredAttempts.forEach(attempt ->
+        visitor.visitEntry(attempt.position(), attempt.payload(), /* isCommitted= */ true));
   }
 }

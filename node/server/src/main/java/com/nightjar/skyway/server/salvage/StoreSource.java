@@ -1,26 +1,26 @@
 package com.nightjar.skyway.server.salvage;
 
 import com.nightjar.skyway.model.ArchivedRange;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.function.Consumer;
 import com.nightjar.skyway.model.DecidedPlan;
-import com.nightjar.skyway.storage.DeferredAttempt;
-import com.nightjar.skyway.server.maintenance.History;
-import java.io.IOException;
-import java.util.List;
 import com.nightjar.skyway.model.PlanRecord;
 import com.nightjar.skyway.model.PlanStubs;
 import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
-import java.util.function.Predicate;
-import com.nightjar.skyway.server.maintenance.RecordPages;
-import java.util.Set;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.StateSummary;
+import com.nightjar.skyway.server.maintenance.History;
+import com.nightjar.skyway.server.maintenance.RecordPages;
+import com.nightjar.skyway.storage.DeferredAttempt;
 import com.nightjar.skyway.storage.StoreReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The positions of one store that no better replica of its partition supplies. */
 final class StoreSource implements PlanSource {
@@ -34,21 +34,35 @@ final class StoreSource implements PlanSource {
   private final Set<Long> deferredPositions;
 
   private StoreSource(
-      ShardMap shardMap, int partition, StoreReader store, List<PositionInterval> readIntervals, Consumer<String> onDamage) {
+      ShardMap shardMap,
+      int partition,
+      StoreReader store,
+      List<PositionInterval> readIntervals,
+      Consumer<String> onDamage) {
     this.shardMap = shardMap;
     this.partition = partition;
     this.store = store;
     this.readIntervals = readIntervals;
     coveredIntervals =
-        readIntervals.stream().flatMap(interval -> store.listCoveredIntervals(interval, onDamage).stream()).toList();
-    deferredPositions = store.listDeferredAttempts().stream().map(DeferredAttempt::position).collect(Collectors.toSet());
+        readIntervals.stream()
+            .flatMap(interval -> store.listCoveredIntervals(interval, onDamage).stream())
+            .toList();
+    deferredPositions =
+        store.listDeferredAttempts().stream()
+            .map(DeferredAttempt::position)
+            .collect(Collectors.toSet());
   }
 
-  /** Divides the positions among the {@code replicas} of one partition, and refuses a forked one. */
+  /**
+   * Divides the positions among the {@code replicas} of one partition, and refuses a forked one.
+   */
   static List<StoreSource> selectSources(
-      ShardMap shardMap, int partition, List<StoreReader> replicas, Consumer<String> onDamage) throws IOException {
+      ShardMap shardMap, int partition, List<StoreReader> replicas, Consumer<String> onDamage)
+      throws IOException {
     List<StoreReader> sorted =
-        replicas.stream().sorted(Comparator.comparingLong(StoreReader::getCompletePosition).reversed()).toList();
+        replicas.stream()
+            .sorted(Comparator.comparingLong(StoreReader::getCompletePosition).reversed())
+            .toList();
     List<StoreSource> sources = new ArrayList<>();
     List<PositionInterval> missing = List.of(PositionInterval.ALL);
     for (StoreReader store : sorted) {
@@ -59,9 +73,11 @@ final class StoreSource implements PlanSource {
       sources.add(source);
       for (PositionInterval covered : source.coveredIntervals) {
         PositionInterval complete =
-            covered.intersectInterval(new PositionInterval(Positions.ORIGIN, store.getCompletePosition()));
+            covered.intersectInterval(
+                new PositionInterval(Positions.ORIGIN, store.getCompletePosition()));
         if (!complete.isEmpty()) {
-          missing = missing.stream().flatMap(interval -> interval.subtractInterval(complete)).toList();
+          missing =
+              missing.stream().flatMap(interval -> interval.subtractInterval(complete)).toList();
         }
       }
     }
@@ -98,13 +114,18 @@ final class StoreSource implements PlanSource {
     return openPages(
         new PositionInterval(after, Long.MAX_VALUE),
         (interval, visitor) ->
-            store.scanPlans(interval.after(), interval.through(), plan -> visitor.test(new PlanRecord(plan, null))));
+            store.scanPlans(
+                interval.after(),
+                interval.through(),
+                plan -> visitor.test(new PlanRecord(plan, null))));
   }
 
   @Override
   public void scanStubs(ArchivedRange range, History.RecordVisitor visitor) throws IOException {
     PositionInterval archived = new PositionInterval(Positions.ORIGIN, range.through());
-    openPages(archived, (interval, page) -> store.scanStubs(interval.after(), interval.through(), page))
+    openPages(
+            archived,
+            (interval, page) -> store.scanStubs(interval.after(), interval.through(), page))
         .visitRecords(visitor);
     openPages(
             archived,
@@ -125,12 +146,14 @@ final class StoreSource implements PlanSource {
     return PlanStubs.createStub(new PlanRecord(plan, store.findReplacement(plan.position())));
   }
 
-  private RecordPages openPages(PositionInterval bounds, BiConsumer<PositionInterval, Predicate<PlanRecord>> scan) {
+  private RecordPages openPages(
+      PositionInterval bounds, BiConsumer<PositionInterval, Predicate<PlanRecord>> scan) {
     long[] after = {bounds.after()};
     return () -> {
       List<PlanRecord> page = new ArrayList<>();
       for (PositionInterval interval : readIntervals) {
-        PositionInterval unread = interval.intersectInterval(new PositionInterval(after[0], bounds.through()));
+        PositionInterval unread =
+            interval.intersectInterval(new PositionInterval(after[0], bounds.through()));
         if (page.isEmpty() && !unread.isEmpty()) {
           scan.accept(unread, record -> page.add(record) && page.size() < PAGE_SIZE);
         }
@@ -140,7 +163,8 @@ final class StoreSource implements PlanSource {
     };
   }
 
-  private static void requireEqualDigests(StoreReader longer, StoreReader shorter) throws IOException {
+  private static void requireEqualDigests(StoreReader longer, StoreReader shorter)
+      throws IOException {
     long position = shorter.getCompletePosition();
     if (longer.findSummary(position) instanceof StateSummary first
         && shorter.findSummary(position) instanceof StateSummary second

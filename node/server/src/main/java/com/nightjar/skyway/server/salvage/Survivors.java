@@ -1,29 +1,29 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.ArrayList;
+import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.model.Topology;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
+import com.nightjar.skyway.server.cluster.Lineage;
+import com.nightjar.skyway.server.cluster.NodeDirectory;
+import com.nightjar.skyway.server.cluster.StartPositions;
 import com.nightjar.skyway.server.maintenance.BackupChain;
 import com.nightjar.skyway.server.maintenance.BackupFile;
-import java.io.Closeable;
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
-import java.util.Collection;
-import java.util.function.Consumer;
 import com.nightjar.skyway.storage.DataDirectory;
-import java.nio.file.Files;
+import com.nightjar.skyway.storage.Resources;
+import com.nightjar.skyway.storage.StoppedDirectory;
+import java.io.Closeable;
 import java.io.IOException;
-import com.nightjar.skyway.api.Layout;
-import com.nightjar.skyway.server.cluster.Lineage;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.nightjar.skyway.server.cluster.NodeDirectory;
-import java.nio.file.Path;
-import com.nightjar.skyway.storage.Resources;
 import java.util.Set;
-import com.nightjar.skyway.server.cluster.StartPositions;
-import com.nightjar.skyway.storage.StoppedDirectory;
-import com.nightjar.skyway.model.Topology;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** The opened inputs of a salvage. The data directories stay locked until {@link #close}. */
 final class Survivors implements Closeable {
@@ -44,9 +44,12 @@ final class Survivors implements Closeable {
     this.request = request;
     layouts = new KnownLayouts(request.cluster().getLayouts());
     try {
-      List<NodeDirectory> directories = sortPaths(request.dataDirectories()).stream().map(NodeDirectory::new).toList();
+      List<NodeDirectory> directories =
+          sortPaths(request.dataDirectories()).stream().map(NodeDirectory::new).toList();
       for (NodeDirectory directory : directories) {
-        directory.listRecordedLayouts(request.cluster().getClusterId(), damagedFiles::add).forEach(layouts::addLayouts);
+        directory
+            .listRecordedLayouts(request.cluster().getClusterId(), damagedFiles::add)
+            .forEach(layouts::addLayouts);
       }
       for (NodeDirectory directory : directories) {
         progress.accept("reading the logs in " + directory.root());
@@ -65,12 +68,16 @@ final class Survivors implements Closeable {
       resources.close();
       throw error;
     }
-    merger = new PlanMerger(sources, disksByGroup.values().stream().anyMatch(disks -> disks.getEpoch() > 0));
+    merger =
+        new PlanMerger(
+            sources, disksByGroup.values().stream().anyMatch(disks -> disks.getEpoch() > 0));
   }
 
   Lineage getLineage() {
     ClusterDirectory cluster = request.cluster();
-    return cluster.getLineage().extendLoss(cluster.getOrigin().position(), startPositions.findLowestPosition());
+    return cluster
+        .getLineage()
+        .extendLoss(cluster.getOrigin().position(), startPositions.findLowestPosition());
   }
 
   @Override
@@ -92,18 +99,22 @@ final class Survivors implements Closeable {
     }
     if (!isDataDirectory && !request.isMissing(nodeName)) {
       throw new IOException(
-          directory.root() + " is no data directory of a node; if the node has lost its disk, name it with --lost");
+          directory.root()
+              + " is no data directory of a node; if the node has lost its disk, name it with --lost");
     }
     suppliedNodes.add(nodeName);
     startPositions = startPositions.mergePositions(directory.readStartPositions());
   }
 
-  private void addGeneration(StoppedDirectory directory, UUID layoutId, String nodeName) throws IOException {
+  private void addGeneration(StoppedDirectory directory, UUID layoutId, String nodeName)
+      throws IOException {
     Layout layout = layouts.findLayout(layoutId);
     Topology.Node node = layout == null ? null : layout.findNode(nodeName).orElse(null);
     if (layout != null && node != null) {
       disksByGroup
-          .computeIfAbsent(new GroupKey(layoutId, node.shard()), _ -> new ShardDisks(layout, node.shard(), damagedFiles::add))
+          .computeIfAbsent(
+              new GroupKey(layoutId, node.shard()),
+              _ -> new ShardDisks(layout, node.shard(), damagedFiles::add))
           .addDirectory(directory, node, !request.isMissing(nodeName));
     } else if (layout != null || Files.exists(directory.getCurrentState())) {
       throw new IOException(
@@ -113,14 +124,17 @@ final class Survivors implements Closeable {
   }
 
   private void addBackup(BackupFile file) throws IOException {
-    if (file.findLineage() instanceof Lineage lineage && !lineage.sessionKey().equals(getLineage().sessionKey())) {
-      throw new IOException("%s belongs to another cluster than %s".formatted(file, request.cluster().getPath()));
+    if (file.findLineage() instanceof Lineage lineage
+        && !lineage.sessionKey().equals(getLineage().sessionKey())) {
+      throw new IOException(
+          "%s belongs to another cluster than %s".formatted(file, request.cluster().getPath()));
     }
     sources.add(new BackupSource(file));
   }
 
   /** Without an identity file the directory's name is used, which the log's owner then confirms. */
-  private static String findNodeName(NodeDirectory directory, Collection<Path> generationPaths) throws IOException {
+  private static String findNodeName(NodeDirectory directory, Collection<Path> generationPaths)
+      throws IOException {
     for (Path path : generationPaths) {
       if (DataDirectory.findNodeName(path) instanceof String name) {
         return name;

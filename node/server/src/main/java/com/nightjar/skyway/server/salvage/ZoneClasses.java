@@ -1,13 +1,13 @@
 package com.nightjar.skyway.server.salvage;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
 import com.nightjar.skyway.api.Layout;
+import com.nightjar.skyway.model.ShardMap;
+import com.nightjar.skyway.model.Zones;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.nightjar.skyway.model.ShardMap;
-import com.nightjar.skyway.model.Zones;
+import java.util.stream.IntStream;
 
 /** Groups the zones that share their partition in every layout, and so have the same sources. */
 final class ZoneClasses {
@@ -28,7 +28,9 @@ final class ZoneClasses {
           addZone(zone);
         }
       }
-      IntStream.range(0, map.networkZones().size()).map(Zones::getNetworkZone).forEach(this::addZone);
+      IntStream.range(0, map.networkZones().size())
+          .map(Zones::getNetworkZone)
+          .forEach(this::addZone);
     }
   }
 
@@ -46,7 +48,8 @@ final class ZoneClasses {
 
   /** Returns {@code zones}, with the representatives instead of {@link Zones#ALL}. */
   IntStream expandZones(int[] zones) {
-    return IntStream.of(zones).flatMap(zone -> zone == Zones.ALL ? streamRepresentatives() : IntStream.of(zone));
+    return IntStream.of(zones)
+        .flatMap(zone -> zone == Zones.ALL ? streamRepresentatives() : IntStream.of(zone));
   }
 
   private void addZone(int zone) {

@@ -1,4 +1,7 @@
-/** Offline recovery of a cluster that has lost too many disks. It reads no clock and changes no input. */
+/**
+ * Offline recovery of a cluster that has lost too many disks. It reads no clock and changes no
+ * input.
+ */
 @NullMarked
 package com.nightjar.skyway.server.salvage;
 

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.ConfigurationEdit;
+import com.nightjar.skyway.model.DamagedZones;
 import com.nightjar.skyway.model.ErrorCode;
 import com.nightjar.skyway.model.LayoutEdit;
 import com.nightjar.skyway.model.OperatorSettings;

@@ -1,56 +1,24 @@
-"""The small airspace of the check: six distant areas of four cells, and two corridor networks."""
+"""Slots and corridors of the check's airspace."""
 
-from datetime import datetime, timezone
+from datetime import datetime
 
-SLOT_SECONDS = 60
-LAYER_COUNT = 2
-DEFAULT_CAPACITY = 4
+from cluster_harness.dense_airspace import AREAS as AREAS
+from cluster_harness.dense_airspace import CAPACITIES as CAPACITIES
+from cluster_harness.dense_airspace import CELLS, NETWORKS, SLOT_SECONDS
+from cluster_harness.dense_airspace import DEFAULT_CAPACITY as DEFAULT_CAPACITY
+from cluster_harness.dense_airspace import LAYER_COUNT as LAYER_COUNT
+from cluster_harness.dense_airspace import MAX_LINKED_CORRIDORS as MAX_LINKED_CORRIDORS
+from cluster_harness.dense_airspace import create_airspace_json as create_airspace_json
+from cluster_harness.plans import derive_cell as derive_cell
+from cluster_harness.plans import format_time as format_time
+
 DEFAULT_NOISE_DB = 70
-MAX_LINKED_CORRIDORS = 4
-ORIGIN_CELL = 0x8926CB91287FFFF
-
-
-def derive_cell(**digits):
-    """Returns ORIGIN_CELL with H3 digits replaced: d3=5 sets the digit of resolution 3 to 5."""
-    index = ORIGIN_CELL
-    for name, digit in digits.items():
-        shift = 3 * (15 - int(name[1:]))
-        index = index & ~(7 << shift) | digit << shift
-    return format(index, "x")
-
-
-AREAS = [[derive_cell(d2=area, d6=index // 2, d9=index) for index in range(4)] for area in range(6)]
-CELLS = [cell for area in AREAS for cell in area]
-CAPACITIES = {AREAS[0][0]: 9, AREAS[1][1]: 1, AREAS[4][0]: 6}
-NETWORKS = {
-    "wide": {f"wide-{index}": [AREAS[index % 4][index // 4], AREAS[0][3]][: 1 + (index < 2)] for index in range(7)},
-    "local": {f"local-{index}": [AREAS[4][index]] for index in range(3)},
-}
 ADDED_NETWORK = "local"
 NETWORK_BY_CORRIDOR = {corridor: network for network, corridors in NETWORKS.items() for corridor in corridors}
 CORRIDORS_BY_CELL = {
     cell: [name for corridors in NETWORKS.values() for name, cells in corridors.items() if cell in cells]
     for cell in CELLS
 }
-
-
-def create_airspace_json(network_names=tuple(NETWORKS)):
-    return {
-        "layer_count": LAYER_COUNT,
-        "slot_seconds": SLOT_SECONDS,
-        "default_capacity": DEFAULT_CAPACITY,
-        "max_linked_corridors": MAX_LINKED_CORRIDORS,
-        "capacities": [{"cells": [cell], "capacity": capacity} for cell, capacity in CAPACITIES.items()],
-        "corridor_networks": [
-            {"name": network, "corridors": [{"name": name, "cells": cells} for name, cells in corridors.items()]}
-            for network, corridors in NETWORKS.items()
-            if network in network_names
-        ],
-    }
-
-
-def format_time(seconds, zone=timezone.utc):
-    return datetime.fromtimestamp(seconds, zone).isoformat().replace("+00:00", "Z")
 
 
 def parse_slot(text):

@@ -1,4 +1,4 @@
-"""Real node processes on the loopback interface, controlled only through bin/skyway and signals."""
+"""The asynchronous cluster of the recorder, whose load continues during faults. It keeps its directory and logs."""
 
 import asyncio
 import itertools
@@ -13,9 +13,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from airspace import NETWORKS, create_airspace_json
+from cluster_harness.deployment import erase_restart_records
+from cluster_harness.topology import create_nodes, create_topology, set_peer_ports, start_proxies
 from http2_client import Http2Client
 from http_client import HOST, NO_ANSWER, NOT_CONNECTED, HttpClient
-from proxy import PeerNetwork
 
 SKYWAY = Path(__file__).resolve().parents[2] / "bin" / "skyway"
 OPERATOR_SCOPES = {
@@ -58,17 +59,12 @@ class Cluster:
 
     async def __aenter__(self):
         self.create_cluster_directory()
-        links = []
-        for source in self.nodes:
-            path = shutil.copytree(self.directory / "cluster", self.directory / f"cluster-{source}") / "topology.json"
-            topology = json.loads(path.read_text())
-            for target in topology["nodes"]:
-                if self.has_proxies and target["name"] != source:
-                    proxy_port = next(self.free_ports)
-                    links.append((source, target["name"], proxy_port, target["peer_port"]))
-                    target["peer_port"] = proxy_port
-            path.write_text(json.dumps(topology))
-        self.network = PeerNetwork(links)
+        links = itertools.permutations(self.nodes, 2) if self.has_proxies else []
+        proxy_ports = {link: next(self.free_ports) for link in links}
+        for name in self.nodes:
+            directory = shutil.copytree(self.directory / "cluster", self.directory / f"cluster-{name}")
+            set_peer_ports(directory, name, proxy_ports)
+        self.network = start_proxies(self.nodes, proxy_ports)
         self.start_nodes(self.nodes)
         return self
 
@@ -77,18 +73,10 @@ class Cluster:
         self.network.stop_proxies()
 
     def create_nodes(self):
-        """Returns a node for each region and shard. Existing nodes keep their ports."""
-        nodes = {}
-        for region, shard in itertools.product(self.regions, range(self.shard_count)):
-            name = f"{region}-{shard}"
-            nodes[name] = self.nodes.get(name) or {"name": name, "region": region, "shard": shard, "host": HOST} | {
-                field: next(self.free_ports) for field in ("peer_port", "api_port", "grpc_port")
-            }
-        return nodes
+        return create_nodes(self.regions, self.shard_count, self.nodes, lambda: next(self.free_ports))
 
     def create_topology(self, nodes):
-        regions = [{"name": name, "lat": 30 + 3 * index, "lng": -97} for index, name in enumerate(self.regions)]
-        return {"regions": regions, "nodes": list(nodes.values())}
+        return create_topology(self.regions, nodes)
 
     def create_cluster_directory(self):
         indexes = range(len(self.regions) + 1)  # A layout change may add a region.
@@ -162,10 +150,7 @@ class Cluster:
             await asyncio.to_thread(process.wait)
 
     def erase_restart_records(self):
-        """Makes the next start of each node one after a reboot."""
-        cluster_id = json.loads((self.directory / "cluster/cluster.json").read_text())["cluster_id"]
-        for path in Path(f"/dev/shm/skyway-{os.geteuid()}").glob(f"{cluster_id}-*"):
-            path.unlink()
+        erase_restart_records(self.directory / "cluster")
 
     async def wait_for_first_health_answer(self, name, timeout_seconds=90):
         """Returns (status, body), or None if the process exits first."""

@@ -12,6 +12,7 @@ CAPACITY_CHANGE = create_plan(
 )
 
 
+@pytest.mark.slow
 @pytest.mark.known_bug("minority-clock-sets-time")
 def test_attested_majority_serves_while_one_of_its_clocks_is_ahead():
     with create_small_cluster() as cluster:

@@ -3,6 +3,8 @@
 import itertools
 import time
 
+import pytest
+
 from cluster_harness import Cluster, create_flight, create_plan, create_window, derive_cell, require, wait_until
 
 BUCKET_SECONDS = 960
@@ -38,6 +40,7 @@ def submit_surveys_until_refused(cluster, start, interval_seconds, attempt_count
         plan_ids.append(response.body["id"])
 
 
+@pytest.mark.slow
 def test_cancelled_freezes_release_their_memory():
     with Cluster(region_count=1, heap_mib=640) as cluster:
         start, cancellations = get_future_bucket_start(), []

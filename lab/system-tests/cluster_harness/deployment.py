@@ -15,9 +15,10 @@ from pathlib import Path
 from .clocks import create_clock_environment
 from .peer_network import PeerNetwork
 from .plans import Json
-from .ports import HOST, allocate_port
+from .ports import allocate_port
 from .processes import CommandResult, Process
 from .releases import CURRENT_LAUNCHER
+from .topology import create_nodes, create_topology, set_peer_ports, start_proxies
 
 SCOPES_BY_OPERATOR = {
     "acme": "plans",
@@ -113,15 +114,10 @@ class Deployment:
 
     def write_topology(self, region_indexes: Iterable[int], shard_count: int = 1) -> Path:
         """Adds new nodes to self.nodes. A node keeps its ports in every topology."""
-        regions = [{"name": f"region{index}", "lat": 30 + 3 * index, "lng": -97} for index in region_indexes]
-        nodes = []
-        for region, shard in itertools.product(regions, range(shard_count)):
-            name = f"{region['name']}-{shard}"
-            if name not in self.nodes:
-                ports = {key: allocate_port() for key in ("peer_port", "api_port", "grpc_port")}
-                self.nodes[name] = {"name": name, "region": region["name"], "shard": shard, "host": HOST, **ports}
-            nodes.append(self.nodes[name])
-        return self.write_json({"regions": regions, "nodes": nodes})
+        regions = [f"region{index}" for index in region_indexes]
+        nodes = create_nodes(regions, shard_count, self.nodes, allocate_port)
+        self.nodes |= nodes
+        return self.write_json(create_topology(regions, nodes))
 
     def initialize_cluster(self) -> None:
         """Runs `skyway init`, issues the tokens of SCOPES_BY_OPERATOR, and starts the proxies."""
@@ -134,8 +130,7 @@ class Deployment:
                 list(executor.map(self.issue_token, SCOPES_BY_OPERATOR, SCOPES_BY_OPERATOR.values()))
         if self.has_proxies:
             self._proxy_ports = {link: allocate_port() for link in itertools.permutations(self.nodes, 2)}
-            routes = [(*link, port, self.nodes[link[1]]["peer_port"]) for link, port in self._proxy_ports.items()]
-            self._network = PeerNetwork(routes, self.proxy_delay_seconds)
+            self._network = start_proxies(self.nodes, self._proxy_ports, self.proxy_delay_seconds)
 
     def get_data_directory(self, name: str) -> Path:
         return self.data_root / name
@@ -147,16 +142,11 @@ class Deployment:
         """Gives the node the current files of the cluster directory."""
         destination, ignore = self.get_node_cluster_directory(name), shutil.ignore_patterns("private")
         shutil.copytree(self.cluster_directory, destination, ignore=ignore, dirs_exist_ok=True)
-        for (source, target), port in self._proxy_ports.items():
-            if source == name:
-                self.set_peer_port(source, target, port)
+        set_peer_ports(destination, name, self._proxy_ports)
 
     def set_peer_port(self, source: str, target: str, port: int) -> None:
         """Sets the port at which the next process of node source connects to node target."""
-        path = self.get_node_cluster_directory(source) / "topology.json"
-        topology = json.loads(path.read_text())
-        next(node for node in topology["nodes"] if node["name"] == target)["peer_port"] = port
-        path.write_text(json.dumps(topology))
+        set_peer_ports(self.get_node_cluster_directory(source), source, {(source, target): port})
 
     def erase_disk(self, name: str) -> None:
         shutil.rmtree(self.get_data_directory(name))

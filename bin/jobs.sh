@@ -20,10 +20,12 @@ run_job() {
   shift
   # In a condition, bash would ignore errexit within a command that is a function.
   set +e
-  { time (
-    set -e
-    "$@"
-  ) >"$prefix.log" 2>&1; } 2>"$prefix.time"
+  { time {
+    (
+      set -e
+      "$@"
+    ) >"$prefix.log" 2>&1
+  }; } 2>"$prefix.time"
   local exit_code=$?
   ((exit_code == 0)) || result=FAILED
   read -r wall_seconds user_seconds system_seconds <"$prefix.time"

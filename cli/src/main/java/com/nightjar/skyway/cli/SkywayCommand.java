@@ -1,5 +1,6 @@
 package com.nightjar.skyway.cli;
 
+import com.nightjar.skyway.cli.maintenance.SalvageCommand;
 import com.nightjar.skyway.cli.dev.DevCommand;
 import com.nightjar.skyway.cli.layout.LayoutCommand;
 import com.nightjar.skyway.cli.maintenance.ArchiveCommand;
@@ -84,6 +85,7 @@ public final class SkywayCommand {
           OperatorCommand.class,
           LayoutCommand.class,
           BackupCommand.class,
+          SalvageCommand.class,
           RestoreCommand.class,
           ReshardCommand.class,
           ReconfigureCommand.class,

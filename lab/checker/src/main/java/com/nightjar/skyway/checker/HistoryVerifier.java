@@ -1,5 +1,6 @@
 package com.nightjar.skyway.checker;
 
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
@@ -31,12 +32,14 @@ public final class HistoryVerifier {
   private final List<HistoryEntry.Submission> submissions = new ArrayList<>();
   private final List<HistoryEntry.Read> answeredReads = new ArrayList<>();
   private final IntPredicate isListedZone;
+  private final List<PositionInterval> salvagedIntervals;
   private final Findings findings = new Findings();
 
-  private HistoryVerifier(Airspace airspace, List<DecidedPlan> plans, IntPredicate isListedZone) {
+  private HistoryVerifier(Airspace airspace, ClusterRecord record, IntPredicate isListedZone) {
     this.isListedZone = isListedZone;
     this.airspace = airspace;
-    this.plans = plans;
+    plans = record.plans();
+    salvagedIntervals = record.salvagedIntervals();
     admittedChanges = plans.stream().filter(DecidedPlan::isAdmittedChange).toList();
   }
 
@@ -61,7 +64,7 @@ public final class HistoryVerifier {
       Duration clockSkew,
       SessionChecker sessionChecker,
       IntPredicate isListedZone) {
-    HistoryVerifier verifier = new HistoryVerifier(airspace, record.plans(), isListedZone);
+    HistoryVerifier verifier = new HistoryVerifier(airspace, record, isListedZone);
     // The other checks presume distinct plans in position order.
     if (verifier.indexListing()) {
       history.forEach(verifier::indexEntry);
@@ -279,7 +282,7 @@ public final class HistoryVerifier {
             .checkPlans(component.plans()));
     for (ComponentSplitter.Component period : PeriodSplitter.splitPeriods(airspace, component)) {
       checks.add(() ->
-          new RuleChecker(airspace, this::isMissing, findings)
+          new RuleChecker(airspace, this::isMissing, salvagedIntervals, findings)
               .checkComponent(period, admittedChanges));
     }
     return checks;

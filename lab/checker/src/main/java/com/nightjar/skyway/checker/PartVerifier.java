@@ -1,5 +1,6 @@
 package com.nightjar.skyway.checker;
 
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
@@ -40,8 +41,7 @@ public final class PartVerifier {
   public static Findings verifyPart(
       Airspace airspace,
       RecordSource<HistoryEntry> history,
-      RecordSource<DecidedPlan> plans,
-      Part part,
+      RecordSource<DecidedPlan> plans, List<PositionInterval> salvagedIntervals, Part part,
       Duration clockSkew) {
     PartVerifier verifier = new PartVerifier(airspace);
     history.visitRecords(verifier::indexEntry);
@@ -58,7 +58,7 @@ public final class PartVerifier {
         HistoryVerifier.verifyHistory(
             airspace,
             selectRecords(history, entry -> isOwnZone.test(ComponentSplitter.getHomeZone(entry))),
-            new ClusterRecord(ownPlans, Map.of()),
+            new ClusterRecord(ownPlans, Map.of(), salvagedIntervals),
             clockSkew,
             verifier.sessionChecker,
             isOwnZone);

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.checker;
 
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.analysis.CertificateChecker;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
@@ -25,11 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class RuleChecker {
   private final Airspace airspace;
   private final Predicate<PlanId> isMissing;
+  private final List<PositionInterval> salvagedIntervals;
   private final Findings findings;
   private final SerialRule rule;
   private final CertificateChecker certificateChecker;
 
-  RuleChecker(Airspace airspace, Predicate<PlanId> isMissing, Findings findings) {
+  RuleChecker(Airspace airspace, Predicate<PlanId> isMissing, List<PositionInterval> salvagedIntervals, Findings findings) {
+    this.salvagedIntervals = salvagedIntervals;
     this.isMissing = isMissing;
     this.airspace = airspace;
     this.findings = findings;
@@ -44,6 +47,9 @@ final class RuleChecker {
             admittedChanges.stream())
         .sorted(Comparator.comparingLong(DecidedPlan::position))
         .forEachOrdered(listed -> checkPlan(listed, listed.plan().decodePlan()));
+    for (PositionInterval interval : salvagedIntervals) {
+      ActiveSetChecker.checkActivePlans(airspace, component.plans(), admittedChanges, interval.through(), findings);
+    }
     component.reads().forEach(this::checkRead);
     recordCoverage(component.plans(), component.reads().size());
   }
@@ -61,6 +67,10 @@ final class RuleChecker {
     if (!PlanCodec.matchesId(plan, listed.getId(), airspace)) {
       reportDefect(Violation.WRONG_LISTING, listed, "the id is not that of the listed content");
     }
+    if (salvagedIntervals.stream().anyMatch(interval -> interval.containsPosition(listed.position()))) {
+      assumeVerdict(listed, plan);
+      return;
+    }
     Conflict conflict = listed.verdict().conflict();
     for (PlanId dependency : conflict == null ? plan.replaces() : conflict.core()) {
       if (isMissing.test(dependency)) {
@@ -68,9 +78,7 @@ final class RuleChecker {
             Violation.LOST_PLAN,
             listed,
             "its verdict cannot be checked, because it rests on the unlisted plan " + dependency);
-        if (listed.verdict().status() == Status.ADMITTED) {
-          rule.assumeAdmitted(listed.getId(), plan, listed.position());
-        }
+        assumeVerdict(listed, plan);
         return;
       }
     }
@@ -92,6 +100,12 @@ final class RuleChecker {
         && listed.evidence().path() == Evidence.Path.INADMISSIBLE) {
       reportDefect(
           Violation.INVALID_CERTIFICATE, listed, "it is admitted, but its path is INADMISSIBLE");
+    }
+  }
+
+  private void assumeVerdict(DecidedPlan listed, Plan plan) {
+    if (listed.verdict().status() == Status.ADMITTED) {
+      rule.assumeAdmitted(listed.getId(), plan, listed.position());
     }
   }
 

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.lab;
 
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.checker.Findings;
 import com.nightjar.skyway.checker.PartVerifier;
 import com.nightjar.skyway.checker.RecordFile;
@@ -54,13 +55,11 @@ final class VerificationOptions {
   }
 
   /** Checks the selected part of {@code plans}, prints the findings and returns the exit code. */
-  int verifyPart(Airspace airspace, RecordSource<DecidedPlan> plans) {
+  int verifyPart(ClusterDirectory cluster, RecordSource<DecidedPlan> plans) {
     return reportFindings(
-        PartVerifier.verifyPart(
-            airspace,
+        PartVerifier.verifyPart(cluster.getAirspace(),
             RecordSource.ofFiles(RecordFile.HISTORY, historyFiles),
-            plans,
-            getPart(),
+            plans, cluster.getOrigin().listSalvagedIntervals(), getPart(),
             getClockSkew()));
   }
 

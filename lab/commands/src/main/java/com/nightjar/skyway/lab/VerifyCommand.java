@@ -1,5 +1,6 @@
 package com.nightjar.skyway.lab;
 
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.bench.verify.ClusterReader;
 import com.nightjar.skyway.checker.ClusterRecord;
 import com.nightjar.skyway.checker.HistoryEntry;
@@ -66,14 +67,14 @@ public final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Duration clockSkew = verification.getClockSkew();
-    Airspace airspace = clusterOption.openDirectory().getAirspace();
+    ClusterDirectory cluster = clusterOption.openDirectory();
     if (!listingFiles.isEmpty()) {
       RecordSource<DecidedPlan> plans = RecordSource.ofFiles(RecordFile.LISTING, listingFiles);
       if (savedListingFile != null || !archivePaths.isEmpty()) {
         throw new ParameterException(
             spec.commandLine(), "--listing excludes --save-listing and --archive");
       }
-      return verification.verifyPart(airspace, plans);
+      return verification.verifyPart(cluster, plans);
     }
     if (verification.getPart().count() > 1) {
       throw new ParameterException(spec.commandLine(), "--part requires --listing");
@@ -90,7 +91,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     progress.printf("replaying %d plans%n", record.plans().size());
     return verification.reportFindings(
-        HistoryVerifier.verifyHistory(airspace, history, record, clockSkew));
+        HistoryVerifier.verifyHistory(cluster.getAirspace(), history, record, clockSkew));
   }
 
   private ClusterRecord readRecord(List<HistoryEntry> history, PrintWriter progress)
@@ -104,7 +105,7 @@ public final class VerifyCommand implements Callable<Integer> {
             : ClusterReader.readCluster(
                 clusterOption.openCluster(), after, history, progress::println);
     plans.addAll(record.plans());
-    return new ClusterRecord(plans, record.stateByNode());
+    return new ClusterRecord(plans, record.stateByNode(), clusterOption.openDirectory().getOrigin().listSalvagedIntervals());
   }
 
   /** Adds the archived plans, and returns the archive's last position. */

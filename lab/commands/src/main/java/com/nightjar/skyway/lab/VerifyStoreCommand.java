@@ -29,7 +29,7 @@ final class VerifyStoreCommand implements Callable<Integer> {
               .formatted(shardCount));
     }
     try (Resources resources = new Resources()) {
-      return verification.verifyPart(cluster.getAirspace(), node.openHomePlans(cluster, resources));
+      return verification.verifyPart(cluster, node.openHomePlans(cluster, resources));
     }
   }
 }

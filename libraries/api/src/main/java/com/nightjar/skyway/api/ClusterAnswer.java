@@ -26,8 +26,22 @@ public record ClusterAnswer(
     @Nullable UUID sessionKey,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<PositionRange> lostRanges) {
 
-  /** The positions strictly between two others. */
-  public record PositionRange(String after, String before) {}
+  /**
+   * The positions strictly between two others.
+   *
+   * @param keptThrough the end of the plans that a salvage has kept there, or null if there are none
+   */
+  public record PositionRange(String after, String before, @Nullable String keptThrough) {
+    /** Returns the position above which the range has no plan. */
+    public long parseKeptThrough() {
+      return Positions.parsePosition("kept_through", keptThrough == null ? after : keptThrough);
+    }
+  }
+
+  /** Returns whether the cluster refuses {@code position} as a session token. */
+  public boolean hasLostPosition(String position) {
+    return lostRanges.stream().anyMatch(range -> range.after().compareTo(position) < 0 && position.compareTo(range.before()) < 0);
+  }
 
   /**
    * Returns a position that a listing may start after. No plan lies between it and {@code
@@ -36,7 +50,7 @@ public record ClusterAnswer(
   public long skipLostRanges(long position) {
     for (PositionRange range : lostRanges) {
       long before = Positions.parsePosition("before", range.before());
-      if (Positions.parsePosition("after", range.after()) < position && position < before) {
+      if (range.parseKeptThrough() < position && position < before) {
         return skipLostRanges(before);
       }
     }

@@ -80,8 +80,12 @@ final class ClusterCaller {
             new ApiRequest(target, null, session.getToken(), false),
             PlanAnswer.class,
             deadlineNanos);
-    session.advanceToken(Objects.requireNonNullElse(answer.position(), ""));
+    session.observePosition(Objects.requireNonNullElse(answer.position(), ""), layout);
     return answer;
+  }
+
+  LayoutCache getLayout() {
+    return layout;
   }
 
   <T> T sendPlanRead(Plan plan, String target, Class<T> type) {

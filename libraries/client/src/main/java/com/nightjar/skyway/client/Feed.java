@@ -161,7 +161,7 @@ public final class Feed implements AutoCloseable {
       // An early event does not advance the session, with which reads would wait for the feed.
       for (EventKey key : List.copyOf(earlyIdsByEvent.keySet())) {
         if (!isAbovePosition(key.planPosition())) {
-          session.advanceToken(key.planPosition());
+          session.observePosition(key.planPosition(), layout);
           earlyIdsByEvent.remove(key);
         }
       }

@@ -73,7 +73,7 @@ final class LayoutCache {
     }
   }
 
-  private void refreshView() {
+  void refreshView() {
     try {
       HttpResponse<byte[]> response = requestCluster();
       ClusterAnswer cluster = parseCluster(response);
@@ -81,7 +81,7 @@ final class LayoutCache {
       // A restored or resharded cluster starts again at generation 0.
       if (cluster.generation() != known.generation()
           || !cluster.topology().equals(known.topology())
-          || !cluster.shardMap().equals(known.shardMap())) {
+          || !cluster.shardMap().equals(known.shardMap()) || !cluster.lostRanges().equals(known.lostRanges())) {
         view = readView(response);
       } else {
         // Capacities change with the configuration, and at scheduled times.

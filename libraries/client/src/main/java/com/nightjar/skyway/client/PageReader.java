@@ -65,7 +65,7 @@ final class PageReader {
   /** Adds listed plans to the session, so that any node finds them when a plan replaces them. */
   private List<ListedPlan> observePlans(List<ListedPlan> plans) {
     if (!plans.isEmpty()) {
-      session.advanceToken(plans.getLast().position());
+      session.observePosition(plans.getLast().position(), caller.getLayout());
     }
     return plans;
   }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +14,7 @@ public final class Session {
   private final @Nullable SessionFile file;
   private boolean hasFileFailed;
   private String token;
+  private final AtomicBoolean hasLostToken = new AtomicBoolean();
 
   Session(@Nullable SessionFile file) {
     this.file = file;
@@ -37,8 +39,19 @@ public final class Session {
     }
   }
 
+  /** Covers a plan that was read. One that a salvage has kept is on every node, and its position is no valid token. */
+  void observePosition(String position, LayoutCache layout) {
+    if (hasLostToken.getAndSet(false)) {
+      layout.refreshView();
+    }
+    if (!layout.getView().cluster().hasLostPosition(position)) {
+      advanceToken(position);
+    }
+  }
+
   /** Forgets a token that a restore has invalidated, so that the loss is reported once. */
   synchronized void discardToken(String lostToken) {
+    hasLostToken.set(true);
     if (token.equals(lostToken)) {
       token = "";
     }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.cluster;
 
+import com.nightjar.skyway.model.PositionInterval;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.nightjar.skyway.api.JsonInput;
 import com.nightjar.skyway.model.Positions;
@@ -30,17 +31,32 @@ public record ClusterOrigin(
       List.of("position", "partition_digests", "lost_ranges");
   private static final List<String> FIELDS =
       Stream.concat(REQUIRED_FIELDS.stream(), Stream.of("ended_cluster_ids")).toList();
-  private static final List<String> RANGE_FIELDS = List.of("after", "before");
+  private static final List<String> RANGE_FIELDS = List.of("after", "before", "kept_through");
 
   /**
    * The positions from a backup's end, or a salvage's cut, to the restore. Only the predecessor
    * issued them, and any of its plans there may be missing.
+   *
+   * @param keptThrough the range has no plan above it. It exceeds {@code after} only after a salvage
    */
-  public record LostRange(long after, long before) {}
+  public record LostRange(long after, long before, long keptThrough) {
+    public LostRange(long after, long before) {
+      this(after, before, after);
+    }
+
+    public boolean containsPosition(long position) {
+      return after < position && position < before;
+    }
+  }
 
   /** Creates an origin that ends no cluster. */
   public ClusterOrigin(long position, List<String> partitionDigests, List<LostRange> lostRanges) {
     this(position, partitionDigests, lostRanges, List.of());
+  }
+
+  /** Returns the positions at which a salvage has kept some plans, and may have lost others. */
+  public List<PositionInterval> listSalvagedIntervals() {
+    return lostRanges.stream().map(range -> new PositionInterval(range.after(), range.keptThrough())).filter(interval -> !interval.isEmpty()).toList();
   }
 
   /** Refuses a {@code store} of {@code partition} that reaches the origin with other plans. */
@@ -88,6 +104,7 @@ public record ClusterOrigin(
       generator.writeStartObject();
       generator.writeStringField("after", Positions.formatPosition(range.after()));
       generator.writeStringField("before", Positions.formatPosition(range.before()));
+      generator.writeStringField("kept_through", Positions.formatPosition(range.keptThrough()));
       generator.writeEndObject();
     }
     generator.writeEndArray();
@@ -105,8 +122,8 @@ public record ClusterOrigin(
     while (fields.advanceField()) {
       bounds[RANGE_FIELDS.indexOf(fields.getName())] = readPosition(input);
     }
-    fields.requireFields(RANGE_FIELDS);
-    return new LostRange(bounds[0], bounds[1]);
+    fields.requireFields(List.of("after", "before"));
+    return new LostRange(bounds[0], bounds[1], Math.max(bounds[0], bounds[2]));
   }
 
   private static long readPosition(JsonInput input) throws IOException {

@@ -31,24 +31,32 @@ public record Lineage(
             .map(range ->
                 new LostRange(
                     Positions.parsePosition("after", range.after()),
-                    Positions.parsePosition("before", range.before())))
+                    Positions.parsePosition("before", range.before()), range.parseKeptThrough()))
             .toList());
   }
 
-  public static Lineage readFrom(BinaryReader reader) {
+  public static Lineage readFrom(BinaryReader reader, boolean hasKeptPositions) {
     return new Lineage(
         new UUID(reader.readLong(), reader.readLong()),
-        reader.readList(range -> new LostRange(range.readLong(), range.readLong())));
+        reader.readList(range -> hasKeptPositions ? new LostRange(range.readLong(), range.readLong(), range.readLong()) : new LostRange(range.readLong(), range.readLong())));
   }
 
-  /** Refuses a session token or a feed position that covers plans which a restore may have lost. */
+  /** Refuses a session token that covers plans which a restore may have lost. */
   public void requireRetained(String fieldName, long clientPosition) {
+    requireRetained(fieldName, clientPosition, Positions.ORIGIN);
+  }
+
+  /**
+   * Like the other overload, but accepts a position among the plans that a salvage has kept, if that
+   * salvage's {@link LostRange#keptThrough} is at most {@code knownSalvagePosition}.
+   */
+  public void requireRetained(String fieldName, long clientPosition, long knownSalvagePosition) {
     for (LostRange range : lostRanges) {
-      if (range.after() < clientPosition && clientPosition < range.before()) {
+      if (isLost(range, clientPosition, knownSalvagePosition)) {
         throw new RequestException(
             ErrorCode.HISTORY_LOST,
             ("%s is %s, but the cluster was restored from a backup that ends at position %s, and later"
-                    + " plans are lost; discard the value, read your plans again and resend the missing ones")
+ + " plans may be lost; discard the value, read your plans again and resend the missing ones")
                 .formatted(
                     fieldName,
                     Positions.formatPosition(clientPosition),
@@ -56,7 +64,7 @@ public record Lineage(
       }
     }
     for (LostRange range : ambiguousRanges) {
-      if (range.after() < clientPosition && clientPosition < range.before()) {
+      if (isLost(range, clientPosition, knownSalvagePosition)) {
         throw new RequestException(
             ErrorCode.UNAVAILABLE,
             ("%s is %s, and whether a restore lost that position is unknown until the nodes of every"
@@ -66,6 +74,21 @@ public record Lineage(
     }
   }
 
+  /** Returns the {@link LostRange#keptThrough} of the last range around {@code position}, or the origin. */
+  public long findSalvagePosition(long position) {
+    long salvagePosition = Positions.ORIGIN;
+    for (LostRange range : lostRanges) {
+      if (range.containsPosition(position)) {
+        salvagePosition = Math.max(salvagePosition, range.keptThrough());
+      }
+    }
+    return salvagePosition;
+  }
+
+  private static boolean isLost(LostRange range, long position, long knownSalvagePosition) {
+    return range.containsPosition(position) && (position > range.keptThrough() || knownSalvagePosition < range.keptThrough());
+  }
+
   /** Extends the range that ends at {@code originPosition} up to {@code startPosition}. */
   public Lineage extendLoss(long originPosition, long startPosition) {
     return new Lineage(
@@ -73,7 +96,7 @@ public record Lineage(
         lostRanges.stream()
             .map(range ->
                 range.before() == originPosition && startPosition > originPosition
-                    ? new LostRange(range.after(), startPosition)
+                    ? new LostRange(range.after(), startPosition, range.keptThrough())
                     : range)
             .toList());
   }
@@ -84,14 +107,14 @@ public record Lineage(
         .writeLong(sessionKey.getLeastSignificantBits())
         .writeList(
             lostRanges,
-            (range, output) -> output.writeLong(range.after()).writeLong(range.before()));
+            (range, output) -> output.writeLong(range.after()).writeLong(range.before()).writeLong(range.keptThrough()));
   }
 
   public List<ClusterAnswer.PositionRange> formatLostRanges() {
     return lostRanges.stream()
         .map(range ->
             new ClusterAnswer.PositionRange(
-                Positions.formatPosition(range.after()), Positions.formatPosition(range.before())))
+                Positions.formatPosition(range.after()), Positions.formatPosition(range.before()), range.keptThrough() == range.after() ? null : Positions.formatPosition(range.keptThrough())))
         .toList();
   }
 }

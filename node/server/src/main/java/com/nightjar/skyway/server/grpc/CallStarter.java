@@ -1,5 +1,7 @@
 package com.nightjar.skyway.server.grpc;
 
+import com.nightjar.skyway.server.service.FeedCursor;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.google.protobuf.Message;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.cluster.Lineage;
@@ -75,10 +77,10 @@ final class CallStarter {
                       executor,
                       arrivalNanos,
                       answerLease)
-                  .withConsistency(CommonFields.parseConsistency(request));
+                  .withConsistency(CommonFields.parseConsistency(request)).withResent(CommonFields.isResent(request));
           Lineage lineage = services.config().lineage();
           lineage.requireRetained("session", context.session());
-          lineage.requireRetained("after", CommonFields.parseAfter(request));
+          FeedCursor.requireRetained(lineage, CommonFields.findAfter(request), request instanceof SkywayProto.FeedRequest);
           Supplier<CompletableFuture<T>> call =
               () ->
                   isInline

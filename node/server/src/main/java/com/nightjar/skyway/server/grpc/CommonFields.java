@@ -20,8 +20,12 @@ final class CommonFields {
     return RequestContext.parseSession("session", (String) findValue(request, "session"));
   }
 
-  static long parseAfter(Message request) {
-    return FeedCursor.parseStart((String) findValue(request, "after"));
+  static @Nullable String findAfter(Message request) {
+    return (String) findValue(request, "after");
+  }
+
+  static boolean isResent(Message request) {
+    return findValue(request, "resent") != null;
   }
 
   static Consistency parseConsistency(Message request) {

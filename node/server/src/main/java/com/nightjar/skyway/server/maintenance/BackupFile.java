@@ -67,7 +67,8 @@ public final class BackupFile implements History {
       this.airspace = AirspaceJson.parseAirspace(header.readBytes());
       base = version == 1 ? StoreBase.NONE : StoreBase.readFrom(header);
       isIncremental = version > 1 && header.readBoolean();
-      lineage = version > 2 ? header.readOptional(Lineage::readFrom) : null;
+      boolean hasKeptPositions = version > 3;
+      lineage = version > 2 ? header.readOptional(reader -> Lineage.readFrom(reader, hasKeptPositions)) : null;
       hasStubChunks = header.hasRemaining() && header.readBoolean();
       loss = header.hasRemaining() ? header.readOptional(Loss::readFrom) : null;
     }

@@ -247,7 +247,7 @@ public record ClusterBuilder(
     if (history.mayLackLaterPlans()) {
       long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
       position = Math.max(through, Positions.createPosition(nowMicros, 0));
-      lostRanges.add(new ClusterOrigin.LostRange(cut, position));
+      lostRanges.add(new ClusterOrigin.LostRange(cut, position, through));
     }
     return new ClusterOrigin(
         position,

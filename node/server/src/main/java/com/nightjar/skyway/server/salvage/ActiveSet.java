@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.salvage;
 
+import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.DryRun;
 import com.nightjar.skyway.engine.Engine;
@@ -121,19 +122,10 @@ final class ActiveSet implements EngineListener, PlanHistory {
    */
   private @Nullable EncodedPlan selectEffects(EncodedPlan encoded) {
     Plan plan = encoded.decodePlan();
-    List<Constraint> constraints =
-        plan.constraints().stream()
-            .filter(constraint -> !(constraint instanceof Constraint.Freeze))
-            .toList();
-    if (plan.reservations().isEmpty() && constraints.isEmpty()) {
+    Plan effects = SerialRule.selectStateEffects(plan);
+    if (effects.findEnclosingWindow() == null) {
       return null;
     }
-    return plan.replaces().isEmpty() && constraints.size() == plan.constraints().size()
-        ? encoded
-        : new EncodedPlan(
-            encoded.id(),
-            PlanCodec.encodeSavedPlan(
-                    plan.withEffects(plan.reservations(), constraints, List.of()), airspace)
-                .content());
+    return effects.equals(plan) ? encoded : new EncodedPlan(encoded.id(), PlanCodec.encodeSavedPlan(effects, airspace).content());
   }
 }

@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.salvage;
 
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
@@ -29,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Started flights keep their airspace first, then constraints, and then the other flights.
  */
 final class OverloadRepair {
-  /** A flight may have been cleared this long before its start. */
-  private static final long CLEARANCE_LEAD_NANOS = TimeUnit.SECONDS.toNanos(30);
+  
 
   /**
    * A plan that does not fit, and the cancellation or the reduced plan that replaces it.
@@ -93,7 +93,7 @@ final class OverloadRepair {
     for (Candidate candidate : candidates) {
       Verdict verdict = activeSet.addPlan(candidate.plan().plan());
       if (verdict.status() != Status.ADMITTED) {
-        EncodedPlan replacement = PlanCodec.encodeSavedPlan(createReplacement(candidate), airspace);
+        EncodedPlan replacement = OriginalIds.annotatePlan(PlanCodec.encodeSavedPlan(createReplacement(candidate), airspace), List.of(candidate.plan()));
         if (activeSet.addPlan(replacement).status() != Status.ADMITTED) {
           throw new IllegalStateException(
               "the replacement of plan %s does not fit".formatted(candidate.plan().getId()));
@@ -122,7 +122,7 @@ final class OverloadRepair {
   }
 
   private boolean hasStarted(DecidedPlan decided, Plan plan) {
-    FlightStarts starts = new FlightStarts(nowNanos + CLEARANCE_LEAD_NANOS);
+    FlightStarts starts = new FlightStarts(nowNanos);
     starts.addFlight(decided.getId(), plan, decided.getFiledMicros());
     while (starts.findNextTarget() instanceof PlanId id) {
       if (plans.findPlanById(id) instanceof DecidedPlan target) {

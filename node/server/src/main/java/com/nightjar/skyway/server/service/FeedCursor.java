@@ -1,5 +1,6 @@
 package com.nightjar.skyway.server.service;
 
+import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
@@ -33,6 +34,7 @@ public record FeedCursor(long lastPosition, List<String> fingerprints) {
   private static final int MAX_FINGERPRINT_COUNT = 200;
 
   private static final int FINGERPRINT_LENGTH = 8;
+  private static final String SALVAGE_SEPARATOR = "~";
 
   private static final Pattern FORMAT =
       Pattern.compile(
@@ -41,15 +43,29 @@ public record FeedCursor(long lastPosition, List<String> fingerprints) {
 
   /** Returns the position of the parameter {@code after}. */
   public static long parseStart(@Nullable String after) {
-    return RequestContext.parseSession(
-        "after",
-        after != null && FORMAT.matcher(after).matches()
-            ? after.substring(0, after.indexOf('.'))
-            : after);
+    String cursor = splitCursor(after)[0];
+    return RequestContext.parseSession("after", FORMAT.matcher(cursor).matches() ? cursor.substring(0, cursor.indexOf('.')) : cursor);
+  }
+
+  /**
+   * Refuses a parameter {@code after} that covers lost plans. A listing pages through the plans that
+   * a salvage has kept by their positions, but a feed only by a cursor that is newer than the salvage.
+   */
+  public static void requireRetained(Lineage lineage, @Nullable String after, boolean isFeed) {
+    if (after != null) {
+      String[] parts = splitCursor(after);
+      long salvagePosition = parts.length == 1 ? Positions.ORIGIN : Positions.parsePosition("after", parts[1]);
+      lineage.requireRetained("after", parseStart(after), isFeed ? salvagePosition : Long.MAX_VALUE);
+    }
+  }
+
+  /** Separates the {@link Lineage#findSalvagePosition} that a cursor may end with. */
+  private static String[] splitCursor(@Nullable String after) {
+    return Objects.requireNonNullElse(after, "").split(SALVAGE_SEPARATOR, 2);
   }
 
   static FeedCursor parseCursor(@Nullable String after) {
-    Matcher matcher = FORMAT.matcher(Objects.requireNonNullElse(after, ""));
+    Matcher matcher = FORMAT.matcher(splitCursor(after)[0]);
     if (!matcher.matches()) {
       return EMPTY;
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param arrivalNanos the {@link System#nanoTime} at which the request arrived
  * @param answerLease holds the memory of the answer, and is closed once that is sent or the client
  *     has left. It is null for work without a client
+ * @param isResent whether the request states that a salvage has lost its plan
  */
 public record RequestContext(
     Caller caller,
@@ -30,11 +31,11 @@ public record RequestContext(
     Consistency consistency,
     String account,
     long arrivalNanos,
-    BufferBudget.@Nullable Lease answerLease) {
+    BufferBudget.@Nullable Lease answerLease, boolean isResent) {
   /** Creates the context of work that starts now. */
   public RequestContext(
       Caller caller, long session, Executor executor, Consistency consistency, String account) {
-    this(caller, session, executor, consistency, account, System.nanoTime(), null);
+    this(caller, session, executor, consistency, account, System.nanoTime(), null, /* isResent= */ false);
   }
 
   public RequestContext(Caller caller, long session, Executor executor, long arrivalNanos) {
@@ -54,7 +55,7 @@ public record RequestContext(
         Consistency.DEFAULT,
         getAccount(caller),
         arrivalNanos,
-        answerLease);
+        answerLease, /* isResent= */ false);
   }
 
   public static String getAccount(Caller caller) {
@@ -63,12 +64,16 @@ public record RequestContext(
 
   public RequestContext withConsistency(Consistency newConsistency) {
     return new RequestContext(
-        caller, session, executor, newConsistency, account, arrivalNanos, answerLease);
+        caller, session, executor, newConsistency, account, arrivalNanos, answerLease, isResent);
+  }
+
+  public RequestContext withResent(boolean newIsResent) {
+    return newIsResent == isResent ? this : new RequestContext(caller, session, executor, consistency, account, arrivalNanos, answerLease, newIsResent);
   }
 
   RequestContext withSession(long newSession) {
     return new RequestContext(
-        caller, newSession, executor, consistency, account, arrivalNanos, answerLease);
+        caller, newSession, executor, consistency, account, arrivalNanos, answerLease, isResent);
   }
 
   /** Returns what is left of {@code waitMillis}, counted from the request's arrival. */

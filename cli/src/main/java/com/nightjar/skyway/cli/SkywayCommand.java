@@ -1,6 +1,5 @@
 package com.nightjar.skyway.cli;
 
-import com.nightjar.skyway.cli.maintenance.SalvageCommand;
 import com.nightjar.skyway.cli.dev.DevCommand;
 import com.nightjar.skyway.cli.layout.LayoutCommand;
 import com.nightjar.skyway.cli.maintenance.ArchiveCommand;
@@ -9,6 +8,7 @@ import com.nightjar.skyway.cli.maintenance.MergePartsCommand;
 import com.nightjar.skyway.cli.maintenance.ReconfigureCommand;
 import com.nightjar.skyway.cli.maintenance.ReshardCommand;
 import com.nightjar.skyway.cli.maintenance.RestoreCommand;
+import com.nightjar.skyway.cli.maintenance.SalvageCommand;
 import com.nightjar.skyway.cli.user.AlternativesCommand;
 import com.nightjar.skyway.cli.user.AmendCommand;
 import com.nightjar.skyway.cli.user.CancelCommand;

@@ -63,10 +63,17 @@ public final class SerialRule {
     return verdict;
   }
 
-  /** Returns {@code plan} without its targets and freezes, which restrict only the order of admissions. */
+  /**
+   * Returns {@code plan} without its targets and freezes, which restrict only the order of
+   * admissions.
+   */
   public static Plan selectStateEffects(Plan plan) {
     return plan.withEffects(
-        plan.reservations(), plan.constraints().stream().filter(constraint -> !(constraint instanceof Constraint.Freeze)).toList(), List.of());
+        plan.reservations(),
+        plan.constraints().stream()
+            .filter(constraint -> !(constraint instanceof Constraint.Freeze))
+            .toList(),
+        List.of());
   }
 
   /** Applies the next plan as admitted without judging it. Its targets may be unknown. */

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.checker;
 
-import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.api.StateAnswer;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.StateSummary;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.checker;
 
-import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.StateSummary;
 import com.nightjar.skyway.workload.Part;
 import java.time.Duration;
@@ -41,7 +41,9 @@ public final class PartVerifier {
   public static Findings verifyPart(
       Airspace airspace,
       RecordSource<HistoryEntry> history,
-      RecordSource<DecidedPlan> plans, List<PositionInterval> salvagedIntervals, Part part,
+      RecordSource<DecidedPlan> plans,
+      List<PositionInterval> salvagedIntervals,
+      Part part,
       Duration clockSkew) {
     PartVerifier verifier = new PartVerifier(airspace);
     history.visitRecords(verifier::indexEntry);

@@ -1,6 +1,5 @@
 package com.nightjar.skyway.checker;
 
-import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.analysis.CertificateChecker;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.Conflict;
@@ -10,6 +9,7 @@ import com.nightjar.skyway.model.OccupancyEntry;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.Status;
@@ -31,7 +31,11 @@ final class RuleChecker {
   private final SerialRule rule;
   private final CertificateChecker certificateChecker;
 
-  RuleChecker(Airspace airspace, Predicate<PlanId> isMissing, List<PositionInterval> salvagedIntervals, Findings findings) {
+  RuleChecker(
+      Airspace airspace,
+      Predicate<PlanId> isMissing,
+      List<PositionInterval> salvagedIntervals,
+      Findings findings) {
     this.salvagedIntervals = salvagedIntervals;
     this.isMissing = isMissing;
     this.airspace = airspace;
@@ -48,7 +52,8 @@ final class RuleChecker {
         .sorted(Comparator.comparingLong(DecidedPlan::position))
         .forEachOrdered(listed -> checkPlan(listed, listed.plan().decodePlan()));
     for (PositionInterval interval : salvagedIntervals) {
-      ActiveSetChecker.checkActivePlans(airspace, component.plans(), admittedChanges, interval.through(), findings);
+      ActiveSetChecker.checkActivePlans(
+          airspace, component.plans(), admittedChanges, interval.through(), findings);
     }
     component.reads().forEach(this::checkRead);
     recordCoverage(component.plans(), component.reads().size());
@@ -67,7 +72,8 @@ final class RuleChecker {
     if (!PlanCodec.matchesId(plan, listed.getId(), airspace)) {
       reportDefect(Violation.WRONG_LISTING, listed, "the id is not that of the listed content");
     }
-    if (salvagedIntervals.stream().anyMatch(interval -> interval.containsPosition(listed.position()))) {
+    if (salvagedIntervals.stream()
+        .anyMatch(interval -> interval.containsPosition(listed.position()))) {
       assumeVerdict(listed, plan);
       return;
     }

@@ -535,7 +535,9 @@ final class HistoryVerifierTest {
             PartVerifier.verifyPart(
                 AIRSPACE,
                 history.reversed()::forEach,
-                listing.reversed()::forEach, List.of(), new Part(index, 3),
+                listing.reversed()::forEach,
+                List.of(),
+                new Part(index, 3),
                 Duration.ZERO))
         .toList();
   }

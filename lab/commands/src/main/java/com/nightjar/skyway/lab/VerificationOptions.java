@@ -1,13 +1,12 @@
 package com.nightjar.skyway.lab;
 
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.checker.Findings;
 import com.nightjar.skyway.checker.PartVerifier;
 import com.nightjar.skyway.checker.RecordFile;
 import com.nightjar.skyway.checker.RecordSource;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.PlanValidator;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.workload.Part;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,9 +56,12 @@ final class VerificationOptions {
   /** Checks the selected part of {@code plans}, prints the findings and returns the exit code. */
   int verifyPart(ClusterDirectory cluster, RecordSource<DecidedPlan> plans) {
     return reportFindings(
-        PartVerifier.verifyPart(cluster.getAirspace(),
+        PartVerifier.verifyPart(
+            cluster.getAirspace(),
             RecordSource.ofFiles(RecordFile.HISTORY, historyFiles),
-            plans, cluster.getOrigin().listSalvagedIntervals(), getPart(),
+            plans,
+            cluster.getOrigin().listSalvagedIntervals(),
+            getPart(),
             getClockSkew()));
   }
 

@@ -1,15 +1,14 @@
 package com.nightjar.skyway.lab;
 
-import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.bench.verify.ClusterReader;
 import com.nightjar.skyway.checker.ClusterRecord;
 import com.nightjar.skyway.checker.HistoryEntry;
 import com.nightjar.skyway.checker.HistoryVerifier;
 import com.nightjar.skyway.checker.RecordFile;
 import com.nightjar.skyway.checker.RecordSource;
-import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.server.cluster.ClusterDirectory;
 import com.nightjar.skyway.server.maintenance.BackupChain;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -105,7 +104,10 @@ public final class VerifyCommand implements Callable<Integer> {
             : ClusterReader.readCluster(
                 clusterOption.openCluster(), after, history, progress::println);
     plans.addAll(record.plans());
-    return new ClusterRecord(plans, record.stateByNode(), clusterOption.openDirectory().getOrigin().listSalvagedIntervals());
+    return new ClusterRecord(
+        plans,
+        record.stateByNode(),
+        clusterOption.openDirectory().getOrigin().listSalvagedIntervals());
   }
 
   /** Adds the archived plans, and returns the archive's last position. */

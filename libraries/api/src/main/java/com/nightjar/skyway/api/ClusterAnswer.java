@@ -29,7 +29,8 @@ public record ClusterAnswer(
   /**
    * The positions strictly between two others.
    *
-   * @param keptThrough the end of the plans that a salvage has kept there, or null if there are none
+   * @param keptThrough the end of the plans that a salvage has kept there, or null if there are
+   *     none
    */
   public record PositionRange(String after, String before, @Nullable String keptThrough) {
     /** Returns the position above which the range has no plan. */
@@ -40,7 +41,9 @@ public record ClusterAnswer(
 
   /** Returns whether the cluster refuses {@code position} as a session token. */
   public boolean hasLostPosition(String position) {
-    return lostRanges.stream().anyMatch(range -> range.after().compareTo(position) < 0 && position.compareTo(range.before()) < 0);
+    return lostRanges.stream()
+        .anyMatch(range ->
+            range.after().compareTo(position) < 0 && position.compareTo(range.before()) < 0);
   }
 
   /**

@@ -81,7 +81,8 @@ final class LayoutCache {
       // A restored or resharded cluster starts again at generation 0.
       if (cluster.generation() != known.generation()
           || !cluster.topology().equals(known.topology())
-          || !cluster.shardMap().equals(known.shardMap()) || !cluster.lostRanges().equals(known.lostRanges())) {
+          || !cluster.shardMap().equals(known.shardMap())
+          || !cluster.lostRanges().equals(known.lostRanges())) {
         view = readView(response);
       } else {
         // Capacities change with the configuration, and at scheduled times.

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,10 @@ public final class Session {
     }
   }
 
-  /** Covers a plan that was read. One that a salvage has kept is on every node, and its position is no valid token. */
+  /**
+   * Covers a plan that was read. One that a salvage has kept is on every node, and its position is
+   * no valid token.
+   */
   void observePosition(String position, LayoutCache layout) {
     if (hasLostToken.getAndSet(false)) {
       layout.refreshView();

@@ -1,8 +1,8 @@
 package com.nightjar.skyway.server.cluster;
 
-import com.nightjar.skyway.model.PositionInterval;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.nightjar.skyway.api.JsonInput;
+import com.nightjar.skyway.model.PositionInterval;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.storage.PlanStore;
 import java.io.IOException;
@@ -37,7 +37,8 @@ public record ClusterOrigin(
    * The positions from a backup's end, or a salvage's cut, to the restore. Only the predecessor
    * issued them, and any of its plans there may be missing.
    *
-   * @param keptThrough the range has no plan above it. It exceeds {@code after} only after a salvage
+   * @param keptThrough the range has no plan above it. It exceeds {@code after} only after a
+   *     salvage
    */
   public record LostRange(long after, long before, long keptThrough) {
     public LostRange(long after, long before) {
@@ -56,7 +57,10 @@ public record ClusterOrigin(
 
   /** Returns the positions at which a salvage has kept some plans, and may have lost others. */
   public List<PositionInterval> listSalvagedIntervals() {
-    return lostRanges.stream().map(range -> new PositionInterval(range.after(), range.keptThrough())).filter(interval -> !interval.isEmpty()).toList();
+    return lostRanges.stream()
+        .map(range -> new PositionInterval(range.after(), range.keptThrough()))
+        .filter(interval -> !interval.isEmpty())
+        .toList();
   }
 
   /** Refuses a {@code store} of {@code partition} that reaches the origin with other plans. */

@@ -31,14 +31,18 @@ public record Lineage(
             .map(range ->
                 new LostRange(
                     Positions.parsePosition("after", range.after()),
-                    Positions.parsePosition("before", range.before()), range.parseKeptThrough()))
+                    Positions.parsePosition("before", range.before()),
+                    range.parseKeptThrough()))
             .toList());
   }
 
   public static Lineage readFrom(BinaryReader reader, boolean hasKeptPositions) {
     return new Lineage(
         new UUID(reader.readLong(), reader.readLong()),
-        reader.readList(range -> hasKeptPositions ? new LostRange(range.readLong(), range.readLong(), range.readLong()) : new LostRange(range.readLong(), range.readLong())));
+        reader.readList(range ->
+            hasKeptPositions
+                ? new LostRange(range.readLong(), range.readLong(), range.readLong())
+                : new LostRange(range.readLong(), range.readLong())));
   }
 
   /** Refuses a session token that covers plans which a restore may have lost. */
@@ -47,8 +51,8 @@ public record Lineage(
   }
 
   /**
-   * Like the other overload, but accepts a position among the plans that a salvage has kept, if that
-   * salvage's {@link LostRange#keptThrough} is at most {@code knownSalvagePosition}.
+   * Like the other overload, but accepts a position among the plans that a salvage has kept, if
+   * that salvage's {@link LostRange#keptThrough} is at most {@code knownSalvagePosition}.
    */
   public void requireRetained(String fieldName, long clientPosition, long knownSalvagePosition) {
     for (LostRange range : lostRanges) {
@@ -56,7 +60,7 @@ public record Lineage(
         throw new RequestException(
             ErrorCode.HISTORY_LOST,
             ("%s is %s, but the cluster was restored from a backup that ends at position %s, and later"
- + " plans may be lost; discard the value, read your plans again and resend the missing ones")
+                    + " plans may be lost; discard the value, read your plans again and resend the missing ones")
                 .formatted(
                     fieldName,
                     Positions.formatPosition(clientPosition),
@@ -74,7 +78,10 @@ public record Lineage(
     }
   }
 
-  /** Returns the {@link LostRange#keptThrough} of the last range around {@code position}, or the origin. */
+  /**
+   * Returns the {@link LostRange#keptThrough} of the last range around {@code position}, or the
+   * origin.
+   */
   public long findSalvagePosition(long position) {
     long salvagePosition = Positions.ORIGIN;
     for (LostRange range : lostRanges) {
@@ -86,7 +93,8 @@ public record Lineage(
   }
 
   private static boolean isLost(LostRange range, long position, long knownSalvagePosition) {
-    return range.containsPosition(position) && (position > range.keptThrough() || knownSalvagePosition < range.keptThrough());
+    return range.containsPosition(position)
+        && (position > range.keptThrough() || knownSalvagePosition < range.keptThrough());
   }
 
   /** Extends the range that ends at {@code originPosition} up to {@code startPosition}. */
@@ -107,14 +115,22 @@ public record Lineage(
         .writeLong(sessionKey.getLeastSignificantBits())
         .writeList(
             lostRanges,
-            (range, output) -> output.writeLong(range.after()).writeLong(range.before()).writeLong(range.keptThrough()));
+            (range, output) ->
+                output
+                    .writeLong(range.after())
+                    .writeLong(range.before())
+                    .writeLong(range.keptThrough()));
   }
 
   public List<ClusterAnswer.PositionRange> formatLostRanges() {
     return lostRanges.stream()
         .map(range ->
             new ClusterAnswer.PositionRange(
-                Positions.formatPosition(range.after()), Positions.formatPosition(range.before()), range.keptThrough() == range.after() ? null : Positions.formatPosition(range.keptThrough())))
+                Positions.formatPosition(range.after()),
+                Positions.formatPosition(range.before()),
+                range.keptThrough() == range.after()
+                    ? null
+                    : Positions.formatPosition(range.keptThrough())))
         .toList();
   }
 }

@@ -1,13 +1,13 @@
 package com.nightjar.skyway.server.grpc;
 
-import com.nightjar.skyway.server.service.FeedCursor;
-import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.google.protobuf.Message;
 import com.nightjar.skyway.model.Positions;
 import com.nightjar.skyway.server.cluster.Lineage;
+import com.nightjar.skyway.server.grpc.v1.SkywayProto;
 import com.nightjar.skyway.server.security.Caller;
 import com.nightjar.skyway.server.service.ApiServices;
 import com.nightjar.skyway.server.service.BufferBudget;
+import com.nightjar.skyway.server.service.FeedCursor;
 import com.nightjar.skyway.server.service.RequestContext;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
@@ -77,10 +77,12 @@ final class CallStarter {
                       executor,
                       arrivalNanos,
                       answerLease)
-                  .withConsistency(CommonFields.parseConsistency(request)).withResent(CommonFields.isResent(request));
+                  .withConsistency(CommonFields.parseConsistency(request))
+                  .withResent(CommonFields.isResent(request));
           Lineage lineage = services.config().lineage();
           lineage.requireRetained("session", context.session());
-          FeedCursor.requireRetained(lineage, CommonFields.findAfter(request), request instanceof SkywayProto.FeedRequest);
+          FeedCursor.requireRetained(
+              lineage, CommonFields.findAfter(request), request instanceof SkywayProto.FeedRequest);
           Supplier<CompletableFuture<T>> call =
               () ->
                   isInline

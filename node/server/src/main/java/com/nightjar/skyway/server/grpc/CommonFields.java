@@ -6,7 +6,6 @@ import com.google.protobuf.Message;
 import com.nightjar.skyway.api.Consistency;
 import com.nightjar.skyway.model.RequestException;
 import com.nightjar.skyway.server.grpc.v1.SkywayProto;
-import com.nightjar.skyway.server.service.FeedCursor;
 import com.nightjar.skyway.server.service.PageRequest;
 import com.nightjar.skyway.server.service.RequestContext;
 import java.util.List;

@@ -68,7 +68,10 @@ public final class BackupFile implements History {
       base = version == 1 ? StoreBase.NONE : StoreBase.readFrom(header);
       isIncremental = version > 1 && header.readBoolean();
       boolean hasKeptPositions = version > 3;
-      lineage = version > 2 ? header.readOptional(reader -> Lineage.readFrom(reader, hasKeptPositions)) : null;
+      lineage =
+          version > 2
+              ? header.readOptional(reader -> Lineage.readFrom(reader, hasKeptPositions))
+              : null;
       hasStubChunks = header.hasRemaining() && header.readBoolean();
       loss = header.hasRemaining() ? header.readOptional(Loss::readFrom) : null;
     }

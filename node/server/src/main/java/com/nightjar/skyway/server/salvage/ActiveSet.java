@@ -1,6 +1,5 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.engine.Attempt;
 import com.nightjar.skyway.engine.DryRun;
 import com.nightjar.skyway.engine.Engine;
@@ -8,7 +7,6 @@ import com.nightjar.skyway.engine.EngineConfig;
 import com.nightjar.skyway.engine.EngineListener;
 import com.nightjar.skyway.engine.Engines;
 import com.nightjar.skyway.model.Airspace;
-import com.nightjar.skyway.model.Constraint;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.Evidence;
@@ -17,6 +15,7 @@ import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanHistory;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Replacement;
+import com.nightjar.skyway.model.SerialRule;
 import com.nightjar.skyway.model.ShardMap;
 import com.nightjar.skyway.model.Verdict;
 import java.util.ArrayList;
@@ -126,6 +125,8 @@ final class ActiveSet implements EngineListener, PlanHistory {
     if (effects.findEnclosingWindow() == null) {
       return null;
     }
-    return effects.equals(plan) ? encoded : new EncodedPlan(encoded.id(), PlanCodec.encodeSavedPlan(effects, airspace).content());
+    return effects.equals(plan)
+        ? encoded
+        : new EncodedPlan(encoded.id(), PlanCodec.encodeSavedPlan(effects, airspace).content());
   }
 }

@@ -1,11 +1,11 @@
 package com.nightjar.skyway.server.salvage;
 
-import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Airspace;
 import com.nightjar.skyway.model.DecidedPlan;
 import com.nightjar.skyway.model.EncodedPlan;
 import com.nightjar.skyway.model.FlightStarts;
 import com.nightjar.skyway.model.Noise;
+import com.nightjar.skyway.model.OriginalIds;
 import com.nightjar.skyway.model.Plan;
 import com.nightjar.skyway.model.PlanCodec;
 import com.nightjar.skyway.model.PlanId;
@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * Started flights keep their airspace first, then constraints, and then the other flights.
  */
 final class OverloadRepair {
-  
 
   /**
    * A plan that does not fit, and the cancellation or the reduced plan that replaces it.
@@ -93,7 +92,10 @@ final class OverloadRepair {
     for (Candidate candidate : candidates) {
       Verdict verdict = activeSet.addPlan(candidate.plan().plan());
       if (verdict.status() != Status.ADMITTED) {
-        EncodedPlan replacement = OriginalIds.annotatePlan(PlanCodec.encodeSavedPlan(createReplacement(candidate), airspace), List.of(candidate.plan()));
+        EncodedPlan replacement =
+            OriginalIds.annotatePlan(
+                PlanCodec.encodeSavedPlan(createReplacement(candidate), airspace),
+                List.of(candidate.plan()));
         if (activeSet.addPlan(replacement).status() != Status.ADMITTED) {
           throw new IllegalStateException(
               "the replacement of plan %s does not fit".formatted(candidate.plan().getId()));

@@ -1,9 +1,9 @@
 package com.nightjar.skyway.server.service;
 
-import com.nightjar.skyway.server.cluster.Lineage;
 import com.nightjar.skyway.model.BinaryWriter;
 import com.nightjar.skyway.model.PlanId;
 import com.nightjar.skyway.model.Positions;
+import com.nightjar.skyway.server.cluster.Lineage;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
@@ -44,18 +44,23 @@ public record FeedCursor(long lastPosition, List<String> fingerprints) {
   /** Returns the position of the parameter {@code after}. */
   public static long parseStart(@Nullable String after) {
     String cursor = splitCursor(after)[0];
-    return RequestContext.parseSession("after", FORMAT.matcher(cursor).matches() ? cursor.substring(0, cursor.indexOf('.')) : cursor);
+    return RequestContext.parseSession(
+        "after",
+        FORMAT.matcher(cursor).matches() ? cursor.substring(0, cursor.indexOf('.')) : cursor);
   }
 
   /**
-   * Refuses a parameter {@code after} that covers lost plans. A listing pages through the plans that
-   * a salvage has kept by their positions, but a feed only by a cursor that is newer than the salvage.
+   * Refuses a parameter {@code after} that covers lost plans. A listing pages through the plans
+   * that a salvage has kept by their positions, but a feed only by a cursor that is newer than the
+   * salvage.
    */
   public static void requireRetained(Lineage lineage, @Nullable String after, boolean isFeed) {
     if (after != null) {
       String[] parts = splitCursor(after);
-      long salvagePosition = parts.length == 1 ? Positions.ORIGIN : Positions.parsePosition("after", parts[1]);
-      lineage.requireRetained("after", parseStart(after), isFeed ? salvagePosition : Long.MAX_VALUE);
+      long salvagePosition =
+          parts.length == 1 ? Positions.ORIGIN : Positions.parsePosition("after", parts[1]);
+      lineage.requireRetained(
+          "after", parseStart(after), isFeed ? salvagePosition : Long.MAX_VALUE);
     }
   }
 

@@ -31,11 +31,20 @@ public record RequestContext(
     Consistency consistency,
     String account,
     long arrivalNanos,
-    BufferBudget.@Nullable Lease answerLease, boolean isResent) {
+    BufferBudget.@Nullable Lease answerLease,
+    boolean isResent) {
   /** Creates the context of work that starts now. */
   public RequestContext(
       Caller caller, long session, Executor executor, Consistency consistency, String account) {
-    this(caller, session, executor, consistency, account, System.nanoTime(), null, /* isResent= */ false);
+    this(
+        caller,
+        session,
+        executor,
+        consistency,
+        account,
+        System.nanoTime(),
+        null,
+        /* isResent= */ false);
   }
 
   public RequestContext(Caller caller, long session, Executor executor, long arrivalNanos) {
@@ -55,7 +64,8 @@ public record RequestContext(
         Consistency.DEFAULT,
         getAccount(caller),
         arrivalNanos,
-        answerLease, /* isResent= */ false);
+        answerLease,
+        /* isResent= */ false);
   }
 
   public static String getAccount(Caller caller) {
@@ -68,7 +78,17 @@ public record RequestContext(
   }
 
   public RequestContext withResent(boolean newIsResent) {
-    return newIsResent == isResent ? this : new RequestContext(caller, session, executor, consistency, account, arrivalNanos, answerLease, newIsResent);
+    return newIsResent == isResent
+        ? this
+        : new RequestContext(
+            caller,
+            session,
+            executor,
+            consistency,
+            account,
+            arrivalNanos,
+            answerLease,
+            newIsResent);
   }
 
   RequestContext withSession(long newSession) {
